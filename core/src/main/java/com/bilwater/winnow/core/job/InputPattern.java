@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,8 +79,8 @@ public final class InputPattern {
 
   private final Map<String, String> tableLogNamesByDirectory = new TreeMap<>();
 
-  /** If set, selected files are compared with this marker, and not recorded. */
-  private @Nullable SuccessMarker marker;
+  /** If set, selected files are passed to it with their modification times, and not recorded. */
+  private @Nullable BiConsumer<InputFile, Instant> fileListener;
 
   /** Receives each subdirectory with {@code _temporary} in which the glob selects files. */
   private Consumer<String> temporaryDirectoryListener = _ -> {};
@@ -113,10 +114,11 @@ public final class InputPattern {
    * the marker of an earlier export.
    */
   public InputPattern compareWithMarker(InputTree tree, SuccessMarker found) {
-    marker =
+    SuccessMarker marker =
         tree.findSubdirectoryTime(baseDirectory, TEMPORARY_NAME)
             .map(found::withTemporaryDirectory)
             .orElse(found);
+    setFileListener((file, time) -> marker.requireCurrent(file.location(), time));
     temporaryDirectoryListener =
         directory -> {
           try {
@@ -136,8 +138,12 @@ public final class InputPattern {
         * (isRecording() ? maxListingBytes : getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   }
 
+  void setFileListener(BiConsumer<InputFile, Instant> listener) {
+    fileListener = listener;
+  }
+
   boolean isRecording() {
-    return marker == null;
+    return fileListener == null;
   }
 
   GlobState getBaseState() {
@@ -230,8 +236,8 @@ public final class InputPattern {
    * Records a selected file, and refuses an input whose file count or listing exceeds its limit.
    */
   void addFile(InputFile file, Instant modificationTime, GlobState state, String name) {
-    if (marker != null) {
-      marker.requireCurrent(file.location(), modificationTime);
+    if (fileListener != null) {
+      fileListener.accept(file, modificationTime);
       return;
     }
     listingBytes += getListingBytes(file);

@@ -19,7 +19,9 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 
 /**
@@ -51,14 +53,15 @@ public final class LocalInputFiles {
 
     @Override
     public boolean scanEntries(InputPattern pattern) {
-      scanEntries(pattern, Long.MAX_VALUE);
+      scanEntries(pattern, _ -> false);
       return false;
     }
 
-    void scanEntries(InputPattern pattern, long maxEntryCount) {
+    /** Scans until {@code stopCondition} accepts the number of visited entries. */
+    void scanEntries(InputPattern pattern, LongPredicate stopCondition) {
       try {
         if (FileLookup.isDirectory(base)) {
-          new LocalInputFiles(this, pattern, maxEntryCount).collectFiles(base);
+          new LocalInputFiles(this, pattern, stopCondition).collectFiles(base);
         }
       } catch (IOException | DirectoryIteratorException e) {
         throw createUnreadable(base.toString(), e);
@@ -95,7 +98,8 @@ public final class LocalInputFiles {
 
   private final Tree tree;
   private final InputPattern pattern;
-  private long remainingEntryCount;
+  private final LongPredicate stopCondition;
+  private long entryCount;
   private long scanBytes;
   private final Set<Path> listedRealPaths = new HashSet<>();
   private final Set<LinkTarget> visitedTargets = new HashSet<>();
@@ -106,10 +110,10 @@ public final class LocalInputFiles {
 
   private record LinkTarget(Path realPath, GlobState state) {}
 
-  private LocalInputFiles(Tree tree, InputPattern pattern, long maxEntryCount) {
+  private LocalInputFiles(Tree tree, InputPattern pattern, LongPredicate stopCondition) {
     this.tree = tree;
     this.pattern = pattern;
-    remainingEntryCount = maxEntryCount;
+    this.stopCondition = stopCondition;
   }
 
   /** Returns the files of a file, directory or glob, with absolute paths, in name order. */
@@ -154,11 +158,26 @@ public final class LocalInputFiles {
         tree.scanEntries(
             new InputPattern(tree.base().toString(), tree.glob(), 0)
                 .compareWithMarker(tree, marker),
-            maxEntryCount);
+            count -> count >= maxEntryCount);
       }
     } catch (IOException e) {
       throw createUnreadable(location, e);
     }
+  }
+
+  /**
+   * Returns whether a part has more than 0 bytes. The scan records nothing and ends at that part.
+   */
+  public static boolean hasData(String location, Consumer<Path> accessCheck) {
+    Tree tree = Tree.resolveLocation(location, accessCheck);
+    if (tree.isSingleFile()) {
+      return tree.base().toFile().length() > 0;
+    }
+    AtomicBoolean found = new AtomicBoolean();
+    InputPattern pattern = new InputPattern(tree.base().toString(), tree.glob(), 0);
+    pattern.setFileListener((file, _) -> found.compareAndSet(false, file.sizeBytes() > 0));
+    tree.scanEntries(pattern, _ -> found.get());
+    return found.get();
   }
 
   /** Throws if {@code path} is below a symbolic link without a target, as after a missed mount. */
@@ -236,7 +255,7 @@ public final class LocalInputFiles {
     pattern.probeDirectory(tree, directoryName, state);
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
-        if (remainingEntryCount-- <= 0) {
+        if (stopCondition.test(entryCount++)) {
           return;
         }
         String name = String.valueOf(entry.getFileName());

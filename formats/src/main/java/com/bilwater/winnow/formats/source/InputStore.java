@@ -47,4 +47,9 @@ public interface InputStore extends ByteSourceOpener {
    * about the first {@code maxEntryCount} entries shows the marker to be stale.
    */
   void requireMarker(String location, long maxEntryCount);
+
+  /** Returns whether a part of an existing input has more than 0 bytes. */
+  default boolean hasData(String location) {
+    return listFiles(location).stream().anyMatch(file -> file.sizeBytes() > 0);
+  }
 }

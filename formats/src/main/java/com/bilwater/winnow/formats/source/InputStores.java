@@ -78,6 +78,11 @@ public final class InputStores implements InputStore {
   }
 
   @Override
+  public boolean hasData(String location) {
+    return getStore(location).hasData(location.replaceFirst("^" + WorkerPartMode.SCHEME, ""));
+  }
+
+  @Override
   public ByteSource openFile(InputFile file) throws IOException {
     return getStore(file.location()).openFile(file);
   }

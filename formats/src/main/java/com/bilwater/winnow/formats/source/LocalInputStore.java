@@ -55,6 +55,11 @@ public final class LocalInputStore implements InputStore {
   }
 
   @Override
+  public boolean hasData(String location) {
+    return LocalInputFiles.hasData(location, this::resolveAllowedPath);
+  }
+
+  @Override
   public ByteSource openFile(InputFile file) throws IOException {
     Path path = resolveAllowedPath(Path.of(file.location()));
     try {

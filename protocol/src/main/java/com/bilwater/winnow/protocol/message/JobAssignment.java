@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param listingsByLocation the worker parts that earlier drivers found; empty after acceptance
  * @param export set if the result is published, and remains to be written to the output
  * @param stoppedWorkers the record counts that earlier drivers have logged
+ * @param submittedAtMillis the leader's wall-clock time at submission
  */
 public record JobAssignment(
     JobLease lease,
@@ -28,7 +29,8 @@ public record JobAssignment(
     JobCounters counters,
     Map<String, ListingDigest> listingsByLocation,
     @Nullable Export export,
-    List<StoppedWorker> stoppedWorkers) {
+    List<StoppedWorker> stoppedWorkers,
+    long submittedAtMillis) {
   /** A published result, and the uploads that earlier drivers have logged for its tables. */
   public record Export(
       CatalogMessage.PublishedResult result, Map<String, ObjectUpload> uploadsByTable) {}
@@ -45,6 +47,7 @@ public record JobAssignment(
         counters,
         listingsByLocation,
         export,
-        stoppedWorkers);
+        stoppedWorkers,
+        submittedAtMillis);
   }
 }

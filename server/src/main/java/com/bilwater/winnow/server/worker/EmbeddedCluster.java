@@ -151,7 +151,8 @@ public final class EmbeddedCluster implements AutoCloseable {
             JobCounters.ZERO,
             Map.of(),
             null,
-            List.of());
+            List.of(),
+            System.currentTimeMillis());
     Message request = new DriverMessage.StartDriver(assignment, host.incarnation(), 0);
     CoordinatorClient.requireReply(
         client.call(host.address(), request, TIMEOUT), Message.Ack.class);

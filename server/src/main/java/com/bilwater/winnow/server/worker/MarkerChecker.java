@@ -72,14 +72,13 @@ final class MarkerChecker {
 
   /** Leaves a search that exceeds {@link #MAX_SCAN_NANOS} to the driver's listing. */
   private void requireParts(String location) {
-    Content content =
+    boolean found =
         CompletableFuture.supplyAsync(
-                () -> calls.runCall(location, () -> classifyParts(location)),
-                Thread::startVirtualThread)
+                () -> calls.runCall(location, () -> hasParts(location)), Thread::startVirtualThread)
             .orTimeout(MAX_SCAN_NANOS, TimeUnit.NANOSECONDS)
-            .exceptionally(_ -> Content.PARTS)
+            .exceptionally(_ -> true)
             .join();
-    if (content == Content.NO_PARTS) {
+    if (!found) {
       throw SuccessMarker.createMissingParts(location);
     }
   }
@@ -109,14 +108,23 @@ final class MarkerChecker {
   }
 
   private Content classifyParts(String location) {
+    if (!hasParts(location)) {
+      return Content.NO_PARTS;
+    }
     try {
-      return inputs.listFiles(location, MAX_LISTING_BYTES).stream()
-              .anyMatch(file -> file.sizeBytes() > 0)
-          ? Content.PARTS
-          : Content.EMPTY_PARTS;
+      return inputs.hasData(location) ? Content.PARTS : Content.EMPTY_PARTS;
+    } catch (WinnowException _) {
+      // The driver's listing reports the failure.
+      return Content.PARTS;
+    }
+  }
+
+  private boolean hasParts(String location) {
+    try {
+      return !inputs.listFiles(location, MAX_LISTING_BYTES).isEmpty();
     } catch (WinnowException failure) {
       // Otherwise the parts exceed MAX_LISTING_BYTES, or the driver's listing reports the failure.
-      return failure.getCode() == ErrorCode.INPUT_NOT_FOUND ? Content.NO_PARTS : Content.PARTS;
+      return failure.getCode() != ErrorCode.INPUT_NOT_FOUND;
     }
   }
 

@@ -163,6 +163,28 @@ class MergedListingTest {
   }
 
   @Test
+  void comparesTheMarkersWithTheSubmissionIfAllPartsAreEmpty() {
+    input.emptyPartAddresses.addAll(cluster.addresses);
+    input.versionByAddress = _ -> Long.toString(-Duration.ofDays(1).toNanos(), Character.MAX_RADIX);
+    input.inputWait = Duration.ofHours(1);
+    Set<Long> minMarkerTimes = new LinkedHashSet<>();
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.ListInput work
+              && work.minMarkerMillis() != null
+              && work.minMarkerMillis() > -Duration.ofDays(1).toMillis()) {
+            minMarkerTimes.add(work.minMarkerMillis());
+            input.unmarkedAddresses.addAll(cluster.addresses);
+          }
+        };
+    cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
+
+    assertThat(loop.runUntil(this::hasResumedWait, 60_000)).isTrue();
+    JobEntry job = cluster.catalog.getJobs().iterator().next();
+    assertThat(minMarkerTimes).containsExactly(job.submission().time().wallMillis() - 3_600_000);
+  }
+
+  @Test
   void passesTheClientsChangeTimesToTheListing() {
     input = new SimulatedInput(cluster, SimulatedInput.Location.CLIENT, 1000, 1);
     Set<Long> sums = new LinkedHashSet<>();

@@ -67,6 +67,27 @@ class MarkerCheckerTest {
         .isEqualTo(stores.listFiles(request.location()));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/*/part-*.csv"})
+  void reportsWhetherAnyOfManyPartsHasData(String glob) throws IOException {
+    var checker =
+        new MarkerChecker(
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+    var request = new TaskMessage.CheckMarker(1, "worker://" + directory + glob, null);
+    Path partition = Files.createDirectory(directory.resolve("day=9"));
+    for (int index = 0; index < 1200; index++) {
+      Files.createFile(partition.resolve("part-%d.csv".formatted(index)));
+    }
+    long markerMillis =
+        Files.writeString(directory.resolve("_SUCCESS"), "{}").toFile().lastModified();
+    assertThat(checker.checkMarker(request))
+        .isEqualTo(new WorkerMarker(Content.EMPTY_PARTS, markerMillis));
+
+    Files.writeString(partition.resolve("part-600.csv"), "1,2\n");
+    assertThat(checker.checkMarker(request))
+        .isEqualTo(new WorkerMarker(Content.PARTS, markerMillis));
+  }
+
   @Test
   void ignoresTheMarkerOfASharedGlobWithoutParts() throws IOException {
     var checker =

@@ -207,7 +207,8 @@ public record JobEntry(
         export == null
             ? null
             : new JobAssignment.Export(describeResult(export.result()), export.uploadsByTable()),
-        driver.stoppedWorkers());
+        driver.stoppedWorkers(),
+        submission.time().wallMillis());
   }
 
   JobEntry withoutRequestId(LogTime time) {

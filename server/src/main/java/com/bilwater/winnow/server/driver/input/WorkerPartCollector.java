@@ -178,6 +178,14 @@ final class WorkerPartCollector {
                 || (task.getFailure() != null
                     && task.getFailure().code() == ErrorCode.INPUT_NOT_FOUND));
     if (calledWorkers.isEmpty() && minMarkerMillis != null) {
+      if (!table.hasData()
+          && pendingTasks.stream().map(CopyComparison::getHolder).noneMatch(workers::isMember)) {
+        // All parts are empty, so only the submission can show that all markers are old.
+        minMarkerMillis =
+            Math.max(
+                minMarkerMillis,
+                context.assignment.submittedAtMillis() - SuccessMarker.MAX_WORKER_SPREAD_MILLIS);
+      }
       requireCurrentMarkers();
     }
     return calledWorkers.isEmpty() && resolveMissingMarkers() ? pendingTasks : null;

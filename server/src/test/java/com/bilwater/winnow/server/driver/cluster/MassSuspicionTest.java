@@ -73,7 +73,8 @@ class MassSuspicionTest {
             JobCounters.ZERO,
             Map.of(),
             null,
-            List.of());
+            List.of(),
+            0);
     return new DriverContext(assignment, environment, DriverSettings.DEFAULTS, () -> {});
   }
 }

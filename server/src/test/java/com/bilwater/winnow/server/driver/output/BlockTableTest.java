@@ -156,7 +156,8 @@ class BlockTableTest {
             JobCounters.ZERO,
             Map.of(),
             null,
-            List.of());
+            List.of(),
+            0);
     return new DriverContext(assignment, environment, DriverSettings.DEFAULTS, () -> {});
   }
 }
