@@ -102,7 +102,8 @@ class StaleExportTest {
               new ObjectOperation.DeleteExtraTables(
                   "own",
                   "own,extra",
-                  List.of(new ObjectOperation.ExtraTable(COMPONENTS, "extra", false))));
+                  List.of(new ObjectOperation.ExtraTable(COMPONENTS, "extra", false)),
+                  Map.of(COMPONENTS, new ObjectUpload("completed", "", ""))));
       ObjectReplacement replacement = new ObjectReplacement(PRIMARY, opener);
 
       server.setFaultSelector(_ -> MockS3Server.Fault.ACCESS_DENIED);
@@ -170,6 +171,7 @@ class StaleExportTest {
             new ObjectOperation.PrepareCompletion(
                 PRIMARY,
                 uploadId,
+                "own",
                 "own",
                 previousEntityTag,
                 false,

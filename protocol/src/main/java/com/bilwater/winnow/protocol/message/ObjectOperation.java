@@ -2,6 +2,7 @@ package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.data.Column;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One step of writing a table to an object. Every step can be repeated. */
@@ -14,7 +15,11 @@ public sealed interface ObjectOperation {
    * Resumes {@code loggedUpload} if possible, and otherwise creates an upload. The summary is an
    * {@link UploadState}.
    */
-  record OpenUpload(String digest, String resultDigests, @Nullable ObjectUpload loggedUpload)
+  record OpenUpload(
+      String primaryLocation,
+      String digest,
+      String resultDigests,
+      @Nullable ObjectUpload loggedUpload)
       implements ObjectOperation {}
 
   /** The upload and the parts that it has. It is null if the object has already been written. */
@@ -54,6 +59,7 @@ public sealed interface ObjectOperation {
       String uploadLocation,
       String uploadId,
       String primaryDigest,
+      String resultDigests,
       String previousEntityTag,
       boolean primaryIsInput,
       List<ExtraTable> extraTables)
@@ -64,14 +70,18 @@ public sealed interface ObjectOperation {
    * replaced again, it aborts the other uploads of the extra tables, and deletes the objects that
    * describe another result. The summary is a {@link MissingTables}.
    */
-  record VerifyResult(String primaryDigest, List<ExtraTable> extraTables)
+  record VerifyResult(String primaryDigest, String resultDigests, List<ExtraTable> extraTables)
       implements ObjectOperation {}
 
   /** The completed extra tables that have to be written again. */
   record MissingTables(List<String> locations) {}
 
   /** Deletes a failed export's extra tables beside another primary table, and never fails. */
-  record DeleteExtraTables(String primaryDigest, String resultDigests, List<ExtraTable> extraTables)
+  record DeleteExtraTables(
+      String primaryDigest,
+      String resultDigests,
+      List<ExtraTable> extraTables,
+      Map<String, ObjectUpload> uploadsByLocation)
       implements ObjectOperation {}
 
   /** Makes the object appear. */

@@ -105,6 +105,11 @@ final class ExportCleaner {
                             ResultTable.formatLocation(output, table.name()),
                             table.digest(),
                             false))
-                .toList()));
+                .toList(),
+            job.getAbandonedUploads().entrySet().stream()
+                .collect(
+                    Collectors.toMap(
+                        entry -> ResultTable.formatLocation(output, entry.getKey()),
+                        Map.Entry::getValue))));
   }
 }

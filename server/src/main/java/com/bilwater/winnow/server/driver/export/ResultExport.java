@@ -6,13 +6,16 @@ import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.output.BlockTable;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +114,9 @@ public final class ResultExport {
                   .orElseGet(
                       () ->
                           new ObjectOperation.VerifyResult(
-                              tables.getFirst().digest(), listExtraTables())));
+                              tables.getFirst().digest(),
+                              TableExport.formatDigests(tables),
+                              listExtraTables())));
     }
     try {
       if (!check.checkFinished()) {
@@ -138,6 +143,7 @@ public final class ResultExport {
         export.getLocation(),
         export.getUploadId(),
         tables.getFirst().digest(),
+        TableExport.formatDigests(tables),
         exports.getFirst().getPreviousEntityTag(),
         isInput(context.assignment.spec(), output),
         listExtraTables());
@@ -152,12 +158,20 @@ public final class ResultExport {
       throw cause;
     }
     if (cleanup == null) {
+      Map<String, ObjectUpload> uploadsByLocation = new HashMap<>();
+      for (TableExport export : exports) {
+        ObjectUpload upload = export.getUpload();
+        if (upload != null) {
+          uploadsByLocation.put(export.getLocation(), upload);
+        }
+      }
       cleanup =
           startOperation(
               new ObjectOperation.DeleteExtraTables(
                   tables.getFirst().digest(),
                   TableExport.formatDigests(tables),
-                  listExtraTables()));
+                  listExtraTables(),
+                  uploadsByLocation));
     }
     if (cleanup.checkFinished()) {
       throw cause;

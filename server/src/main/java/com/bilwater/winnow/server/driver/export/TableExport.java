@@ -120,8 +120,13 @@ public final class TableExport {
     return failure;
   }
 
+  @Nullable ObjectUpload getUpload() {
+    return upload;
+  }
+
+  /** Returns the tag of the object that this export may still replace, or an empty string. */
   String getPreviousEntityTag() {
-    return upload == null ? "" : upload.previousEntityTag();
+    return upload == null || isFinished() ? "" : upload.previousEntityTag();
   }
 
   String getUploadId() {
@@ -203,7 +208,11 @@ public final class TableExport {
     ResultManifest result = requireNonNull(context.assignment.export()).result().manifest();
     startOperation(
         Step.OPEN,
-        new ObjectOperation.OpenUpload(table.digest(), formatDigests(result.tables()), upload));
+        new ObjectOperation.OpenUpload(
+            requireNonNull(context.assignment.spec().output()),
+            table.digest(),
+            formatDigests(result.tables()),
+            upload));
   }
 
   private void resumeUpload(UploadState state) {

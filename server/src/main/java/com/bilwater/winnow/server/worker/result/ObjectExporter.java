@@ -31,6 +31,7 @@ public final class ObjectExporter {
   private static final int READ_BUFFER_BYTES = 1 << 20;
 
   private final String location;
+  private final Function<String, S3ObjectWriter> objectOpener;
   private final S3ObjectWriter writer;
   private final ObjectReplacement replacement;
   private final ReadSession session;
@@ -45,6 +46,7 @@ public final class ObjectExporter {
       TaskMemory memory,
       long bufferedRecords) {
     this.location = location;
+    this.objectOpener = objectOpener;
     writer = objectOpener.apply(location);
     replacement = new ObjectReplacement(location, objectOpener);
     this.session = session;
@@ -112,7 +114,7 @@ public final class ObjectExporter {
     if (logged != null) {
       boolean replaced =
           !object.entityTag().isEmpty() && !object.entityTag().equals(logged.previousEntityTag());
-      if (object.digest().equals(open.digest()) && (replaced || parts.isEmpty())) {
+      if (isCompleted(open, object, replaced) && (replaced || parts.isEmpty())) {
         parts.ifPresent(_ -> abortUpload(logged));
         return new UploadState(null, List.of());
       }
@@ -124,8 +126,22 @@ public final class ObjectExporter {
       }
     }
     return new UploadState(
-        new ObjectUpload(createUpload(open.digest(), open.resultDigests()), object.entityTag()),
+        new ObjectUpload(
+            createUpload(open.digest(), open.resultDigests()), object.entityTag(), object.digest()),
         List.of());
+  }
+
+  /** A replaced extra table counts beside its own primary object: VerifyResult restores it. */
+  private boolean isCompleted(
+      ObjectOperation.OpenUpload open, StoredObject object, boolean replaced) {
+    if (location.equals(open.primaryLocation())) {
+      return ObjectReplacement.isPrimaryOf(object, open.resultDigests());
+    }
+    return object.digest().equals(open.digest())
+        || (replaced
+            && new ObjectReplacement(open.primaryLocation(), objectOpener)
+                .findOwnPrimary(open.resultDigests())
+                .isPresent());
   }
 
   /** Formats the part twice, because the cap may not allow buffering its 5 MiB or more. */

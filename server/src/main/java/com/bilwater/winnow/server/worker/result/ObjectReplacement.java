@@ -11,6 +11,7 @@ import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.ObjectOperation.ExtraTable;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
@@ -90,7 +91,7 @@ public final class ObjectReplacement {
     S3ObjectWriter writer = objectOpener.apply(primaryLocation);
     Optional<StoredObject> primary = writer.findObject();
     if (primary.isPresent()
-        && !primary.get().digest().equals(work.primaryDigest())
+        && !isPrimaryOf(primary.get(), work.resultDigests())
         && !primary.get().entityTag().equals(work.previousEntityTag())) {
       throw writer.createChangeFailure();
     }
@@ -99,7 +100,7 @@ public final class ObjectReplacement {
 
   /** Returns the locations of the extra tables that have been deleted or replaced. */
   List<String> verifyResult(ObjectOperation.VerifyResult work) {
-    Optional<StoredObject> primary = findTable(primaryLocation, work.primaryDigest());
+    Optional<StoredObject> primary = findOwnPrimary(work.resultDigests());
     if (primary.isEmpty()) {
       return List.of();
     }
@@ -113,9 +114,7 @@ public final class ObjectReplacement {
       }
     }
     if (!missingLocations.isEmpty()) {
-      return findTable(primaryLocation, work.primaryDigest()).isPresent()
-          ? missingLocations
-          : List.of();
+      return findOwnPrimary(work.resultDigests()).isPresent() ? missingLocations : List.of();
     }
     deleteObsoleteObjects(
         work.primaryDigest(),
@@ -124,6 +123,20 @@ public final class ObjectReplacement {
         object -> !object.resultDigests().startsWith(work.primaryDigest()),
         () -> isUnchanged(primaryLocation, primary.get()));
     return List.of();
+  }
+
+  /** Results with equal primary tables may differ. Release 2.0.0 wrote only the table's digest. */
+  static boolean isPrimaryOf(StoredObject object, String resultDigests) {
+    return !object.digest().isEmpty()
+        && resultDigests.startsWith(object.digest())
+        && (object.resultDigests().isEmpty() || object.resultDigests().equals(resultDigests));
+  }
+
+  Optional<StoredObject> findOwnPrimary(String resultDigests) {
+    return objectOpener
+        .apply(primaryLocation)
+        .findObject()
+        .filter(object -> isPrimaryOf(object, resultDigests));
   }
 
   private Optional<StoredObject> findTable(String location, String digest) {
@@ -202,20 +215,51 @@ public final class ObjectReplacement {
     }
   }
 
-  /** Deletes a failed export's extra tables if they are beside another result's primary table. */
+  /** Deletes a failed export's extra tables unless a primary object may need them. */
   void deleteExtraTables(ObjectOperation.DeleteExtraTables work) {
-    Optional<StoredObject> primary = objectOpener.apply(primaryLocation).findObject();
-    if (primary.isEmpty() || primary.get().digest().equals(work.primaryDigest())) {
+    S3ObjectWriter writer = objectOpener.apply(primaryLocation);
+    Optional<StoredObject> primary = writer.findObject();
+    if (primary.isPresent() && isPrimaryOf(primary.get(), work.resultDigests())) {
       return;
     }
-    BooleanSupplier primaryUnchanged = () -> isUnchanged(primaryLocation, primary.get());
+    // The uploads are listed first, so that the object shows a completion that ended one.
+    BooleanSupplier stillRequired =
+        () ->
+            (primary.isPresent() || !mayHaveOpenUpload(writer))
+                && writer.findObject().equals(primary);
+    String requiredDigests = primary.map(StoredObject::resultDigests).orElse("");
     for (ExtraTable table : work.extraTables()) {
-      findPermittedObject(table.location())
-          .filter(object -> object.digest().equals(table.digest()))
-          .filter(object -> object.resultDigests().equals(work.resultDigests()))
-          // The other result may have an equal table.
-          .filter(object -> !primary.get().resultDigests().contains(object.digest()))
-          .ifPresent(object -> deleteObsoleteObject(table.location(), object, primaryUnchanged));
+      StoredObject object = findPermittedObject(table.location()).orElse(null);
+      if (object == null || !object.digest().equals(table.digest())) {
+        continue;
+      }
+      ObjectUpload upload = work.uploadsByLocation().get(table.location());
+      boolean changed = upload != null && hasChangedContent(object, upload);
+      boolean owned =
+          object.resultDigests().isEmpty()
+              ? changed
+              : object.resultDigests().equals(work.resultDigests());
+      // The other result may have an equal table.
+      boolean required =
+          requiredDigests.isEmpty() ? !changed : requiredDigests.contains(object.digest());
+      if (owned && !required) {
+        deleteObsoleteObject(table.location(), object, stillRequired);
+      }
+    }
+  }
+
+  /** Compares {@code object} with the one that existed when {@code upload} began. */
+  private static boolean hasChangedContent(StoredObject object, ObjectUpload upload) {
+    return !object.entityTag().equals(upload.previousEntityTag())
+        && !object.digest().equals(upload.previousDigest());
+  }
+
+  private static boolean mayHaveOpenUpload(S3ObjectWriter writer) {
+    try {
+      return !writer.listUploadIds().isEmpty();
+    } catch (WinnowException e) {
+      requireDeniedAccess(e);
+      return true;
     }
   }
 

@@ -1,0 +1,169 @@
+package com.bilwater.winnow.bench.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.formats.source.Payload;
+import com.bilwater.winnow.formats.source.S3ObjectWriter;
+import com.bilwater.winnow.formats.source.S3OutputStore;
+import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.ObjectOperation.ExtraTable;
+import com.bilwater.winnow.protocol.message.ObjectOperation.MissingTables;
+import com.bilwater.winnow.protocol.message.ObjectOperation.UploadState;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.server.worker.result.ObjectExporter;
+import com.bilwater.winnow.server.worker.result.ObjectReplacement;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An export of the tables "forest" and "extra" meets the objects of other results. */
+class ExportOwnershipTest {
+  private static final String PRIMARY = "s3://bucket/forest.csv";
+  private static final String COMPONENTS = "s3://bucket/forest.components.csv";
+  private static final String RESULT_DIGESTS = "forest,extra";
+
+  private MockS3Server server;
+  private S3OutputStore store;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = new MockS3Server();
+    store = new S3OutputStore(List.of("s3://"), server.getEnvironment());
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void equalPrimaryTableOfAnotherResultIsAReplacement() {
+    ObjectUpload upload = openUpload(PRIMARY, "forest", "forest", null);
+    writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    writeTable(PRIMARY, "forest", RESULT_DIGESTS);
+    var preparation =
+        new ObjectOperation.PrepareCompletion(
+            PRIMARY,
+            upload.uploadId(),
+            "forest",
+            "forest",
+            "",
+            false,
+            List.of(new ExtraTable(COMPONENTS, null, false)));
+
+    assertThatThrownBy(() -> executeOperation(PRIMARY, preparation))
+        .hasMessageContaining("Another writer");
+    assertThatThrownBy(() -> openUpload(PRIMARY, "forest", "forest", upload))
+        .hasMessageContaining("Another writer");
+    assertThat(openObject(COMPONENTS).findObject()).isPresent();
+  }
+
+  @Test
+  void verificationRestoresNoTableBesideAnEqualPrimaryTableOfAnotherResult() {
+    writeTable(COMPONENTS, "other", "forest,other");
+    writeTable(PRIMARY, "forest", "forest,other");
+
+    assertThat(listMissingTables()).isEmpty();
+  }
+
+  @Test
+  void resumedExportRestoresAReplacedTableOnlyIfItOwnsThePrimaryObject() {
+    ObjectUpload upload = writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    writeTable(COMPONENTS, "other", "second,other");
+    assertThatThrownBy(() -> openUpload(COMPONENTS, "extra", RESULT_DIGESTS, upload))
+        .hasMessageContaining("Another writer");
+
+    writeTable(PRIMARY, "forest", RESULT_DIGESTS);
+
+    assertThat(openUpload(COMPONENTS, "extra", RESULT_DIGESTS, upload)).isNull();
+    assertThat(listMissingTables()).containsExactly(COMPONENTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"extra, false", "other, false", "extra, true", "other, true"})
+  void cleanupBesideAPrimaryObjectOfRelease2DeletesOnlyAChangedTable(
+      String previousDigest, boolean startedByRelease2) {
+    writeTable(COMPONENTS, previousDigest, "");
+    writeTable(PRIMARY, "old", "");
+    ObjectUpload upload = writeTable(COMPONENTS, "extra", startedByRelease2 ? "" : RESULT_DIGESTS);
+
+    cleanUpExport(
+        startedByRelease2
+            ? new ObjectUpload(upload.uploadId(), upload.previousEntityTag(), null)
+            // With server-side encryption, equal content has different entity tags.
+            : new ObjectUpload(upload.uploadId(), "encrypted", upload.previousDigest()));
+
+    assertThat(openObject(COMPONENTS).findObject().isPresent())
+        .isEqualTo(previousDigest.equals("extra"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cleanupWithoutAPrimaryObjectKeepsTheTableOnlyForAnOpenUpload(boolean uploadOpen) {
+    ObjectUpload upload = writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    if (uploadOpen) {
+      openUpload(PRIMARY, "forest", RESULT_DIGESTS, null);
+    }
+
+    cleanUpExport(upload);
+
+    assertThat(openObject(COMPONENTS).findObject().isPresent()).isEqualTo(uploadOpen);
+  }
+
+  private void cleanUpExport(ObjectUpload upload) {
+    var deletion =
+        new ObjectOperation.DeleteExtraTables(
+            "forest",
+            RESULT_DIGESTS,
+            List.of(new ExtraTable(COMPONENTS, "extra", false)),
+            Map.of(COMPONENTS, upload));
+    new ObjectReplacement(PRIMARY, this::openObject)
+        .cleanUpExport(
+            new TaskMessage.CleanUpExport(PRIMARY, Map.of("components", upload), deletion));
+  }
+
+  private List<String> listMissingTables() {
+    var verification =
+        new ObjectOperation.VerifyResult(
+            "forest", RESULT_DIGESTS, List.of(new ExtraTable(COMPONENTS, "extra", true)));
+    return RecordCodec.decode(MissingTables.class, executeOperation(PRIMARY, verification))
+        .locations();
+  }
+
+  private ObjectUpload writeTable(String location, String digest, String resultDigests) {
+    ObjectUpload upload = openUpload(location, digest, resultDigests, null);
+    S3ObjectWriter writer = openObject(location);
+    writer.uploadPart(
+        upload.uploadId(),
+        1,
+        Payload.measureContent(sink -> sink.write(digest.getBytes(StandardCharsets.UTF_8))));
+    writer.completeUpload(
+        upload.uploadId(), new long[] {digest.length()}, upload.previousEntityTag());
+    return upload;
+  }
+
+  private ObjectUpload openUpload(
+      String location, String digest, String resultDigests, ObjectUpload loggedUpload) {
+    var operation = new ObjectOperation.OpenUpload(PRIMARY, digest, resultDigests, loggedUpload);
+    return RecordCodec.decode(UploadState.class, executeOperation(location, operation)).upload();
+  }
+
+  private byte[] executeOperation(String location, ObjectOperation operation) {
+    return new ObjectExporter(location, this::openObject, null, null, 0)
+        .executeOperation(operation);
+  }
+
+  private S3ObjectWriter openObject(String location) {
+    return store.openObject(location, () -> {});
+  }
+}
