@@ -234,19 +234,20 @@ public final class S3ObjectWriter {
         expectedStatuses);
   }
 
-  /** Returns up to 1,000 open uploads of this key, or none if the server cannot list them. */
-  public List<String> listUploadIds() {
+  /** Returns up to 1,000 open uploads of this key, or nothing if the server cannot list them. */
+  public Optional<List<String>> listUploadIds() {
     S3Request request =
         new S3Request("GET", "", Map.of("uploads", "", "prefix", location.key()), Map.of(), null);
     return runWithRetries(
         client -> {
           Response response = sendRequest(client, request, Set.of(NOT_IMPLEMENTED));
           return response.status() == NOT_IMPLEMENTED
-              ? List.of()
-              : response.parseBody().childrenWithName("Upload").stream()
-                  .filter(upload -> upload.content("Key").equals(location.key()))
-                  .map(upload -> upload.content("UploadId"))
-                  .toList();
+              ? Optional.empty()
+              : Optional.of(
+                  response.parseBody().childrenWithName("Upload").stream()
+                      .filter(upload -> upload.content("Key").equals(location.key()))
+                      .map(upload -> upload.content("UploadId"))
+                      .toList());
         });
   }
 

@@ -76,7 +76,7 @@ public sealed interface ObjectOperation {
   /** The completed extra tables that have to be written again. */
   record MissingTables(List<String> locations) {}
 
-  /** Deletes a failed export's extra tables beside another primary table, and never fails. */
+  /** Deletes a failed export's extra tables that no primary table needs, and never fails. */
   record DeleteExtraTables(
       String primaryDigest,
       String resultDigests,

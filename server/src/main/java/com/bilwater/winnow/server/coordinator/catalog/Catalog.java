@@ -150,6 +150,8 @@ public final class Catalog {
           updateJob(lease.jobId(), job -> JobTransitions.startRepair(job, lease));
       case CatalogRecord.FinishRepair finish ->
           updateJob(finish.lease().jobId(), job -> JobTransitions.finishRepair(job, finish, time));
+      case CatalogRecord.RetainUploads(long jobId) ->
+          updateJob(jobId, JobTransitions::retainUploads);
       case CatalogRecord.FinishExportCleanup(long jobId) ->
           updateJob(jobId, JobTransitions::finishExportCleanup);
       case CatalogRecord.AnnounceHealthChange(String message) ->
@@ -194,6 +196,9 @@ public final class Catalog {
               "The catalog was recovered from a state in which this job was unfinished; submit it"
                   + " again");
       for (long jobId : List.copyOf(jobs.keySet())) {
+        if (resumption.history() != null) {
+          updateJob(jobId, JobTransitions::retainUploads);
+        }
         updateJob(jobId, job -> JobTransitions.endJob(job, reason, time));
       }
     }

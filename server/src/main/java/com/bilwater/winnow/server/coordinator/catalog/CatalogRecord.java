@@ -163,4 +163,7 @@ public sealed interface CatalogRecord {
 
   /** Forgets the uploads of a failed job, after a worker has cleaned up its export. */
   record FinishExportCleanup(long jobId) implements CatalogRecord {}
+
+  /** Makes an export that release 2.0.0 began keep its uploads if it fails. */
+  record RetainUploads(long jobId) implements CatalogRecord {}
 }

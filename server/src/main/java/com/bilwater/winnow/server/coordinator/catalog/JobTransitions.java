@@ -368,6 +368,13 @@ final class JobTransitions {
         .withStateEvent(time, "The result is written to " + job.submission().spec().output());
   }
 
+  static JobEntry retainUploads(JobEntry job) {
+    JobEntry.Export export = job.export();
+    return export == null
+        ? job
+        : job.withExport(new JobEntry.Export(export.result(), export.uploadsByTable(), true));
+  }
+
   static JobEntry finishExportCleanup(JobEntry job) {
     Outcome outcome = job.outcome();
     return outcome == null

@@ -50,6 +50,10 @@ final class ExportCleaner {
   void checkJobs() {
     statesByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
     for (JobEntry job : catalog.getJobs()) {
+      JobEntry.Export export = job.export();
+      if (export != null && !export.retainedOnFailure() && !export.uploadsByTable().isEmpty()) {
+        appender.proposeRecord(new CatalogRecord.RetainUploads(job.id()));
+      }
       if (!job.getAbandonedUploads().isEmpty() && pendingCallCount < MAX_CONCURRENT_CALLS) {
         RetryState state = statesByJobId.computeIfAbsent(job.id(), _ -> new RetryState());
         if (environment.getTimeMillis() >= state.nextAttemptMillis) {

@@ -152,7 +152,7 @@ public final class ObjectReplacement {
   private void abortUploads(String location) {
     S3ObjectWriter writer = objectOpener.apply(location);
     try {
-      writer.listUploadIds().forEach(writer::abortUpload);
+      writer.listUploadIds().orElse(List.of()).forEach(writer::abortUpload);
     } catch (WinnowException e) {
       requireDeniedAccess(e);
       LOG.warn(
@@ -256,7 +256,7 @@ public final class ObjectReplacement {
 
   private static boolean mayHaveOpenUpload(S3ObjectWriter writer) {
     try {
-      return !writer.listUploadIds().isEmpty();
+      return writer.listUploadIds().map(uploadIds -> !uploadIds.isEmpty()).orElse(true);
     } catch (WinnowException e) {
       requireDeniedAccess(e);
       return true;

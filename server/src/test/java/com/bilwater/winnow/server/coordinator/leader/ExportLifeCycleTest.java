@@ -16,13 +16,17 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog's states between the publication of a job with an output and its end. */
 class ExportLifeCycleTest {
@@ -161,9 +165,30 @@ class ExportLifeCycleTest {
   }
 
   @Test
-  void retriesTheCleanupOfAnInterruptedExportUntilItSucceeds() throws IOException {
+  void restoreOfABackupOfRelease2KeepsTheUploadsForTheCleanup() {
     cluster.sendAcknowledged(
-        new CatalogMessage.RecordUpload(cluster.getLease(jobId), "result", UPLOAD));
+        new CatalogMessage.RecordUpload(cluster.getLease(jobId), "result", UPLOAD, false));
+    assertThat(cluster.catalog.getJob(jobId).export().retainedOnFailure()).isFalse();
+
+    cluster.catalog.applyRecord(
+        new CatalogRecord.ResumeCatalog(
+            List.of(1L),
+            CatalogRecord.ResumeCatalog.Cause.RECOVERY,
+            jobId,
+            new CatalogHistory.Update(0, 0, List.of(), 0)),
+        new LogTime(2_000, 2_000));
+
+    assertEquals(Map.of("result", UPLOAD), cluster.catalog.getJob(jobId).getAbandonedUploads());
+  }
+
+  /** The records of release 2.0.0 have {@code retainedOnFailure} false. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void retriesTheCleanupOfAnInterruptedExportUntilItSucceeds(boolean retainedOnFailure)
+      throws IOException {
+    cluster.sendAcknowledged(
+        new CatalogMessage.RecordUpload(
+            cluster.getLease(jobId), "result", UPLOAD, retainedOnFailure));
     cluster.advanceTime(1_000);
     assertThat(cluster.cleanupRequests).isEmpty();
     cluster.cleanupReply = new Message.Failure(new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected"));
