@@ -57,7 +57,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | bug 187 | Successor drivers and repairs miss unreadable files | shown and fixed as bug 187 | RepairCapTest and BlockTableTest, run; no real cluster for these two paths |
 | bug 197 | A repair of a finished result ignores a stopped worker's uncollected input after 30 s | fixed with bug 197, if the driver saw the worker stop | Run in the leader harness only: `RepairCapTest` |
 | bug 196 | An aborted writer's incomplete file is not charged if its unlink fails | shown and fixed as bug 255 | Run in the storage tests only |
-| bug 184 | `unreadableIds` includes files that are confirmed absent, so a deleted last replica may block its worker's drain | not tried | Read |
+| bug 184 | A deleted last replica may block its worker's drain | shown and fixed as bug 223 | run |
 | fix of 184 | A deleted last replica blocks a drain and is never RESULT_LOST | drain shown and fixed as bug 223; missing RESULT_LOST refuted | Run on real processes: DRAINING after 100 s if the worker holds another result; RESULT_LOST appeared after 30 s |
 | fix of 188 | "absent or corrupt" for intact files after a coordinator restart | shown and fixed as bug 219 | Run on real processes; it also occurred without the restart |
 | fix of 187 | A tight cap with transient read errors stalls a job | refuted for the case tried | Run on real processes, once each: 7 machines of 1 worker, fraction 0.86, 4 s of EIO on 3, 5 and 7 of them; SUCCEEDED in 11, 16 and 21 s (4 s without faults), equal digests |
@@ -69,7 +69,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | review | A new algorithm version that refuses the stored limits fails the job | shown and fixed as bug 173 | Run in the simulation only: AlgorithmUpgradeTest |
 | inputs, minor | A zstd file that starts with another skippable frame is refused | shown and fixed as bug 200 | run on a cluster, before and after |
 | inputs, minor | gzip with trailing zero padding is refused | shown; unchanged | run: a clear INPUT_MALFORMED. Zeros may also be a lost last member, so accepting them could drop rows |
-| inputs, minor | A Parquet page whose last bit-packed group is unpadded is refused | not tried | a refusal, not a wrong answer |
+| inputs, minor | A Parquet page whose last bit-packed group is unpadded is refused | shown and fixed as bug 257 | run, on fastparquet with its padding removed; affected releases of fastparquet, Polars and parquet-go known only from their trackers |
 | inputs, minor | `--header=true` drops the first row below `# x,y` | shown and fixed as bug 35 | run: inputs/guessed_layouts |
 | inputs, minor | Parts with `# x,y` and `# y,x` are read by position | shown and fixed as bug 35 | run: same script |
 | inputs, minor | A header in a later part becomes vertices | shown and fixed as bug 35 | run: same script |
@@ -125,14 +125,14 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | clients leads | Read-back of ids that need CSV quoting | refuted | run: 10 such ids; the forest of the forest has the same bytes |
 | clients leads | Exports with 3 coordinators | refuted | run: S3OutputIT, which kills the leader |
 | clients leads | Exports under a tight cap; Object Lock | not tried | |
-| page, end | TLS, rotation, proxy, S3 locations on the page | not tried | |
+| page, end | TLS, rotation, proxy, S3 locations on the page | refuted; S3 locations not tried | run: eight TLS rotations behind nginx |
 | security leads | An output equal to an output root is accepted, then fails | shown and fixed as bug 157 | run, before and after |
 | security leads | Columns named center or point_count | fixed as bug 78 | run: its script |
 | security leads | C1 controls reach the coordinator's log | shown and fixed as bug 158 | run, before and after; no test |
 | security leads | Block files are world-readable; /openapi.json needs no token | not tried | minor. Seen: a local cluster's root is 700, and the unit has UMask=0077 |
 | security leads | A Java client keeps a TLS session after step 6 | shown and fixed as bug 194 | run: real submit, before and after |
 | security leads | credentials check exits with 0 for a paused node | shown; unchanged | run: it prints "worker-0 is down" and "3 of 4", exit 0. It cannot tell paused from dead, and failing would block a rotation while a machine is dead. See bug 177 for the consequence |
-| review | A batch that loses the lock still declares its jobs; --retention=0 exits with 1 | not tried | minor; the first is so by reading |
+| review | A batch that loses the lock still declares its jobs; --retention=0 exits with 1 | the first not tried; the second shown and fixed as bug 228 | minor; the first is so by reading |
 | cause 6 | A job that 2.0.0 accepted near its memory limit fails after the upgrade | refuted | Run: a forest with 85,974,784 of 85,983,232 bytes of task memory succeeded after the upgrade, without a new plan |
 | sibling of 61 | 10 restarts of a task's worker fail the task (`RetryPolicy`) | not shown | Run in the simulation only: 15 immediate restarts did not fail the job. The code path exists (read) |
 | sibling of 62 | A manifest's third replica on a full disk stalls a commit | covered by the fix of 62 | Run in the simulation: `publishesTwoReplicasWhileTheThirdDiskIsFull` with stored manifests |
@@ -171,3 +171,28 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | K6 | A result is published on 2 machines or in one rack | shown and fixed as bugs 172 (publication and repair beside a degraded machine) and 217 (no move to a second rack while a path is broken); a brief publication in one rack under a cap is shown and unchanged | Run on real processes before and after, and in `DegradedPublicationTest`, `DegradedRepairTest`, `RackSpreadTest`. On racks of 6 and 1, 10 of 10 capped jobs published in one rack and were moved within 0.3 s; 0 of 14 on racks of 4 and 4. journal/bug-217-rack-move-beside-cut.md |
 | K23 | `InputMonitorTest` was weakened | shown and tightened | Run. The drain and the failover's deadline were not tried |
 | K27 | Tests were weakened | shown; tightened except `LargeLoadTest` | Runs and mutations; journal/test-review.md |
+| journal of bug 164 | The wrong catalog fills the disk, deletes equal ids, or is recovered | all three shown and fixed as bug 164 | run: real 2.0.0 catalogs; results were lost before, and are intact now |
+| journal of bug 15 | The fifth coordinator returns silently with commits that no worker saw | shown and fixed as bug 15; until it returns, the loss cannot be detected | run: five real coordinators stop with the remedy, and the archive restores the job |
+| review | With staggered late mounts the first coordinator stays down | shown and fixed as bug 267 | run: real processes under the restart rule of the systemd unit |
+| review | A remount with another device number exits the node | not tried; left | only read: the exit is documented, and systemd restarts the node |
+| review | A new leader has no rollback evidence for up to 2 s | shown and fixed as bug 272 | run: 53 submissions passed before, 0 in three runs now |
+| sibling of 273 | the mean binding is too short for a matching | shown and fixed as bug 273 | unit test, run |
+| sibling of 273 | a long component label exceeds the plan | shown, open (bug 273) | unit test, expected to fail |
+| sibling of 274 | an acceptance and rounds exceed one entry | fixed as bug 274 | only read |
+| sibling of 274 | incompressible column names fit the acceptance, but not the publication alone | not tried | |
+| sibling of 282 | forests plan unpacked ids | shown and fixed as bug 282 | unit test, run |
+| journal of bug 225 | A stall within a large footer holds the MetadataPermit | shown and fixed as bug 240 | run for S3; the hung mount only as a unit test |
+| journal of bug 171 | Parquet loads hold task memory for about 60 s when S3 hangs | unchanged; a bounded delay, no entry of PROMISES.md found that it breaks | only read; stated in docs/workers.md |
+| inputs tester | Shuffled DECIMAL(20,0) row numbers in Parquet become a coordinate | shown and fixed as bug 298 | run on a cluster before and after |
+| inputs tester | Ascending ids after a first part of under ten rows become a coordinate | shown and fixed as bug 298, unless the largest part is that short too | run on a cluster before and after; the remainder only read |
+| inputs tester | One 1e-200 coordinate fails a job with an initial center at 1e30 | shown and fixed as bug 299 | run on a cluster before and after |
+| answers tester | A day-old empty worker:// part with its old marker ends --wait-for-input | shown and fixed as bug 266 | Run: 0 or 1,000 of 3,000 rows before, 3,000 after. Old parts with rows beside an old marker still end the wait (run; W46). So do empty parts on shared storage (read; W40, W46) |
+| report of bug 247 | An old marker also refuses a waiting glob on S3 | shown and fixed as bug 247 | Run on MinIO: 2.0.0 refuses, the fix succeeds |
+| review | A reload accepts an expired certificate | shown and fixed as bug 227 | run |
+| promises tester | Frequent restarts postpone the scrub for ever | refuted | read: every start verifies all pages in the background |
+| history tester | Java's `getJob` gives `JOB_NOT_FOUND` after another client detaches the job | not tried | read: true for the client that submitted it; a new client reads the job |
+| outputs tester | `result` overwrites its job's former input once the input's link has been switched | not tried | the cluster records the input's path, not its targets |
+| tester of bug 264 | A stale driver opens an upload after `RESULT_LOST` | seen twice; eight targeted runs did not repeat it | run; billed parts only |
+| tester of bug 260 | A restore of a backup from before an export cleans up nothing | not tried | read: that backup has no upload id |
+| tester of bug 250 | With coordinator restarts every 10 s, a job without workers stays LOADING | seen for 240 s; not investigated | run twice |
+| tester of bug 263 | An empty mount at `blocks` accepts new replicas | not tried | read; an undocumented layout |
