@@ -323,13 +323,13 @@ public final class WorkerNode implements AutoCloseable {
                 catalogPosition.getCatalogId(),
                 catalogPosition.getVersion(),
                 directoryId,
-                getUnboundFiles()),
+                getUnconfirmedFiles()),
         reporter);
   }
 
-  /** Returns the sampled files of earlier releases, until the directory is bound to a catalog. */
-  private List<BlockFileSample> getUnboundFiles() {
-    return catalogPosition.getCatalogId() == 0 && catalogPosition.getVersion() == 0
+  /** Returns the sampled files of earlier releases that the leader must check. */
+  private List<BlockFileSample> getUnconfirmedFiles() {
+    return !legacyFiles.isEmpty() && catalogPosition.requiresLegacyCheck()
         ? legacyFiles
         : List.of();
   }
@@ -383,7 +383,7 @@ public final class WorkerNode implements AutoCloseable {
           if ((message instanceof BlockMessage.ReadPages
                   || message instanceof BlockMessage.GetRawBlock)
               && !membership.hasRegistered()
-              && !getUnboundFiles().isEmpty()) {
+              && !getUnconfirmedFiles().isEmpty()) {
             throw new IOException("No leader has checked the blocks of worker " + workerInfo.id());
           }
           yield storage.handleRequest(message, body);

@@ -87,6 +87,19 @@ class BlockQuarantineTest extends StorageFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A leader clock that was behind looks like an earlier job of another catalog",
+      withExceptions = AssertionError.class)
+  void deletesTheFileOfAResultIfTheLeaderClockWasBehind() throws IOException {
+    confirmTags(-3_100, -2_900);
+    retireJob(block.blockId());
+
+    retireJob();
+
+    assertThat(holder.getStorage().getStoredBytes()).isZero();
+  }
+
+  @Test
   void evictsTheFileForAWriteThatNeedsItsSpace() throws IOException {
     confirmTags(-100, 100);
     retireJob();

@@ -9,6 +9,7 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.node.DataDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -30,11 +31,16 @@ final class LegacyDirectoryCheck {
     List<BlockFileSample> files = registration.legacyFiles();
     if (files == null
         || files.isEmpty()
+        || catalog.getVersions().isAssigned(registration.catalogVersion())
         || files.stream().anyMatch(file -> isOriginalReplica(catalog, file))) {
       return;
     }
     WorkerEntry previous = catalog.getWorkers().findWorker(registration.worker().id());
     long previousId = previous == null ? 0 : previous.registration().directoryId();
+    // After a recovery, an unassigned version may be a lost one, or one of another catalog.
+    if (registration.catalogVersion() != 0 && previousId == registration.directoryId()) {
+      return;
+    }
     Optional<String> conflict =
         previousId != 0 && previousId != registration.directoryId()
             ? Optional.of("the worker has used another directory since the upgrade")
@@ -46,8 +52,12 @@ final class LegacyDirectoryCheck {
     if (conflict.isPresent()) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
-          "Data directory %s of worker %s seems to be of another catalog from before release 3.0.0: %s. Start the worker on its own data, or on an empty directory. If this is its own data, stop it, and copy the file catalog-id there from another worker"
-              .formatted(registration.dataDirectory(), registration.worker().id(), conflict.get()));
+          "Data directory %s of worker %s seems to be of another catalog from before release 3.0.0: %s. Start the worker on its own data, or on an empty directory. If this is its own data, create an empty file named %s in that directory"
+              .formatted(
+                  registration.dataDirectory(),
+                  registration.worker().id(),
+                  conflict.get(),
+                  DataDirectory.CONFIRMATION_FILE_NAME));
     }
   }
 
@@ -68,7 +78,9 @@ final class LegacyDirectoryCheck {
     if (file.modifiedMillis() > 0
         && file.modifiedMillis()
             < job.submission().time().wallMillis() - MAX_CLOCK_SKEW.toMillis()) {
-      return Optional.of("a block file of job %d is older than that job".formatted(job.id()));
+      return Optional.of(
+          "a block file of job %d is older than that job, unless the clocks of the worker and the leader differed then"
+              .formatted(job.id()));
     }
     StoredResult result = job.getResult();
     boolean sizeDiffers =

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.membership;
 
 import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -59,6 +60,15 @@ public final class CatalogPositionFile implements AutoCloseable {
 
   public long getVersion() {
     return version;
+  }
+
+  /**
+   * Returns whether a leader must check the files of earlier releases. A version does not exempt
+   * them, because a recovered catalog with id 0 accepts the versions of all others.
+   */
+  public boolean requiresLegacyCheck() {
+    return catalogId == 0
+        && !Files.exists(file.resolveSibling(DataDirectory.CONFIRMATION_FILE_NAME));
   }
 
   /**

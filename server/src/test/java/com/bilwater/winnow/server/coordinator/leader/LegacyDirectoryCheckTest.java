@@ -7,6 +7,8 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.MembershipMessage.RegisterWorker;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +59,66 @@ class LegacyDirectoryCheckTest {
     assertThat(registerDirectory(1, DAY_MILLIS, 0)).isInstanceOf(Message.Failure.class);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A leader clock that was ahead looks like workers on the files of an older catalog",
+      withExceptions = AssertionError.class)
+  void acceptsAllWorkersIfTheLeaderClockWasAheadDuringTheJob() {
+    for (String workerId : List.of("a", "b", "c")) {
+      var _ = registerDirectory(workerId, 1, -DAY_MILLIS, 0, 0);
+    }
+
+    assertThat(registerDirectory(1, -DAY_MILLIS, 0)).isInstanceOf(Message.Ack.class);
+  }
+
+  @Test
+  void rejectsASecondDirectoryThatIsBoundToAnotherCatalogAfterARecovery() {
+    long ownVersion = upgradeAndRecoverCatalog();
+
+    assertThat(registerBoundDirectory(2, ownVersion - 1)).asString().contains("another directory");
+    assertThat(registerBoundDirectory(2, ownVersion + 1_000))
+        .asString()
+        .contains("another directory");
+  }
+
+  @Test
+  void acceptsTheSameDirectoryWithALostVersionAndASecondOneWithAnAssignedVersion() {
+    long ownVersion = upgradeAndRecoverCatalog();
+
+    assertThat(registerBoundDirectory(1, ownVersion + 1_000)).isInstanceOf(Message.Ack.class);
+    assertThat(registerBoundDirectory(2, ownVersion)).isInstanceOf(Message.Ack.class);
+  }
+
+  /** Registers directory 1 before the recovery, and returns the version of the upgrade. */
+  private long upgradeAndRecoverCatalog() {
+    resumeCatalog(ResumeCatalog.Cause.MAJORITY_RESTART);
+    long version = cluster.catalog.getVersions().firstVersion();
+    assertThat(registerDirectory(1, DAY_MILLIS, 0)).isInstanceOf(Message.Ack.class);
+    cluster.wallClockOffsetMillis += DAY_MILLIS;
+    resumeCatalog(ResumeCatalog.Cause.RECOVERY);
+    assertThat(cluster.catalog.getVersions().isLost(version - 1)).isFalse();
+    return version;
+  }
+
+  private void resumeCatalog(ResumeCatalog.Cause cause) {
+    cluster.commitRecord(
+        new ResumeCatalog(List.of(1L), cause, 0, new CatalogHistory.Update(0, 0, List.of(), 0)));
+  }
+
+  private Message registerBoundDirectory(long directoryId, long catalogVersion) {
+    return registerDirectory("a", directoryId, -DAY_MILLIS, 0, catalogVersion);
+  }
+
   private Message registerDirectory(long directoryId, long timeOffsetMillis, long extraBytes) {
+    return registerDirectory("a", directoryId, timeOffsetMillis, extraBytes, 0);
+  }
+
+  private Message registerDirectory(
+      String workerId,
+      long directoryId,
+      long timeOffsetMillis,
+      long extraBytes,
+      long catalogVersion) {
     BlockInfo block = cluster.catalog.getResult(jobId).decodeManifest().blocks().getFirst().block();
     var file =
         new BlockFileSample(
@@ -68,10 +129,10 @@ class LegacyDirectoryCheckTest {
                 block.byteCount() + extraBytes,
                 block.capped()),
             cluster.catalog.getJob(jobId).outcome().time().wallMillis() + timeOffsetMillis);
-    RegisterWorker previous = cluster.catalog.getWorkers().findWorker("a").registration();
+    RegisterWorker previous = cluster.catalog.getWorkers().findWorker(workerId).registration();
     RegisterWorker restarted =
         CoordinatorFixtures.createRegistration(
-            "a", previous.worker().incarnation() + 1, previous.worker().address());
+            workerId, previous.worker().incarnation() + 1, previous.worker().address());
     return cluster.sendRequest(
         new RegisterWorker(
             restarted.worker(),
@@ -81,7 +142,7 @@ class LegacyDirectoryCheckTest {
             previous.dataDirectory(),
             jobId,
             0,
-            0,
+            catalogVersion,
             directoryId,
             List.of(file)));
   }

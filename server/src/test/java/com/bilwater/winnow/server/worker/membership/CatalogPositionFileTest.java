@@ -47,4 +47,28 @@ class CatalogPositionFileTest {
       assertThat(position.getVersion()).isEqualTo(expectedVersion);
     }
   }
+
+  @Test
+  void requiresTheLegacyCheckOfABoundDirectoryUntilItHasACatalogId() throws IOException {
+    try (var position = new CatalogPositionFile(directory)) {
+      position.advanceVersion(7, () -> true);
+      assertThat(position.getVersion()).isEqualTo(7);
+      assertThat(position.requiresLegacyCheck()).isTrue();
+
+      position.writeCatalogId(0x12ab);
+
+      assertThat(position.requiresLegacyCheck()).isFalse();
+    }
+  }
+
+  @Test
+  void skipsTheLegacyCheckOnceAnOperatorConfirmsTheDirectory() throws IOException {
+    try (var position = new CatalogPositionFile(directory)) {
+      assertThat(position.requiresLegacyCheck()).isTrue();
+
+      Files.createFile(directory.resolve("legacy-files-confirmed"));
+
+      assertThat(position.requiresLegacyCheck()).isFalse();
+    }
+  }
 }
