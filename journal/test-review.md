@@ -68,10 +68,10 @@ One clause is weaker: a result is published with 2 replicas if "no third has roo
 **Known issues.** At this review, each of the README's nine items had a test that was expected to fail. In the README's order, they were in `DiskLossTest`, `ContinuityGuardTest`, `StaleExportTest`, `S3OutputIT`,
 `S3ReplacementIT`, `OfferListerTest`, `UndetectableInputTest`, `UnderflowTest` and `PlannedDriverCapTest`. Those of `DiskLossTest` and of the two ITs were not run in this review.
 
-## From 81cb95a9 to f3f1965f
+## From 81cb95a9 to 8c3789cb
 
 A third model that wrote none of the changes reviewed every removed or changed line of a test, mock or checker in this range, and every line added to an existing test.
-The last commit reviewed is f3f1965f. The changes that this review made have had no second review.
+The last commit reviewed is 8c3789cb. The changes that this review made have had no second review.
 
 | Test | Verdict | Basis |
 |---|---|---|
@@ -96,7 +96,7 @@ The last commit reviewed is f3f1965f. The changes that this review made have had
 | `MockS3Server`, `WorkEvaluator`, `SyntheticAlgorithm`, `InvariantChecker`, `JobInput`, `LeaderHarness` | As strict. They follow new messages and components | Reading |
 | `DiskQueueTest`, `RepairCapTest`, `S3OutputTest`, `LocalOutputTest` and all others | Only signatures, fixtures and added cases | Reading |
 
-**Expected failures.** Each was run, and failed at the assertion or with the error of its known issue. Each item of the README has one.
+**Expected failures.** Each was run, and failed at the assertion or with the error of its known issue. Each item of the README has one, but the fifth coordinator's report of a loss that did not happen has none.
 To see whether it can pass, the product was then mutated to remove the symptom, at any cost to other behavior.
 
 | Known issue | Test | Passes if |
@@ -104,6 +104,7 @@ To see whether it can pass, the product was then mutated to remove the symptom, 
 | Four of five coordinators | `DiskLossTest` | A restart waits for all five. **Rewritten:** it never started the fifth, so it required values that no running member had |
 | A submission after a restart on an older copy | `CatalogHistoryTest` | Not mutated. It covers only a loss that the coordinator had seen before its restart, not the first start on the copy |
 | Foreign blocks at the first upgraded start | `LegacyDirectoryCheckTest` | Unproven directories are rejected † |
+| Past clocks at the upgrade | `LegacyDirectoryCheckTest`, `BlockQuarantineTest` | Not mutated |
 | Quarantine and the cap | `BlockQuarantineTest` | The file is deleted. **Tightened:** it looks at the disk instead of a counter that omits some quarantined files |
 | Delayed S3 deletion | `StaleExportTest` | The export sends no deletion †. **Rewritten:** it required that a deletion was sent and had no effect, and no later job wrote the table |
 | No conditional writes | `S3OutputIT` | Not mutated. The job must succeed, so a refusal of such servers would not pass |
