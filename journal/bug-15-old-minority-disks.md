@@ -29,7 +29,8 @@ the archive restores the job. Both cases of `DiskLossTest.reportsTheLostCommitsO
 **Tests.** `CatalogHistoryTest.deletesAJobThatARollbackLostOnlyAfterARecovery` and
 `DiskLossTest.preservesTheLogOfALateMemberWithTheOnlyCopyOfCommittedEntries`. Both cases of the first fail if skipped ids are ignored, and all three of the second if omissions are not recorded.
 
-**Scripts.** `old_minority_disks_rollback` exits with 0: the job is unknown, and its files remain.
+**Scripts.** `old_minority_disks_rollback` exits with 2, because it waits for all five coordinators to be `UP`, and the fifth now reports the
+loss as `DEGRADED`. A copy that waits 15 s instead exits with 0: the job is unknown, and its files remain on all three workers.
 
 **Cost.** A late coordinator copies the whole catalog again, and leaves a directory behind. Snapshots that lack jobs whose blocks
 the workers store now need `cluster recover`.
