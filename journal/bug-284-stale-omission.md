@@ -21,3 +21,4 @@ of them got a new disk since the restart. The fifth is then `DEGRADED`.
 
 **Open.** If one member records an omission and is killed before the other three do, a second start without the fifth still makes the
 fifth `DEGRADED` with a possible loss, until its archive is deleted. The cluster keeps running.
+`StaleOmissionTest` has the expected failure.

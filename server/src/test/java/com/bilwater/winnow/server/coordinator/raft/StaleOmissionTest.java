@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Member 3 keeps an omission of member 4, which rejoins without it. No commit is lost. */
 class StaleOmissionTest {
@@ -40,31 +41,47 @@ class StaleOmissionTest {
   @Test
   void provesNoLossIfOnlyAStoppedMemberKnewOfAnEarlierOmission() throws Exception {
     try (var cluster = new RaftCluster(directory, 5, 1_000)) {
-      cluster.commitValues(0, 20);
-      cluster.waitForValueCount(20);
-      cluster.stopMembers(0, 1, 2, 3, 4);
-      cluster.startMembers(0, 1, 2, 3);
-      waitForOmission(cluster, 0, 1, 2, 3);
-      cluster.stopMembers(0, 1, 2, 3);
-      // Members that are killed before their MISSING_PEER_TIMEOUT have no such file.
-      for (int index = 0; index < 3; index++) {
-        Files.delete(cluster.getDirectory(index).resolve("omissions"));
-      }
-      cluster.startMembers(0, 1, 2, 4);
-      cluster.commitValues(20, 21);
-      cluster.waitForValueCount(21);
-      waitForStoredAppliedEntry(cluster, 4);
-      cluster.stopMembers(4, 0, 1, 2);
-      cluster.startMembers(3, 0, 1, 2);
-      cluster.commitValues(21, 22);
-      cluster.waitForValueCount(22);
-
-      cluster.startMembers(4);
+      restartWithOneStaleOmission(cluster);
 
       assertThat(directory).isDirectoryContaining("glob:**.superseded-*");
       assertThat(cluster.getLog(4).findLostCommits()).isEmpty();
       cluster.waitForValueCount(22);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The members inherit the obsolete log position",
+      withExceptions = AssertionError.class)
+  void reportsNoPossibleLossIfOnlyAStoppedMemberKnewOfAnEarlierOmission() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      restartWithOneStaleOmission(cluster);
+
+      assertThat(cluster.getReport(4).loss()).isEqualTo(SupersededLog.Loss.NONE);
+    }
+  }
+
+  private static void restartWithOneStaleOmission(RaftCluster cluster) throws Exception {
+    cluster.commitValues(0, 20);
+    cluster.waitForValueCount(20);
+    cluster.stopMembers(0, 1, 2, 3, 4);
+    cluster.startMembers(0, 1, 2, 3);
+    waitForOmission(cluster, 0, 1, 2, 3);
+    cluster.stopMembers(0, 1, 2, 3);
+    // Members that are killed before their MISSING_PEER_TIMEOUT have no such file.
+    for (int index = 0; index < 3; index++) {
+      Files.delete(cluster.getDirectory(index).resolve("omissions"));
+    }
+    cluster.startMembers(0, 1, 2, 4);
+    cluster.commitValues(20, 21);
+    cluster.waitForValueCount(21);
+    waitForStoredAppliedEntry(cluster, 4);
+    cluster.stopMembers(4, 0, 1, 2);
+    cluster.startMembers(3, 0, 1, 2);
+    cluster.commitValues(21, 22);
+    cluster.waitForValueCount(22);
+
+    cluster.startMembers(4);
   }
 
   static void waitForOmission(RaftCluster cluster, int... indexes) throws Exception {
