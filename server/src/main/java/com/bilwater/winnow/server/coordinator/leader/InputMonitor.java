@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class InputMonitor {
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
   private static final long PROBE_TIMEOUT_MILLIS = 10_000;
+
+  /** The next worker is probed after {@link #PROBE_TIMEOUT_MILLIS}, but a later reply counts. */
+  private static final long SHARED_PROBE_TIMEOUT_MILLIS = 60_000;
+
   private static final int MAX_CONCURRENT_PROBES = 32;
   private static final int MAX_REFUSED_PROBES = 5;
 
@@ -56,6 +60,9 @@ final class InputMonitor {
     int probeCount;
     int pendingCount;
     int rejectionCount;
+
+    /** When the last probe of a shared input stops delaying the next one. */
+    long replyDeadlineMillis = Long.MAX_VALUE;
 
     /** Whether the last probes showed the marker to be absent. */
     boolean missing;
@@ -156,7 +163,8 @@ final class InputMonitor {
     long limitSeconds = Objects.requireNonNull(job.submission().spec().waitForInputSeconds());
     boolean expired = isExpired(job);
     boolean probeDue =
-        state.pendingCount == 0 && environment.getTimeMillis() >= state.nextProbeMillis;
+        (state.pendingCount == 0 || environment.getTimeMillis() >= state.replyDeadlineMillis)
+            && environment.getTimeMillis() >= state.nextProbeMillis;
     if (state.observer != null) {
       releaseJob(job, state, state.observer);
       return;
@@ -184,8 +192,10 @@ final class InputMonitor {
     } else if (!isOnEveryWorker(job)) {
       // Workers take turns, because one may be dead, or lack the mount or the S3 key.
       state.lateProbeCount += expired ? 1 : 0;
-      state.missing = state.lateProbeCount > Math.min(workers.size(), MAX_TRIED_WORKERS);
-      if (!state.missing) {
+      boolean exhausted = state.lateProbeCount > Math.min(workers.size(), MAX_TRIED_WORKERS);
+      state.missing = exhausted && state.pendingCount == 0;
+      if (!exhausted) {
+        state.replyDeadlineMillis = environment.getTimeMillis() + PROBE_TIMEOUT_MILLIS;
         sendProbe(
             job, state, workers.get(Math.floorMod(job.id() + state.probeCount++, workers.size())));
       }
@@ -285,17 +295,25 @@ final class InputMonitor {
   private void sendProbe(JobEntry job, MarkerState state, WorkerInfo worker) {
     UploadOffer offer = job.execution().upload();
     state.pendingCount++;
+    int probeNumber = state.probeCount;
     environment.callWorker(
         worker,
         new TaskMessage.CheckMarker(
             job.id(),
             job.submission().spec().input(),
             offer == null ? null : offer.unfinishedExport()),
-        PROBE_TIMEOUT_MILLIS,
+        isOnEveryWorker(job) ? PROBE_TIMEOUT_MILLIS : SHARED_PROBE_TIMEOUT_MILLIS,
         reply -> {
           state.pendingCount--;
           if (!isOnEveryWorker(job)) {
-            handleSharedReply(job, state, worker, reply);
+            if (probeNumber == state.probeCount) {
+              state.replyDeadlineMillis = Long.MIN_VALUE;
+            }
+            JobEntry waitingJob = findWaitingJob(job.id());
+            // Otherwise the wait that sent this probe has ended.
+            if (waitingJob != null && state.equals(statesByJobId.get(job.id()))) {
+              handleSharedReply(waitingJob, state, worker, reply);
+            }
           } else if (!retryRefusedProbe(job, state, worker, reply)) {
             handlePartReply(state, worker, reply);
           }

@@ -125,6 +125,40 @@ class InputMonitorTest {
         .noneMatch(job -> job.isFinished() || job.isWaitingForInput());
   }
 
+  @ParameterizedTest
+  @CsvSource({"11000, 3600, true", "50000, 0, true", "50000, 0, false"})
+  void usesTheReplyOfASlowMarkerCheck(long delayMillis, long waitSeconds, boolean markerExists) {
+    harness.workers.values().forEach(worker -> worker.markerDelayMillis = delayMillis);
+    if (markerExists) {
+      createMarker("a", "b", "c");
+    }
+    JobSpec spec =
+        JobSpec.builder("test", "s3://bucket/*.csv")
+            .waitForInput(Duration.ofSeconds(waitSeconds))
+            .build();
+    harness.leader.submitJob(
+        new SubmitRequest("id", spec, null), reason -> assertThat(reason).isNull());
+    harness.advanceTimeWithReplies(delayMillis - 400);
+    assertThat(harness.catalog.findJobByRequestId("id").isWaitingForInput()).isTrue();
+
+    harness.advanceTimeWithReplies(25_000);
+    assertThat(harness.assignments).hasSize(markerExists ? 1 : 0);
+    assertThat(harness.catalog.findJobByRequestId("id").getState())
+        .isEqualTo(markerExists ? JobState.LOADING : JobState.REFUSED);
+  }
+
+  @Test
+  void probesOtherWorkersWhileAMarkerCheckHangs() {
+    harness.workers.get("a").markerDelayMillis = Long.MAX_VALUE;
+    submitJob("/input", null);
+    harness.advanceTimeWithReplies(4_000);
+    createMarker("b", "c");
+    assertThat(harness.assignments).isEmpty();
+
+    harness.advanceTimeWithReplies(7_000);
+    assertThat(harness.assignments).hasSize(1);
+  }
+
   @Test
   void requiresTheMarkerOfPartsOnEveryWorker() {
     long jobId = submitJob("worker:///input", null);

@@ -40,6 +40,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -69,6 +70,7 @@ final class LeaderHarness implements LeaderEnvironment {
     ProcessState state = ProcessState.RUNNING;
     boolean rejectingDrivers;
     boolean unreachable;
+    long markerDelayMillis;
 
     /** The failure of a marker check, or null if the worker sees the marker. */
     Reason markerFailure = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
@@ -97,6 +99,8 @@ final class LeaderHarness implements LeaderEnvironment {
   Consumer<CatalogRecord> appendListener = _ -> {};
 
   private final Deque<Runnable> events = new ArrayDeque<>();
+  private final PriorityQueue<Map.Entry<Long, Runnable>> delayedReplies =
+      new PriorityQueue<>(Map.Entry.comparingByKey());
   private long lastIncarnation;
 
   LeaderHarness(String... workerIds) {
@@ -259,7 +263,29 @@ final class LeaderHarness implements LeaderEnvironment {
   @Override
   public void callWorker(
       WorkerInfo info, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    FakeWorker worker = workers.get(info.id());
+    if (request instanceof TaskMessage.CheckMarker && worker.markerDelayMillis > 0) {
+      Message reply =
+          worker.markerDelayMillis > timeoutMillis
+              ? new Message.Unreachable(true)
+              : handleCall(worker, request);
+      delayedReplies.add(
+          Map.entry(
+              getTimeMillis() + Math.min(worker.markerDelayMillis, timeoutMillis),
+              () -> onReply.accept(reply)));
+      return;
+    }
     events.add(() -> onReply.accept(handleCall(workers.get(info.id()), request)));
+  }
+
+  /** As {@link #advanceTime}, and delivers the replies that {@code markerDelayMillis} delays. */
+  void advanceTimeWithReplies(long millis) {
+    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 200) {
+      while (!delayedReplies.isEmpty() && delayedReplies.element().getKey() <= getTimeMillis()) {
+        events.add(delayedReplies.remove().getValue());
+      }
+      advanceTime(200);
+    }
   }
 
   private Message handleCall(FakeWorker worker, Message request) {
