@@ -102,4 +102,20 @@ class PartitionHeaderTest {
 
     input.assertRefused(INPUT_AMBIGUOUS, "line 3", "header");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesKnownNamesThatHaveTheFormOfTheIds(boolean partitioned) {
+    MemoryInput input =
+        partitioned
+            ? createEdges()
+                .addPart("/node1=node17/a", "node2\nnode18\n")
+                .setOption("columns", "node1,1")
+            : createEdges("node1,node2\nnode17,node18\n");
+
+    input.assertRefused(INPUT_AMBIGUOUS, "--header=true or --header=false");
+    assertThat(input.setOption("header", "true").readRows())
+        .containsExactly(List.of("node17", "node18"));
+    assertThat(input.setOption("header", "false").readRows()).hasSize(2);
+  }
 }

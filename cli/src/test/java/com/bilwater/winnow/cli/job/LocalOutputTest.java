@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code run} and {@code batch} do to the files that exist at their output. */
 @Timeout(120)
@@ -316,6 +317,25 @@ class LocalOutputTest {
         List.of(jobs),
         new ExportedObjects(Map.of()),
         InputMatcher::createUnresolved);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The unresponsive path could be a link to that result",
+      withExceptions = AssertionError.class)
+  void movesTheEarlierResultOfAJobWithOtherUnresponsiveCenters() throws IOException {
+    Files.createFile(getFile("caches.csv"));
+    JobSpec job =
+        JobSpec.builder("kmeans", "/mount/viewers")
+            .name("caches")
+            .sideInput("/mount/centers.csv")
+            .build();
+
+    try (BatchDirectory output = createUnresolvedOutput(job)) {
+      output.startBatch();
+    }
+
+    assertThat(getFile("caches.csv")).doesNotExist();
   }
 
   @Test

@@ -466,7 +466,11 @@ final class HeaderDetector {
       return candidate.fields().stream().skip(1).allMatch(name -> name.isEmpty() || isLabel(name))
           || hasContrast;
     }
-    if ((candidate.getWidth() < 2 && partitionKeys.isEmpty()) || hasSameForm(candidate, records)) {
+    boolean hasKnownNames =
+        request.isRecognizedHeader(candidate.fields())
+            || request.completesPartitionKeys(candidate.fields(), text.file().getLocation());
+    if ((candidate.getWidth() < 2 && partitionKeys.isEmpty())
+        || (!hasKnownNames && hasSameForm(candidate, records))) {
       return false;
     }
     throw createAmbiguity(
@@ -499,13 +503,7 @@ final class HeaderDetector {
    */
   private static boolean hasSameForm(Row candidate, List<Row> records) {
     String form = maskDigits(candidate);
-    return form.contains("0")
-        && records.stream()
-            .anyMatch(
-                row ->
-                    maskDigits(row).equals(form)
-                        && (!row.fields().equals(candidate.fields())
-                            || !ColumnRole.containsKnownPair(row.fields())));
+    return form.contains("0") && records.stream().anyMatch(row -> maskDigits(row).equals(form));
   }
 
   private static String maskDigits(Row row) {
