@@ -233,6 +233,16 @@ class ClientTest(unittest.TestCase):
                 getattr(client, method_name)(job, output_file)
             self.assertEqual(syncs[-1], (self.directory.stat().st_ino, True))
 
+    def test_replaces_no_file_while_the_input_cannot_be_looked_up(self) -> None:
+        (self.directory / "mount").symlink_to("mount")
+        document = encode_job("SUCCEEDED", result={"tables": [TABLE]}, input_location=f"{self.directory}/mount/edges")
+        output_file = self.directory / "result.csv"
+        output_file.write_text("earlier")
+        client = Client(self.start_server((200, RESULT)), self.directory)
+        with self.assertRaisesRegex(WinnowError, "INPUT_UNRESPONSIVE"):
+            client.download_result(Job.from_json(json.loads(document)), output_file)
+        self.assertEqual(output_file.read_text(), "earlier")
+
     def test_uploads_other_chunks_after_one_fails(self) -> None:
         input_file = self.directory / "input.csv"
         input_file.write_bytes(RESULT)

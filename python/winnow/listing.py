@@ -125,9 +125,9 @@ def _find_parts(location: str, list_directory: Callable[[Path, GlobState], list[
 
 
 def list_links(location: str, report_progress: Callable[[], None]) -> list[Path]:
-    """Returns the symbolic links that a listing of location encounters before it ends or fails."""
+    """Returns the symbolic links that a listing of location encounters before it ends or fails. Raises I/O errors."""
     listing = _Listing(location, report_progress, links_only=True)
-    with suppress(OSError, WinnowError):
+    with suppress(FileNotFoundError, PermissionError, WinnowError):
         _find_parts(location, listing.scan_parts)
     return listing.links
 

@@ -30,7 +30,7 @@ def _is_url(location: str) -> bool:
 
 
 def _resolve_input(location: str) -> tuple[set[str], dict[Path, list[Path]]] | None:
-    """Returns the aliases of a local input and its links by target, or None if its file system does not respond."""
+    """Returns the aliases of a local input and its links by target, or None if its file system fails or hangs."""
     result: Future[tuple[set[str], dict[Path, list[Path]]]] = Future()
     progress = threading.Event()
 
@@ -50,7 +50,7 @@ def _resolve_input(location: str) -> tuple[set[str], dict[Path, list[Path]]] | N
         if not progress.is_set():
             return None
         progress.clear()
-    return result.result()
+    return None if isinstance(result.exception(), OSError) else result.result()
 
 
 class InputMatcher:
@@ -85,7 +85,7 @@ class InputMatcher:
         if self._unresponsive_location and any(map(os.path.isfile, aliases)):
             raise WinnowError(
                 "INPUT_UNRESPONSIVE",
-                f"The file system of input {self._unresponsive_location} does not respond, and its links may lead to "
+                f"The file system of input {self._unresponsive_location} fails or does not respond, and its links may lead to "
                 f"{min(aliases)}; check its mount, or choose an output that does not exist",
             )
         return False

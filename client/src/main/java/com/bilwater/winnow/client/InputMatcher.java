@@ -6,7 +6,10 @@ import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +38,7 @@ public final class InputMatcher {
   private final String input;
   private final List<InputSelection> selections;
 
-  /** False if the input's file system did not respond, so that its links are unknown. */
+  /** False if the input's file system failed or did not respond, so that its links are unknown. */
   private final boolean resolved;
 
   /** The symbolic links that a listing of the input encounters. */
@@ -48,16 +51,24 @@ public final class InputMatcher {
 
   private InputMatcher(String input, boolean resolved) {
     this.input = input;
-    this.resolved = resolved;
     String location = input.replaceFirst("^worker:///", "/");
     Set<String> aliases = resolved ? listAliases(location) : Set.of(location);
     selections = aliases.stream().map(InputSelection::new).toList();
-    if (resolved && !isUrl(location)) {
-      try {
-        LocalInputFiles.listFiles(location, Long.MAX_VALUE, this::recordLink);
-      } catch (WinnowException _) {
-        // The job reports an absent or invalid input. Its names are compared all the same.
-      }
+    this.resolved = resolved && (isUrl(location) || recordLinks(location));
+  }
+
+  /** Returns false after an I/O error, such as EIO or ESTALE. */
+  private boolean recordLinks(String location) {
+    try {
+      LocalInputFiles.listFiles(location, Long.MAX_VALUE, this::recordLink);
+      return true;
+    } catch (WinnowException e) {
+      // The job reports an absent, denied or invalid input. Its names are compared all the same.
+      return switch (e.getCause()) {
+        case NoSuchFileException _, AccessDeniedException _ -> true;
+        case IOException _, DirectoryIteratorException _ -> false;
+        case null, default -> true;
+      };
     }
   }
 
@@ -136,7 +147,7 @@ public final class InputMatcher {
       if (!resolved && !isUrl(alias) && Files.isRegularFile(Path.of(alias))) {
         throw new WinnowException(
             ErrorCode.INPUT_UNRESPONSIVE,
-            "The file system of input %s does not respond, and its links may lead to %s; check its mount, or choose an output that does not exist"
+            "The file system of input %s fails or does not respond, and its links may lead to %s; check its mount, or choose an output that does not exist"
                 .formatted(input, alias));
       }
     }

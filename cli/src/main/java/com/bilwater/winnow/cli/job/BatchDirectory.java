@@ -43,6 +43,9 @@ final class BatchDirectory implements BatchOutput {
   private final Map<String, List<OutputManifest.Table>> tablesByJobName = new HashMap<>();
   private @Nullable OutputLock lock;
 
+  /** Whether an input that cannot be listed may link to an earlier result. */
+  private volatile boolean linksUnknown;
+
   /** Throws if two jobs would write one file, or if a job would replace an input. */
   BatchDirectory(
       Path path,
@@ -67,7 +70,10 @@ final class BatchDirectory implements BatchOutput {
     if (!inputs.isResolved(job)) {
       JobInputs resolvedInputs = new JobInputs(List.of(job), InputMatcher::new);
       inputs.addInputs(resolvedInputs);
-      if (inputs.hasUnresolvedSideInput(job)) {
+      if (!resolvedInputs.isResolved(job)) {
+        linksUnknown = true;
+      }
+      if (inputs.hasUnresolvedSideInput(job) && !resolvedInputs.hasUnresolvedSideInput(job)) {
         saveEarlierFiles(job);
       }
       requireSeparateOutputs(resolvedInputs);
@@ -255,7 +261,9 @@ final class BatchDirectory implements BatchOutput {
                 Objects.requireNonNullElse(job.output(), BatchOutput.formatFileName(job, format)),
             versionsByFile);
     AtomicFile.writeString(manifestFile, manifestText);
-    deleteReplacedFiles(deliveredJobNames);
+    if (!linksUnknown) {
+      deleteReplacedFiles(deliveredJobNames);
+    }
     writtenFiles.compactLog(OutputManifest.parseManifest(manifestText), previous.listEntries());
   }
 

@@ -339,6 +339,32 @@ class LocalOutputTest {
   }
 
   @Test
+  void keepsEveryFileThatAnUnreadableInputMayLinkTo() throws IOException {
+    assertThat(runBatch("1", FOREST, CACHES)).isZero();
+    Files.createSymbolicLink(directory.resolve("mount"), Path.of("mount"));
+    JobSpec job =
+        JobSpec.builder("kmeans", directory + "/viewers")
+            .name("caches")
+            .sideInput(directory + "/mount/centers.csv")
+            .build();
+
+    try (var output =
+        new BatchDirectory(
+            outputDirectory,
+            ResultFormat.CSV,
+            List.of(job),
+            new ExportedObjects(Map.of()),
+            InputMatcher::new)) {
+      output.startBatch();
+      output.checkInputs(job);
+    }
+    assertThat(getFile("caches.csv")).hasContent("result of 1/caches");
+
+    assertThat(runBatch("2", FOREST, CACHES.replace("viewers", "mount/viewers"))).isZero();
+    assertThat(getFile("_previous/forest.csv")).hasContent("result of 1/forest");
+  }
+
+  @Test
   void keepsInitialCentersBehindAnUnresponsiveLink() throws IOException {
     Path link =
         Files.createSymbolicLink(
