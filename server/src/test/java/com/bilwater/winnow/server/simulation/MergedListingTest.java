@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The {@code worker://} parts of several holders are treated like those of one directory. */
 class MergedListingTest {
@@ -182,6 +183,44 @@ class MergedListingTest {
     assertThat(loop.runUntil(this::hasResumedWait, 60_000)).isTrue();
     JobEntry job = cluster.catalog.getJobs().iterator().next();
     assertThat(minMarkerTimes).containsExactly(job.submission().time().wallMillis() - 3_600_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A part without rows counts as data if it has bytes",
+      withExceptions = AssertionError.class)
+  void matchesTheSideInputOnlyAfterInspectingAPartWithRows() {
+    SimulatedWorker holder = cluster.getWorker(cluster.addresses.getFirst());
+    input.setHolders(List.of(holder.address));
+    input.emptyPartAddresses.addAll(cluster.addresses.subList(1, cluster.addresses.size()));
+    // The size of an empty gzip file.
+    input.emptyPartBytes = 20;
+    input.workerPartMode = "copies";
+    input.minRecords = input.rows.recordCount();
+    input.sideInput = "/centers";
+    List<TaskWork.InspectInput> inspections = new ArrayList<>();
+    cluster.launchListener =
+        (_, _) -> {
+          loop.scheduleAction(0, holder::killProcess);
+          loop.scheduleAction(15_000, () -> cluster.restartWorker(holder));
+          cluster.launchListener =
+              (_, attempt) -> {
+                if (attempt.work() instanceof TaskWork.InspectInput work) {
+                  inspections.add(work);
+                }
+              };
+        };
+    cluster.submitJob(SHAPE, input, 1, 0);
+
+    if (!loop.runUntil(
+        () -> inspections.stream().anyMatch(work -> work.mainInspection() != null), 100_000)) {
+      throw new IllegalStateException("The side input was not inspected within 100 s");
+    }
+    assertThat(inspections)
+        .filteredOn(work -> work.mainInspection() == null)
+        .flatExtracting(TaskWork.InspectInput::files)
+        .extracting(source -> source.file().location())
+        .contains("/input/part-00000");
   }
 
   @Test

@@ -37,6 +37,8 @@ final class SimulatedInput {
 
   private record Part(InputFile file, long byteOffset, List<String> holderAddresses) {}
 
+  private static final String EMPTY_PART_LOCATION = "/input/empty";
+
   final Location location;
   final RecordRange rows;
   AfterAcceptance afterAcceptance;
@@ -48,9 +50,11 @@ final class SimulatedInput {
   /** The workers whose listings find no marker. */
   final Set<String> unmarkedAddresses = new HashSet<>();
 
-  /** The workers whose listings find only a part of 0 bytes. */
+  /** The workers whose listings find only a part without rows, of {@link #emptyPartBytes}. */
   final Set<String> emptyPartAddresses = new HashSet<>();
 
+  long emptyPartBytes;
+  String sideInput;
   long minRecords;
   Duration inputWait;
   String workerPartMode;
@@ -151,7 +155,7 @@ final class SimulatedInput {
       throw SuccessMarker.createNotReady(getUri() + "/_SUCCESS");
     }
     if (emptyPartAddresses.contains(address)) {
-      return List.of(new InputFile("/input/empty", 0, getListedVersion(address)));
+      return List.of(new InputFile(EMPTY_PART_LOCATION, emptyPartBytes, getListedVersion(address)));
     }
     List<InputFile> files =
         parts.values().stream().filter(part -> isVisible(part, address)).map(Part::file).toList();
@@ -169,6 +173,9 @@ final class SimulatedInput {
   }
 
   void requireVisible(InputFile file, String address) {
+    if (file.location().equals(EMPTY_PART_LOCATION) && emptyPartAddresses.contains(address)) {
+      return;
+    }
     if (!isVisible(parts.get(file.location()), address)) {
       throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, address + " does not see " + file);
     }
@@ -207,6 +214,9 @@ final class SimulatedInput {
   /** Returns the rows that start in a byte range, which may extend into the following files. */
   private RecordRange sliceRows(
       RecordRange content, String fileLocation, long offset, long byteCount) {
+    if (fileLocation.equals(EMPTY_PART_LOCATION)) {
+      return content.sliceRange(0, 0);
+    }
     long start = parts.get(fileLocation).byteOffset() + offset;
     long firstRow = Math.ceilDiv(start, rowBytes);
     return content.sliceRange(firstRow, Math.ceilDiv(start + byteCount, rowBytes) - firstRow);

@@ -52,6 +52,7 @@ final class SimulatedJob {
                     InputOptions.class))
             .maxRounds(shape.roundCount())
             .maxInputFraction(fraction)
+            .sideInput(input.sideInput)
             .minRecords(input.minRecords)
             .waitForInput(input.inputWait)
             .parameters(shape.toParameters())

@@ -259,6 +259,12 @@ final class InputMonitor {
     if (state.missing && !hasData) {
       // A worker that did not answer may hold all parts, so it is probed again.
       state.checkedWorkerIds.retainAll(markers.keySet());
+      List<WorkerInfo> downWorkers = listWorkers(WorkerInfo.State.DOWN);
+      if (!downWorkers.isEmpty()) {
+        state.subject +=
+            "; %s is down and may hold the parts, so restart it"
+                .formatted(downWorkers.getFirst().id());
+      }
     }
     if (!state.missing) {
       catalog.getWorkers().getEntries().stream()

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputMonitorTest {
   private static final UploadOffer FILES =
@@ -335,6 +336,38 @@ class InputMonitorTest {
     harness.workers.get("c").unreachable = false;
     harness.advanceTime(15_000);
     assertThat(harness.assignments).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The leader refuses the job at its deadline if no answering worker has parts",
+      withExceptions = AssertionError.class)
+  void waitsBeyondTheDeadlineForTheOnlyHolder() {
+    harness.workers.get("c").state = LeaderHarness.ProcessState.KILLED;
+    long jobId = submitJobWithOnlyHolder("c");
+    createMarker("a", "b");
+    harness.advanceTime(70_000);
+    if (!harness.getWorkerStates().equals(List.of("UP", "UP", "DOWN"))) {
+      throw new IllegalStateException("Unexpected worker states " + harness.getWorkerStates());
+    }
+    assertThat(harness.getStatus(jobId).reason()).isNull();
+
+    harness.startWorker("c");
+    harness.workers.get("c").markerReply = new WorkerMarker(Content.PARTS, 0);
+    createMarker("c");
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @Test
+  void namesADownWorkerIfNoOtherHasParts() {
+    harness.workers.get("c").state = LeaderHarness.ProcessState.KILLED;
+    long jobId = submitJobWithOnlyHolder("c");
+    createMarker("a", "b");
+    harness.advanceTime(200_000);
+
+    Reason reason = harness.getStatus(jobId).reason();
+    assertThat(reason.code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
+    assertThat(reason.message()).contains("has no parts").containsOnlyOnce("c is down");
   }
 
   private long submitJobWithOnlyHolder(String holderId) {
