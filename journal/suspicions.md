@@ -196,3 +196,5 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | tester of bug 260 | A restore of a backup from before an export cleans up nothing | not tried | read: that backup has no upload id |
 | tester of bug 250 | With coordinator restarts every 10 s, a job without workers stays LOADING | seen for 240 s; not investigated | run twice |
 | tester of bug 263 | An empty mount at `blocks` accepts new replicas | not tried | read; an undocumented layout |
+| fix of bug 309 | First inspections of wide Parquet reserve no heap, so bursts of submissions beside a running load may exhaust it | not shown | run: eight bursts of 16 jobs on workers with 4 cores left up to 30 of 48 MiB live, without a crash |
+| fix of bug 309 | Drivers on many hosts each send one wide attempt to the same small worker at once | not tried | read: the limit applies to each update |

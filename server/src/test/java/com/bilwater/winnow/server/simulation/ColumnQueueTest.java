@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Drivers of wide inputs wait for their host's column budget. */
@@ -75,6 +78,29 @@ class ColumnQueueTest extends ScriptedScenario {
     loop.advanceTime(1000);
     assertThat(getDriverHost().columnBudget.tryStartManifestRead(BUDGET_HOLDER)).isTrue();
     assertJobSucceeds();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1048576, false"})
+  void batchesOnlyTheLoadAttemptsOfNarrowInputs(int layoutBytes, boolean expectedBatching) {
+    startCluster(new SimulatedCluster.Topology(2, 1, 0, 4, LARGE_DISK_BYTES));
+    cluster.layoutBytes = layoutBytes;
+    submitJob(new JobShape(1, 8, 2, 20, false, 8), 100_000_000, 1);
+
+    assertJobSucceeds();
+
+    long updateCount =
+        getMessages(TaskMessage.UpdateAttempts.class)
+            .filter(
+                update ->
+                    update.started().stream()
+                        .anyMatch(attempt -> attempt.work() instanceof TaskWork.LoadInput))
+            .count();
+    long attemptCount = findWorkers(TaskWork.LoadInput.class).count();
+    assertThat(attemptCount).isGreaterThanOrEqualTo(8);
+    assertThat(attemptCount > updateCount)
+        .as("attemptCount=%d exceeds updateCount=%d", attemptCount, updateCount)
+        .isEqualTo(expectedBatching);
   }
 
   private void reserveBudgets(boolean accepted) {

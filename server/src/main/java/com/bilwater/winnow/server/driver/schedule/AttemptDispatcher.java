@@ -39,6 +39,12 @@ final class AttemptDispatcher {
   /** An update has only the encoding of the columns, which is about a tenth of their estimate. */
   private static final int COLUMN_HEAP_BYTES_PER_RUN = 2000;
 
+  /**
+   * The {@link ColumnHeap} estimate at which an update starts no further attempt. Each attempt
+   * repeats the columns, and the worker decodes all of them before it can reject one.
+   */
+  private static final long MAX_UPDATE_COLUMN_BYTES = 4 << 20;
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final JobStorage storage;
@@ -150,16 +156,24 @@ final class AttemptDispatcher {
     List<Long> dequeuedIds = new ArrayList<>();
     List<Long> queriedIds = new ArrayList<>();
     int runCount = 0;
+    long updateColumnBytes = 0;
+    boolean startDeferred = false;
     for (TaskAttempt attempt : loads.getValue(worker).attempts) {
       if (attempt.cancelled) {
         cancelledIds.add(attempt.id);
       } else if (attempt.state == AttemptStatus.State.UNKNOWN) {
+        if (updateColumnBytes >= MAX_UPDATE_COLUMN_BYTES) {
+          startDeferred = true;
+          continue;
+        }
         started.add(createAttempt(attempt));
         TaskWork work = started.getLast().work();
+        long columnBytes = ColumnHeap.estimateBytes(work);
+        updateColumnBytes += columnBytes;
         runCount +=
             work instanceof TaskWork.Compute compute
                 ? compute.inputs().size() + compute.broadcast().size()
-                : (int) (ColumnHeap.estimateBytes(work) / COLUMN_HEAP_BYTES_PER_RUN);
+                : (int) (columnBytes / COLUMN_HEAP_BYTES_PER_RUN);
       } else if (attempt.moveTarget != null) {
         dequeuedIds.add(attempt.id);
       } else {
@@ -170,7 +184,7 @@ final class AttemptDispatcher {
     worker.recordUpdateSent(now);
     loads.getValue(worker).updateRunCount = runCount;
     loads.getValue(worker).lastPollMillis = now;
-    loads.getValue(worker).updateRequired = false;
+    loads.getValue(worker).updateRequired = startDeferred;
     Message request =
         new TaskMessage.UpdateAttempts(
             context.lease,
