@@ -44,10 +44,11 @@ class S3OutputTest {
         Payload.measureContent(output -> output.write(content, 0, content.length - 3)));
     assertThat(writer.findObject()).isEmpty();
     assertThatThrownBy(
-            () -> writer.completeUpload(uploadId, new long[] {content.length - 3, 3, 1}, ""))
+            () ->
+                writer.completeUpload(uploadId, new long[] {content.length - 3, 3, 1}, _ -> false))
         .hasFieldOrPropertyWithValue("code", ErrorCode.OUTPUT_CHANGED);
 
-    writer.completeUpload(uploadId, new long[] {content.length - 3, 3}, "");
+    writer.completeUpload(uploadId, new long[] {content.length - 3, 3}, _ -> false);
     assertThat(SERVER.readObject(key)).isEqualTo(content);
     assertThat(writer.findObject().orElseThrow().digest()).isEqualTo("abc");
   }
@@ -61,11 +62,14 @@ class S3OutputTest {
     writer.uploadPart(
         uploadId, 1, Payload.measureContent(output -> output.write(new byte[] {'x'})));
     writer.putObject("text/plain", "second");
-    assertThatThrownBy(() -> writer.completeUpload(uploadId, new long[] {1}, firstTag))
+    assertThatThrownBy(
+            () ->
+                writer.completeUpload(
+                    uploadId, new long[] {1}, object -> object.entityTag().equals(firstTag)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.OUTPUT_CHANGED);
     assertThat(SERVER.readObject("out/replaced")).asString().isEqualTo("second");
 
-    writer.completeUpload(uploadId, new long[] {1}, writer.findObject().orElseThrow().entityTag());
+    writer.completeUpload(uploadId, new long[] {1}, writer.findObject().orElseThrow()::equals);
     assertThat(SERVER.readObject("out/replaced")).asString().isEqualTo("x");
     writer.deleteObject();
     assertThat(writer.findObject()).isEmpty();

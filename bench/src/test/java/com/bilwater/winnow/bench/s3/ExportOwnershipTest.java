@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export of the tables "forest" and "extra" meets the objects of other results. */
 class ExportOwnershipTest {
@@ -51,13 +52,18 @@ class ExportOwnershipTest {
     ObjectUpload upload = openUpload(PRIMARY, "forest", "forest", null);
     writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
     writeTable(PRIMARY, "forest", RESULT_DIGESTS);
+
+    assertReplacementDetected(upload);
+  }
+
+  private void assertReplacementDetected(ObjectUpload upload) {
     var preparation =
         new ObjectOperation.PrepareCompletion(
             PRIMARY,
             upload.uploadId(),
             "forest",
             "forest",
-            "",
+            upload,
             false,
             List.of(new ExtraTable(COMPONENTS, null, false)));
 
@@ -90,7 +96,7 @@ class ExportOwnershipTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"extra, false", "other, false", "extra, true", "other, true"})
+  @CsvSource({"extra, false", "other, false", "extra, true"})
   void cleanupBesideAPrimaryObjectOfRelease2DeletesOnlyAChangedTable(
       String previousDigest, boolean startedByRelease2) {
     writeTable(COMPONENTS, previousDigest, "");
@@ -99,9 +105,9 @@ class ExportOwnershipTest {
 
     cleanUpExport(
         startedByRelease2
-            ? new ObjectUpload(upload.uploadId(), upload.previousEntityTag(), null)
+            ? new ObjectUpload(upload.uploadId(), upload.previousEntityTag())
             // With server-side encryption, equal content has different entity tags.
-            : new ObjectUpload(upload.uploadId(), "encrypted", upload.previousDigest()));
+            : new ObjectUpload(upload.uploadId(), "encrypted", upload.previousDigest(), null));
 
     assertThat(openObject(COMPONENTS).findObject().isPresent())
         .isEqualTo(previousDigest.equals("extra"));
@@ -120,13 +126,94 @@ class ExportOwnershipTest {
     assertThat(openObject(COMPONENTS).findObject().isPresent()).isEqualTo(uploadOpen);
   }
 
+  @ParameterizedTest
+  @CsvSource({"second, ''", "old, ''", "second, 'forest,extra'"})
+  void cleanupKeepsTheEqualTableOfALaterResultOfRelease2(
+      String primaryDigest, String tableResultDigests) {
+    writeTable(PRIMARY, "old", "");
+    ObjectUpload primaryUpload = openUpload(PRIMARY, "forest", tableResultDigests, null);
+    ObjectUpload upload = writeTable(COMPONENTS, "extra", tableResultDigests);
+    writeTable(PRIMARY, primaryDigest, "");
+
+    cleanUpExport(upload, primaryUpload);
+
+    assertThat(openObject(COMPONENTS).findObject()).isPresent();
+  }
+
+  @Test
+  void equalEntityTagOfAnotherResultIsAReplacement() {
+    writeTable(PRIMARY, "forest", "forest");
+    ObjectUpload completedUpload = writeTable(PRIMARY, "forest", "forest");
+    ObjectUpload upload = uploadTable(PRIMARY, "forest", "forest");
+    writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    writeTable(PRIMARY, "forest", RESULT_DIGESTS);
+    assertThat(openObject(PRIMARY).findObject().orElseThrow().entityTag())
+        .isEqualTo(upload.previousEntityTag());
+
+    assertThatThrownBy(() -> openUpload(PRIMARY, "forest", "forest", completedUpload))
+        .hasMessageContaining("Another writer");
+    assertThatThrownBy(() -> completeUpload(PRIMARY, "forest", upload))
+        .hasMessageContaining("Another writer");
+    assertReplacementDetected(upload);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No metadata shows which export of release 2.0.0 wrote a table",
+      withExceptions = AssertionError.class)
+  void cleanupDeletesAChangedTableOfRelease2() {
+    writeTable(COMPONENTS, "other", "");
+    writeTable(PRIMARY, "old", "");
+    ObjectUpload upload = writeTable(COMPONENTS, "extra", "");
+
+    cleanUpExport(new ObjectUpload(upload.uploadId(), upload.previousEntityTag()));
+
+    assertThat(openObject(COMPONENTS).findObject()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A primary object of release 2.0.0 does not list the digests of its extra tables",
+      withExceptions = AssertionError.class)
+  void cleanupDeletesTheEqualTableOfTwoFailedExports() {
+    writeTable(COMPONENTS, "other", "");
+    writeTable(PRIMARY, "old", "");
+    writeTable(COMPONENTS, "extra", "second,extra");
+
+    cleanUpExport(writeTable(COMPONENTS, "extra", RESULT_DIGESTS));
+
+    assertThat(openObject(COMPONENTS).findObject()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a running export restores a table that a concurrent export has deleted",
+      withExceptions = AssertionError.class)
+  void cleanupLeavesNoPrimaryObjectWithoutItsExtraTable() {
+    ObjectUpload upload = writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    ObjectUpload primaryUpload = writeTable(PRIMARY, "forest", RESULT_DIGESTS);
+    openObject(COMPONENTS).deleteObject();
+
+    cleanUpExport(upload, primaryUpload);
+
+    assertThat(openObject(COMPONENTS).findObject().isPresent())
+        .isEqualTo(openObject(PRIMARY).findObject().isPresent());
+  }
+
+  /** Cleans up an export whose primary upload began at the current primary object. */
   private void cleanUpExport(ObjectUpload upload) {
+    ObjectUpload primaryUpload = openUpload(PRIMARY, "forest", RESULT_DIGESTS, null);
+    openObject(PRIMARY).abortUpload(primaryUpload.uploadId());
+    cleanUpExport(upload, primaryUpload);
+  }
+
+  private void cleanUpExport(ObjectUpload upload, ObjectUpload primaryUpload) {
     var deletion =
         new ObjectOperation.DeleteExtraTables(
             "forest",
             RESULT_DIGESTS,
             List.of(new ExtraTable(COMPONENTS, "extra", false)),
-            Map.of(COMPONENTS, upload));
+            Map.of(COMPONENTS, upload, PRIMARY, primaryUpload));
     new ObjectReplacement(PRIMARY, this::openObject)
         .cleanUpExport(
             new TaskMessage.CleanUpExport(PRIMARY, Map.of("components", upload), deletion));
@@ -141,14 +228,23 @@ class ExportOwnershipTest {
   }
 
   private ObjectUpload writeTable(String location, String digest, String resultDigests) {
+    ObjectUpload upload = uploadTable(location, digest, resultDigests);
+    completeUpload(location, digest, upload);
+    return upload;
+  }
+
+  private void completeUpload(String location, String digest, ObjectUpload upload) {
+    executeOperation(
+        location, new ObjectOperation.CompleteUpload(upload, new long[] {digest.length()}));
+  }
+
+  private ObjectUpload uploadTable(String location, String digest, String resultDigests) {
     ObjectUpload upload = openUpload(location, digest, resultDigests, null);
     S3ObjectWriter writer = openObject(location);
     writer.uploadPart(
         upload.uploadId(),
         1,
         Payload.measureContent(sink -> sink.write(digest.getBytes(StandardCharsets.UTF_8))));
-    writer.completeUpload(
-        upload.uploadId(), new long[] {digest.length()}, upload.previousEntityTag());
     return upload;
   }
 

@@ -103,7 +103,7 @@ class StaleExportTest {
                   "own",
                   "own,extra",
                   List.of(new ObjectOperation.ExtraTable(COMPONENTS, "extra", false)),
-                  Map.of(COMPONENTS, new ObjectUpload("completed", "", ""))));
+                  Map.of(COMPONENTS, new ObjectUpload("completed", "", "", null))));
       ObjectReplacement replacement = new ObjectReplacement(PRIMARY, opener);
 
       server.setFaultSelector(_ -> MockS3Server.Fault.ACCESS_DENIED);
@@ -156,7 +156,7 @@ class StaleExportTest {
           uploadId,
           1,
           Payload.measureContent(sink -> sink.write(digest.getBytes(StandardCharsets.UTF_8))));
-      writer.completeUpload(uploadId, new long[] {digest.length()}, getEntityTag(writer));
+      writer.completeUpload(uploadId, new long[] {digest.length()}, _ -> true);
     }
   }
 
@@ -173,7 +173,7 @@ class StaleExportTest {
                 uploadId,
                 "own",
                 "own",
-                previousEntityTag,
+                new ObjectUpload(uploadId, previousEntityTag),
                 false,
                 List.of(new ObjectOperation.ExtraTable(COMPONENTS, null, false))));
   }

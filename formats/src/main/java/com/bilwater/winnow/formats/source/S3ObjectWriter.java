@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -178,18 +179,20 @@ public final class S3ObjectWriter {
    * Makes the object appear, unless another one has been written since the upload began.
    *
    * @param partSizes the size that each part must have
-   * @param previousEntityTag the tag of the object that may be replaced, or empty for none
+   * @param isReplaceable whether an existing object may be replaced
    */
-  public void completeUpload(String uploadId, long[] partSizes, String previousEntityTag) {
+  public void completeUpload(
+      String uploadId, long[] partSizes, Predicate<StoredObject> isReplaceable) {
     runWithRetries(
         client -> {
           // The tags are listed here, because a repeated part may have got a new one.
           List<StoredPart> parts =
               listParts(client, uploadId).orElseThrow(this::createChangeFailure);
           // This comparison also protects the objects of a server that ignores the condition.
-          Optional<String> entityTag = findObject(client).map(StoredObject::entityTag);
+          Optional<StoredObject> object = findObject(client);
+          Optional<String> entityTag = object.map(StoredObject::entityTag);
           if (!Arrays.equals(parts.stream().mapToLong(StoredPart::byteCount).toArray(), partSizes)
-              || !entityTag.orElse(previousEntityTag).equals(previousEntityTag)) {
+              || !object.stream().allMatch(isReplaceable)) {
             throw createChangeFailure();
           }
           Map<String, String> condition =

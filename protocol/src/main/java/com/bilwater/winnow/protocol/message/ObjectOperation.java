@@ -54,13 +54,14 @@ public sealed interface ObjectOperation {
    *
    * @param uploadId the upload at {@code uploadLocation} that is completed next. Once it has ended,
    *     the attempt is stale and deletes nothing.
+   * @param primaryUpload null once the primary table is complete
    */
   record PrepareCompletion(
       String uploadLocation,
       String uploadId,
       String primaryDigest,
       String resultDigests,
-      String previousEntityTag,
+      @Nullable ObjectUpload primaryUpload,
       boolean primaryIsInput,
       List<ExtraTable> extraTables)
       implements ObjectOperation {}

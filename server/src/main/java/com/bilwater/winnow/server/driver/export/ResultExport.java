@@ -144,7 +144,7 @@ public final class ResultExport {
         export.getUploadId(),
         tables.getFirst().digest(),
         TableExport.formatDigests(tables),
-        exports.getFirst().getPreviousEntityTag(),
+        exports.getFirst().getPendingUpload(),
         isInput(context.assignment.spec(), output),
         listExtraTables());
   }

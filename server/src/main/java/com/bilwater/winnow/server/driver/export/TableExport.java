@@ -124,9 +124,9 @@ public final class TableExport {
     return upload;
   }
 
-  /** Returns the tag of the object that this export may still replace, or an empty string. */
-  String getPreviousEntityTag() {
-    return upload == null || isFinished() ? "" : upload.previousEntityTag();
+  /** Returns the upload, or null once the table is complete. */
+  @Nullable ObjectUpload getPendingUpload() {
+    return isFinished() ? null : upload;
   }
 
   String getUploadId() {

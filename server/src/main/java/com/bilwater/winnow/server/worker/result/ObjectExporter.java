@@ -72,7 +72,7 @@ public final class ObjectExporter {
           writer.completeUpload(
               complete.upload().uploadId(),
               complete.partSizes(),
-              complete.upload().previousEntityTag());
+              object -> complete.upload().canReplace(object.entityTag(), object.resultDigests()));
       case ObjectOperation.PrepareCompletion work -> {
         return encodeMissingTables(replacement.prepareCompletion(work));
       }
@@ -113,7 +113,8 @@ public final class ObjectExporter {
     StoredObject object = writer.findObject().orElse(new StoredObject("", 0, "", ""));
     if (logged != null) {
       boolean replaced =
-          !object.entityTag().isEmpty() && !object.entityTag().equals(logged.previousEntityTag());
+          !object.entityTag().isEmpty()
+              && !logged.canReplace(object.entityTag(), object.resultDigests());
       if (isCompleted(open, object, replaced) && (replaced || parts.isEmpty())) {
         parts.ifPresent(_ -> abortUpload(logged));
         return new UploadState(null, List.of());
@@ -127,7 +128,10 @@ public final class ObjectExporter {
     }
     return new UploadState(
         new ObjectUpload(
-            createUpload(open.digest(), open.resultDigests()), object.entityTag(), object.digest()),
+            createUpload(open.digest(), open.resultDigests()),
+            object.entityTag(),
+            object.digest(),
+            location.equals(open.primaryLocation()) ? object.resultDigests() : null),
         List.of());
   }
 

@@ -26,6 +26,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,9 +91,10 @@ public final class ObjectReplacement {
   private Optional<StoredObject> findExpectedPrimary(ObjectOperation.PrepareCompletion work) {
     S3ObjectWriter writer = objectOpener.apply(primaryLocation);
     Optional<StoredObject> primary = writer.findObject();
+    ObjectUpload upload = work.primaryUpload();
     if (primary.isPresent()
         && !isPrimaryOf(primary.get(), work.resultDigests())
-        && !primary.get().entityTag().equals(work.previousEntityTag())) {
+        && !isPreviousObject(primary.get(), upload)) {
       throw writer.createChangeFailure();
     }
     return primary;
@@ -242,10 +244,22 @@ public final class ObjectReplacement {
       // The other result may have an equal table.
       boolean required =
           requiredDigests.isEmpty() ? !changed : requiredDigests.contains(object.digest());
-      if (owned && !required) {
+      // An export of release 2.0.0 may have written either object since this export began.
+      boolean ambiguous =
+          primary.isPresent()
+              && !primary.get().digest().isEmpty()
+              && requiredDigests.isEmpty()
+              && (object.resultDigests().isEmpty()
+                  || !isPreviousObject(
+                      primary.get(), work.uploadsByLocation().get(primaryLocation)));
+      if (owned && !required && !ambiguous) {
         deleteObsoleteObject(table.location(), object, stillRequired);
       }
     }
+  }
+
+  private static boolean isPreviousObject(StoredObject object, @Nullable ObjectUpload upload) {
+    return upload != null && upload.canReplace(object.entityTag(), object.resultDigests());
   }
 
   /** Compares {@code object} with the one that existed when {@code upload} began. */
