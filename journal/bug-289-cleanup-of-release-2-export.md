@@ -13,3 +13,5 @@
 Bug 260's script passed in six of seven runs. The other run, under load, deleted the table but left an upload without parts. The presumed cause is a duplicated `OpenUpload` attempt, whose upload is never logged and needs the bucket's lifecycle rule.
 
 **Cost.** One new log record, and one listing per deletion without a primary object.
+
+**Partly open.** The rule for a table without metadata caused bug 305, so such a table now stays beside a primary object of 2.0.0. The script's variant `upgrade` exits with 1 again, although the upload is aborted. `ExportOwnershipTest.cleanupDeletesAChangedTableOfRelease2` is expected to fail.

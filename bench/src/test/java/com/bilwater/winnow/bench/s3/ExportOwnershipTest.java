@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +139,30 @@ class ExportOwnershipTest {
 
     cleanUpExport(upload, primaryUpload);
 
+    assertThat(openObject(COMPONENTS).findObject()).isPresent();
+  }
+
+  @Test
+  void preparationKeepsTheTableOfAPrimaryObjectThatAppearsMeanwhile() {
+    writeTable(COMPONENTS, "extra", "first,extra");
+    writeTable(PRIMARY, "first", "first,extra");
+    ObjectUpload upload = openUpload(PRIMARY, "forest", "forest", null);
+    var tables = List.of(new ExtraTable(COMPONENTS, null, false));
+    var preparation =
+        new ObjectOperation.PrepareCompletion(
+            PRIMARY, upload.uploadId(), "forest", "forest", upload, false, tables);
+    AtomicBoolean replaced = new AtomicBoolean();
+    Function<String, S3ObjectWriter> opener =
+        location -> {
+          if (location.equals(COMPONENTS) && !replaced.getAndSet(true)) {
+            writeTable(PRIMARY, "second", "second,extra");
+          }
+          return openObject(location);
+        };
+
+    new ObjectExporter(PRIMARY, opener, null, null, 0).executeOperation(preparation);
+
+    assertThat(replaced).isTrue();
     assertThat(openObject(COMPONENTS).findObject()).isPresent();
   }
 

@@ -66,22 +66,24 @@ public final class ObjectReplacement {
         }
       }
     }
-    BooleanSupplier uploadOpen =
-        () -> objectOpener.apply(work.uploadLocation()).listParts(work.uploadId()).isPresent();
+    BooleanSupplier stillRequired =
+        () ->
+            objectOpener.apply(work.uploadLocation()).listParts(work.uploadId()).isPresent()
+                && objectOpener.apply(primaryLocation).findObject().equals(primary);
     // A table of any other result may be that of an export which completes its primary table first.
     String oldDigests = primary.map(StoredObject::resultDigests).orElse("");
     deleteObsoleteObjects(
         work.primaryDigest(),
         work.extraTables(),
         object -> object.resultDigests().equals(oldDigests),
-        uploadOpen);
+        stillRequired);
     if (primary.isPresent()
         && !primary.get().digest().equals(work.primaryDigest())
         && !work.primaryIsInput()
         && work.extraTables().stream()
             .anyMatch(table -> table.digest() != null && !table.completed())
         && supportsConditionalDeletion()) {
-      deleteObsoleteObject(primaryLocation, primary.get(), uploadOpen);
+      deleteObsoleteObject(primaryLocation, primary.get(), stillRequired);
       var _ = findExpectedPrimary(work);
     }
     return missingLocations;
