@@ -62,7 +62,10 @@ final class SupersededLog {
 
   private SupersededLog() {}
 
-  /** Renames the member's directory if a peer has omitted it. Call it before Ratis starts. */
+  /**
+   * Renames the member's directory if peers restarted without some of its entries. Call it before
+   * Ratis starts.
+   */
   static void archiveIfOmitted(RaftConfiguration configuration, PeerChannel channel)
       throws IOException {
     Path directory = configuration.directory();
@@ -87,9 +90,11 @@ final class SupersededLog {
       return;
     }
     Loss loss = assessLoss(configuration, omissions);
-    if (loss != Loss.NONE) {
-      Files.createFile(loss.resolveMarker(directory));
+    if (loss == Loss.NONE) {
+      // An empty log would count as a lost disk. The OmissionTracker readmits this member.
+      return;
     }
+    Files.createFile(loss.resolveMarker(directory));
     DurableFiles.syncPath(directory);
     Path archive =
         directory.resolveSibling(
@@ -99,8 +104,7 @@ final class SupersededLog {
     LOG.warn(
         "The other coordinators restarted without this one, so its log was moved to {}. {}",
         archive,
-        loss.describeLoss(configuration.memberIndex())
-            .orElse("They have all its commits, so it can be deleted"));
+        loss.describeLoss(configuration.memberIndex()).orElseThrow());
   }
 
   /** {@code omissions} has one element for each peer that awaits this member. */

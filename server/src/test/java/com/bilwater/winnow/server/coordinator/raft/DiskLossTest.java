@@ -245,8 +245,10 @@ class DiskLossTest {
 
       cluster.startMembers(4);
 
-      assertThat(directory).isDirectoryContaining("glob:**.superseded-*");
+      assertThat(directory).isDirectoryNotContaining("glob:**.superseded-*");
       assertThat(cluster.getReport(4).loss()).isEqualTo(SupersededLog.Loss.NONE);
+      cluster.waitForValueCount(22);
+      assertThat(cluster.getReport(4).gate().omissions().acknowledgedIds()).isNotEmpty();
     }
   }
 

@@ -61,6 +61,29 @@ class StaleOmissionTest {
     }
   }
 
+  @Test
+  void electsALeaderWithAnOmittedMemberThatHasNoLaterEntry() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      cluster.stopMembers(4);
+      cluster.commitValues(20, 21);
+      cluster.stopMembers(0, 1, 2, 3);
+      cluster.startMembers(0, 1, 2, 3);
+      waitForOmission(cluster, 0, 1, 2, 3);
+      cluster.waitForValueCount(21);
+      cluster.stopMembers(0, 1, 2, 3);
+      cluster.startMembers(0, 1, 2);
+      waitForOmission(cluster, 0, 1, 2);
+
+      cluster.startMembers(4);
+
+      assertThat(cluster.getReport(4).lastEntry()).isNotEqualTo(LogPosition.EMPTY);
+      cluster.commitValues(21, 22);
+      cluster.waitForValueCount(22);
+    }
+  }
+
   private static void restartWithOneStaleOmission(RaftCluster cluster) throws Exception {
     cluster.commitValues(0, 20);
     cluster.waitForValueCount(20);
