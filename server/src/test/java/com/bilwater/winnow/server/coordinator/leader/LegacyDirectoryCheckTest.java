@@ -89,6 +89,17 @@ class LegacyDirectoryCheckTest {
     assertThat(registerBoundDirectory(2, ownVersion)).isInstanceOf(Message.Ack.class);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A foreign directory without a sample looks like a disk replaced after the backup",
+      withExceptions = AssertionError.class)
+  void rejectsAForeignDirectoryWithoutLegacyFilesAfterARecovery() {
+    long ownVersion = upgradeAndRecoverCatalog();
+
+    assertThat(registerFiles("a", 2, ownVersion - 1, List.of()))
+        .isInstanceOf(Message.Failure.class);
+  }
+
   /** Registers directory 1 before the recovery, and returns the version of the upgrade. */
   private long upgradeAndRecoverCatalog() {
     resumeCatalog(ResumeCatalog.Cause.MAJORITY_RESTART);
@@ -129,6 +140,11 @@ class LegacyDirectoryCheckTest {
                 block.byteCount() + extraBytes,
                 block.capped()),
             cluster.catalog.getJob(jobId).outcome().time().wallMillis() + timeOffsetMillis);
+    return registerFiles(workerId, directoryId, catalogVersion, List.of(file));
+  }
+
+  private Message registerFiles(
+      String workerId, long directoryId, long catalogVersion, List<BlockFileSample> files) {
     RegisterWorker previous = cluster.catalog.getWorkers().findWorker(workerId).registration();
     RegisterWorker restarted =
         CoordinatorFixtures.createRegistration(
@@ -144,6 +160,6 @@ class LegacyDirectoryCheckTest {
             0,
             catalogVersion,
             directoryId,
-            List.of(file)));
+            files));
   }
 }
