@@ -10,6 +10,6 @@
 
 **Partial fix.** The status and the refusal also name a worker that is `DOWN`.
 
-**Fix left to try.** While no worker has reported data and one has not answered, keep probing for `wait-timeout` beyond the deadline. That is a worker's setting, so `WorkerMarker` would have to carry it to the leader. Releasing the job to the listing is shorter, but skips the leader's check of the markers' age, so old empty parts could give a result on 0 rows, as in bug 266. Neither was attempted.
+**Fix left to try.** While no worker has reported data and one has not answered, keep probing for `wait-timeout` beyond the deadline. That is a worker's setting, so `WorkerMarker` would have to carry it to the leader. Alternatively, release such a job at the deadline: the listing has that timeout, and checks the markers' age itself. Neither was attempted.
 
 **Tests.** `InputMonitorTest.waitsBeyondTheDeadlineForTheOnlyHolder` fails with that refusal, and is marked `@ExpectedToFail`. `namesADownWorkerIfNoOtherHasParts` failed first. The tester's script still exits with 1, and shows the new message.

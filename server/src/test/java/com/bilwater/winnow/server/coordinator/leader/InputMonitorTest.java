@@ -370,6 +370,43 @@ class InputMonitorTest {
     assertThat(reason.message()).contains("has no parts").containsOnlyOnce("c is down");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The leader discards a worker:// marker reply after 10 s",
+      withExceptions = AssertionError.class)
+  void usesTheSlowReplyOfTheOnlyHolder() {
+    harness.workers.get("c").markerDelayMillis = 11_000;
+    harness.workers.values().forEach(worker -> worker.markerFailure = null);
+    submitJobWithOnlyHolder("c");
+    harness.advanceTimeWithReplies(18_000);
+
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A returned job is refused at its deadline despite a pending probe",
+      withExceptions = AssertionError.class)
+  void awaitsThePendingProbeOfAReturnedJobAtTheDeadline() {
+    long jobId = submitJob("s3://bucket/*.csv", null);
+    createMarker("a", "b", "c");
+    Reason absence = SuccessMarker.createNotReady("s3://bucket/_SUCCESS").getReason();
+    harness.workers.values().forEach(worker -> worker.markerFailure = absence);
+    harness.sendAcknowledged(
+        new CatalogMessage.FailJob(harness.getLease(jobId), absence, JobCounters.ZERO));
+    harness.advanceTime(50_000);
+    if (!harness.getStatus(jobId).isWaitingForInput()) {
+      throw new IllegalStateException("The job did not return to its wait for input");
+    }
+
+    harness.workers.values().forEach(worker -> worker.markerDelayMillis = 8_000);
+    createMarker("a", "b", "c");
+    harness.advanceTimeWithReplies(10_000);
+
+    assertThat(harness.getStatus(jobId).reason()).isNull();
+    assertThat(harness.assignments).hasSize(2);
+  }
+
   private long submitJobWithOnlyHolder(String holderId) {
     harness.workers.forEach(
         (id, worker) ->
