@@ -71,7 +71,7 @@ One clause is weaker: a result is published with 2 replicas if "no third has roo
 ## From 81cb95a9 to 8c3789cb
 
 A third model that wrote none of the changes reviewed every removed or changed line of a test, mock or checker in this range, and every line added to an existing test.
-The last commit reviewed is 8c3789cb. The changes that this review made have had no second review.
+The last commit reviewed is 8c3789cb. The next section covers the changes that this review made.
 
 | Test | Verdict | Basis |
 |---|---|---|
@@ -117,6 +117,36 @@ To see whether it can pass, the product was then mutated to remove the symptom, 
 | A worker that stops with the driver | `StoppedWorkerCapTest` | Its machine is never used †. **New:** this half of the item had no test |
 
 † Other tests then fail, because they require the opposite in a case that the product cannot tell apart, or that needs the removed behavior.
+
+## From 8c3789cb to a0769536
+
+A fourth model that wrote none of the changes read every change of a test, mock or harness in this range, and the third review's own changes (2cf3b1a7, e92b6c06).
+The last commit reviewed is a0769536. This review changed no test and mutated nothing.
+
+| Test | Verdict | Basis |
+|---|---|---|
+| `ExportOwnershipTest`, case `other, true` of `cleanupBesideAPrimaryObjectOfRelease2DeletesOnlyAChangedTable` (f21fd524) | **Weaker, and not restored.** It is now the expected failure `cleanupDeletesAChangedTableOfRelease2`, with the same objects and assertion, and fails at that assertion. The fix of bug 305 [partly reopened bug 289](bug-289-cleanup-of-release-2-export.md), and the README has the issue. The case `extra, true` no longer tests the comparison of content, because such a table is always kept | Run, reading |
+| `ExportOwnershipTest`, other cases | As strict. Uploads now complete through `ObjectExporter`, and the cleanup gets the primary upload | Run |
+| `S3OutputTest` (f21fd524) | As strict for the writer. The comparison of entity tags moved to its caller, so the test supplies its own. `ExportOwnershipTest.equalEntityTagOfAnotherResultIsAReplacement` requires a refusal from that caller | Run |
+| `StaleExportTest` (f21fd524) | As strict. Only signatures changed; the fixture already replaced any object | Run |
+| `DiskLossTest.reportsNoLossForALateMemberWhoseEntriesTheOthersHave` (727a8974) | As strict. One expectation is reversed on purpose: the log is kept, not archived. An acknowledged omission now shows the trigger, and all 22 values are required. The faults are unchanged | Run |
+| `StaleOmissionTest` (e77532bd) | As strict. The set-up moved unchanged into a method | Reading |
+| `LegacyDirectoryCheckTest` (e9394042) | As strict. A method was extracted | Run |
+| `LeaderHarness`, `SimulatedInput`, `SimulatedJob` | As strict. The new fields default to the old behavior, and the empty part is visible only on the workers that list it | Reading |
+| `InputMonitorTest`, `MergedListingTest`, `ColumnQueueTest`, `LocalOutputTest`, `PartitionHeaderTest`, `UndetectableInputTest`, `test_client.py` | Only added cases | Reading |
+
+The false report of a possible loss now has an expected failure, in `StaleOmissionTest`.
+
+The third review's changes:
+
+| Test | Verdict | Basis |
+|---|---|---|
+| `ExportReplicaTest.usesTheMachineOfAStoppedWorkerOnlyForASecondReplica` | Stricter than before that review, but **still weaker than before a80de233**: the case with input restarts the worker before it requires the second replica. The limit is in `docs/guarantees.md`, but not in the README's known issues, and the old assertion is not kept as an expected failure | Reading |
+| `DiskLossTest.fourOfFiveMembersKeepACommitThatOnlyTheFifthStillHas` | As strict for the promise. It starts the fifth member, without which it could not pass, and still requires all 26 values | Reading |
+| `StaleExportTest.deletionThatArrivesAfterTheUploadHasEndedHasNoEffect` | As strict for the promise. It no longer requires that a deletion is sent, but that a later job's table survives. It still fails | Run |
+| `BlockQuarantineTest`, `LegacyDirectoryCheckTest`, `PlannedDriverCapTest` | Stricter. The first inspects the disk, and the others accept only an `AssertionError` | Reading |
+| `S3ReplacementIT` | As strict. The manifest is deleted instead of emptied, as the test's name says | Reading |
+| `StorageShortageTest`, `StoppedWorkerCapTest`, `UnderflowTest` | Only added cases | Reading |
 
 ## The promise that did not hold
 
