@@ -187,27 +187,7 @@ class DiskLossTest {
   void reportsTheLostCommitsOfTheFifthMemberUntilItsArchiveIsDeleted(boolean commitStored)
       throws Exception {
     try (var cluster = new RaftCluster(directory, 5, 1_000)) {
-      cluster.commitValues(0, 20);
-      cluster.waitForValueCount(20);
-      cluster.backUpDisk(0);
-      cluster.backUpDisk(1);
-      cluster.stopMembers(3, 4);
-      cluster.commitValues(20, 25);
-      cluster.waitForValueCount(25);
-      var lateDirectory =
-          new LogDirectory(new RaftConfiguration(2, 5, cluster.getDirectory(2), 1_000));
-      RaftCluster.waitUntil(
-          "member 2 has stored its applied entry",
-          () -> lateDirectory.readAppliedEntry().equals(cluster.getReport(2).lastEntry()));
-      cluster.stopMembers(0, 1, 2);
-      if (!commitStored) {
-        lateDirectory.writeProbeFile(LogPosition.EMPTY);
-      }
-      cluster.replaceDisk(0);
-      cluster.replaceDisk(1);
-      cluster.startMembers(0, 1, 3, 4);
-      assertThat(cluster.getValueCount(cluster.waitForLeader())).isEqualTo(20);
-      StaleOmissionTest.waitForOmission(cluster, 0, 1, 3, 4);
+      restartWithoutCommitsOfMember2(cluster, commitStored);
 
       cluster.startMembers(2);
       cluster.waitForValueCount(20);
@@ -426,6 +406,49 @@ class DiskLossTest {
   }
 
   /** Asserts that a member gives the message, and that it neither commits nor holds elections. */
+  @Test
+  @ExpectedToFail(
+      value = "The loss is assessed only at the start",
+      withExceptions = AssertionError.class)
+  void provesALossOnceTheLastPeerAnswers() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      restartWithoutCommitsOfMember2(cluster, true);
+      cluster.stopMembers(4);
+
+      cluster.startMembers(2);
+      cluster.startMembers(4);
+      cluster.commitValues(20, 21);
+      cluster.waitForValueCount(21);
+
+      assertThat(cluster.getLog(2).findLostCommits()).isPresent();
+    }
+  }
+
+  private static void restartWithoutCommitsOfMember2(RaftCluster cluster, boolean commitStored)
+      throws Exception {
+    cluster.commitValues(0, 20);
+    cluster.waitForValueCount(20);
+    cluster.backUpDisk(0);
+    cluster.backUpDisk(1);
+    cluster.stopMembers(3, 4);
+    cluster.commitValues(20, 25);
+    cluster.waitForValueCount(25);
+    var lateDirectory =
+        new LogDirectory(new RaftConfiguration(2, 5, cluster.getDirectory(2), 1_000));
+    RaftCluster.waitUntil(
+        "member 2 has stored its applied entry",
+        () -> lateDirectory.readAppliedEntry().equals(cluster.getReport(2).lastEntry()));
+    cluster.stopMembers(0, 1, 2);
+    if (!commitStored) {
+      lateDirectory.writeProbeFile(LogPosition.EMPTY);
+    }
+    cluster.replaceDisk(0);
+    cluster.replaceDisk(1);
+    cluster.startMembers(0, 1, 3, 4);
+    assertThat(cluster.getValueCount(cluster.waitForLeader())).isEqualTo(20);
+    StaleOmissionTest.waitForOmission(cluster, 0, 1, 3, 4);
+  }
+
   private static void assertStopped(RaftCluster cluster, int index, String expectedMessage)
       throws InterruptedException {
     RatisLog log = cluster.getLog(index);
