@@ -33,3 +33,6 @@ Not tried: lending the share of task buffers to blocks, which would take it from
 
 **Cost.** One log entry per job and change, at most one per second. In the simulator, jobs near their smallest fraction took up to 44 s longer after such a fault.
 If no other machine has room, a result block lacks replicas until the worker returns or, for a finished job, is removed.
+
+**Open side effect.** The charge can keep a block of an exporting result at one replica until the stopped worker returns.
+`ExportReplicaTest.addsASecondReplicaWhileAWorkerWithInputStaysDown` is the earlier assertion, and is expected to fail.

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of the holders of a result whose export takes a minute or more. */
 class ExportReplicaTest extends ScriptedScenario {
@@ -88,6 +89,18 @@ class ExportReplicaTest extends ScriptedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void usesTheMachineOfAStoppedWorkerOnlyForASecondReplica(boolean hasInput) {
+    assertSecondReplicaBesideStoppedWorker(hasInput, hasInput);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its input exhausts the machine's share of the cap",
+      withExceptions = AssertionError.class)
+  void addsASecondReplicaWhileAWorkerWithInputStaysDown() {
+    assertSecondReplicaBesideStoppedWorker(true, false);
+  }
+
+  private void assertSecondReplicaBesideStoppedWorker(boolean hasInput, boolean restarted) {
     startCluster(4, 2, LARGE_DISK_BYTES);
     cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? 600_000 : 0;
     submitJob(new JobShape(1, 4, 16, 10, false, 8), 300_000, 0.99);
@@ -121,7 +134,7 @@ class ExportReplicaTest extends ScriptedScenario {
     assertThat(getHolders(block)).noneMatch(isNeighbor);
 
     killMachine(machineIds.get(1));
-    if (hasInput) {
+    if (restarted) {
       // Its record count can exhaust the machine's share of the cap until it deletes its input.
       cluster.restartWorker(stoppedWorker);
       loop.advanceTime(10_000);
