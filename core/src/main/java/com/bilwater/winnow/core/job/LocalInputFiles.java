@@ -10,6 +10,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
@@ -167,8 +169,10 @@ public final class LocalInputFiles {
 
   /**
    * Returns whether a part has more than 0 bytes. The scan records nothing and ends at that part.
+   * It also returns true once it has run for {@code timeout}.
    */
-  public static boolean hasData(String location, Consumer<Path> accessCheck) {
+  public static boolean hasData(String location, Consumer<Path> accessCheck, Duration timeout) {
+    long startNanos = System.nanoTime();
     Tree tree = Tree.resolveLocation(location, accessCheck);
     if (tree.isSingleFile()) {
       return tree.base().toFile().length() > 0;
@@ -176,8 +180,10 @@ public final class LocalInputFiles {
     AtomicBoolean found = new AtomicBoolean();
     InputPattern pattern = new InputPattern(tree.base().toString(), tree.glob(), 0);
     pattern.setFileListener((file, _) -> found.compareAndSet(false, file.sizeBytes() > 0));
-    tree.scanEntries(pattern, _ -> found.get());
-    return found.get();
+    BooleanSupplier finished =
+        () -> found.get() || System.nanoTime() - startNanos >= timeout.toNanos();
+    tree.scanEntries(pattern, _ -> finished.getAsBoolean());
+    return finished.getAsBoolean();
   }
 
   /** Throws if {@code path} is below a symbolic link without a target, as after a missed mount. */

@@ -48,7 +48,10 @@ public interface InputStore extends ByteSourceOpener {
    */
   void requireMarker(String location, long maxEntryCount);
 
-  /** Returns whether a part of an existing input has more than 0 bytes. */
+  /**
+   * Returns whether a part of an existing input has more than 0 bytes, or the search for one timed
+   * out.
+   */
   default boolean hasData(String location) {
     return listFiles(location).stream().anyMatch(file -> file.sizeBytes() > 0);
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -30,6 +31,9 @@ public final class LocalInputStore implements InputStore {
 
   /** The limit of Linux. */
   private static final int MAX_LINK_COUNT = 40;
+
+  /** Half of the leader's timeout for a marker check. The driver's listing then decides. */
+  private static final Duration DATA_SCAN_TIMEOUT = Duration.ofSeconds(30);
 
   private final List<Path> roots;
   private final List<Path> credentialFiles;
@@ -56,7 +60,7 @@ public final class LocalInputStore implements InputStore {
 
   @Override
   public boolean hasData(String location) {
-    return LocalInputFiles.hasData(location, this::resolveAllowedPath);
+    return LocalInputFiles.hasData(location, this::resolveAllowedPath, DATA_SCAN_TIMEOUT);
   }
 
   @Override

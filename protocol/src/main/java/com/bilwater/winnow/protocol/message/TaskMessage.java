@@ -74,8 +74,13 @@ public sealed interface TaskMessage extends Message {
   /** Asks for an {@link Message.Ack} whose body is a range of a part on the worker's own disk. */
   record ReadPart(InputFile file, long position, int byteCount) implements TaskMessage {}
 
-  /** Answers {@link CheckMarker} for a {@code worker://} input whose marker is at this time. */
-  record WorkerMarker(Content content, long markerMillis) implements TaskMessage {
+  /**
+   * Answers {@link CheckMarker} for a {@code worker://} input whose marker is at this time.
+   *
+   * @param waitTimeoutMillis the worker's {@code wait-timeout}
+   */
+  record WorkerMarker(Content content, long markerMillis, long waitTimeoutMillis)
+      implements TaskMessage {
     /** What the worker has at the input's path. */
     public enum Content {
       FILE,

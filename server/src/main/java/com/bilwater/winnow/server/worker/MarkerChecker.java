@@ -31,9 +31,11 @@ final class MarkerChecker {
 
   private final InputStore inputs;
   private final InputCallExecutor calls;
+  private final long waitTimeoutMillis;
   private final Set<Long> pendingJobIds = ConcurrentHashMap.newKeySet();
 
-  MarkerChecker(InputStore inputs, InputCallExecutor calls) {
+  MarkerChecker(InputStore inputs, InputCallExecutor calls, long waitTimeoutMillis) {
+    this.waitTimeoutMillis = waitTimeoutMillis;
     this.calls = calls;
     this.inputs = inputs;
   }
@@ -102,9 +104,11 @@ final class MarkerChecker {
     return describeMarker(content, path);
   }
 
-  private static Message describeMarker(Content content, String path) {
+  private Message describeMarker(Content content, String path) {
     return new TaskMessage.WorkerMarker(
-        content, SuccessMarker.resolvePath(Path.of(path)).toFile().lastModified());
+        content,
+        SuccessMarker.resolvePath(Path.of(path)).toFile().lastModified(),
+        waitTimeoutMillis);
   }
 
   private Content classifyParts(String location) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.UnfinishedExport;
 import com.bilwater.winnow.formats.source.ByteSource;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarkerCheckerTest {
+  private static final long WAIT_TIMEOUT_MILLIS = 120_000;
   @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
   @TempDir private Path directory;
 
@@ -41,7 +44,7 @@ class MarkerCheckerTest {
   @ValueSource(strings = {"edges.csv", "e[1]{a,b}*.csv"})
   void reportsAMarkerBesideAWorkerFile(String name) throws IOException {
     var stores = new InputStores(List.of(directory.toString()), List.of(), Map.of());
-    var checker = new MarkerChecker(stores, calls);
+    var checker = new MarkerChecker(stores, calls, WAIT_TIMEOUT_MILLIS);
     var request = new TaskMessage.CheckMarker(1, "worker://" + directory.resolve(name), null);
     assertThatThrownBy(() -> checker.checkMarker(request))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_NOT_READY);
@@ -51,18 +54,20 @@ class MarkerCheckerTest {
     assertThat(checker.checkMarker(request))
         .isEqualTo(
             new WorkerMarker(
-                name.contains("*") ? Content.NO_PARTS : Content.NO_PATH, markerMillis));
+                name.contains("*") ? Content.NO_PARTS : Content.NO_PATH,
+                markerMillis,
+                WAIT_TIMEOUT_MILLIS));
 
     Files.createFile(directory.resolve(name));
     Files.createFile(directory.resolve("e1a.csv"));
     assertThat(checker.checkMarker(request))
-        .isEqualTo(new WorkerMarker(Content.EMPTY_FILE, markerMillis));
+        .isEqualTo(new WorkerMarker(Content.EMPTY_FILE, markerMillis, WAIT_TIMEOUT_MILLIS));
     assertThat(checker.checkMarker(new TaskMessage.CheckMarker(1, "worker://" + directory, null)))
-        .isEqualTo(new WorkerMarker(Content.EMPTY_PARTS, markerMillis));
+        .isEqualTo(new WorkerMarker(Content.EMPTY_PARTS, markerMillis, WAIT_TIMEOUT_MILLIS));
 
     Files.writeString(directory.resolve(name), "1,2\n");
     assertThat(checker.checkMarker(request))
-        .isEqualTo(new WorkerMarker(Content.FILE, markerMillis));
+        .isEqualTo(new WorkerMarker(Content.FILE, markerMillis, WAIT_TIMEOUT_MILLIS));
     assertThat(stores.listFiles(SuccessMarker.toFileGlob(request.location())))
         .isEqualTo(stores.listFiles(request.location()));
   }
@@ -72,7 +77,9 @@ class MarkerCheckerTest {
   void reportsWhetherAnyOfManyPartsHasData(String glob) throws IOException {
     var checker =
         new MarkerChecker(
-            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()),
+            calls,
+            WAIT_TIMEOUT_MILLIS);
     var request = new TaskMessage.CheckMarker(1, "worker://" + directory + glob, null);
     Path partition = Files.createDirectory(directory.resolve("day=9"));
     for (int index = 0; index < 1200; index++) {
@@ -81,18 +88,21 @@ class MarkerCheckerTest {
     long markerMillis =
         Files.writeString(directory.resolve("_SUCCESS"), "{}").toFile().lastModified();
     assertThat(checker.checkMarker(request))
-        .isEqualTo(new WorkerMarker(Content.EMPTY_PARTS, markerMillis));
+        .isEqualTo(new WorkerMarker(Content.EMPTY_PARTS, markerMillis, WAIT_TIMEOUT_MILLIS));
+    assertThat(LocalInputFiles.hasData(directory + glob, _ -> {}, Duration.ZERO)).isTrue();
 
     Files.writeString(partition.resolve("part-600.csv"), "1,2\n");
     assertThat(checker.checkMarker(request))
-        .isEqualTo(new WorkerMarker(Content.PARTS, markerMillis));
+        .isEqualTo(new WorkerMarker(Content.PARTS, markerMillis, WAIT_TIMEOUT_MILLIS));
   }
 
   @Test
   void ignoresTheMarkerOfASharedGlobWithoutParts() throws IOException {
     var checker =
         new MarkerChecker(
-            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()),
+            calls,
+            WAIT_TIMEOUT_MILLIS);
     var request = new TaskMessage.CheckMarker(1, directory + "/day9-*.csv", null);
     Files.writeString(directory.resolve("day8-0.csv"), "1,2\n");
     Files.createFile(directory.resolve("_SUCCESS"));
@@ -107,12 +117,14 @@ class MarkerCheckerTest {
   void ignoresAMarkerFromBeforeTheClientsExport() throws IOException {
     var checker =
         new MarkerChecker(
-            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()),
+            calls,
+            WAIT_TIMEOUT_MILLIS);
     Files.writeString(directory.resolve("part.csv"), "1,2\n");
     long markerMillis = Files.createFile(directory.resolve("_SUCCESS")).toFile().lastModified();
 
     assertThat(checker.checkMarker(new TaskMessage.CheckMarker(1, "worker://" + directory, null)))
-        .isEqualTo(new WorkerMarker(Content.PARTS, markerMillis));
+        .isEqualTo(new WorkerMarker(Content.PARTS, markerMillis, WAIT_TIMEOUT_MILLIS));
     assertThat(
             checker.checkMarker(
                 new TaskMessage.CheckMarker(
@@ -129,7 +141,9 @@ class MarkerCheckerTest {
   void comparesTheClientsParentDirectoryOnlyWithTheMarkerOfAFile() throws IOException {
     var checker =
         new MarkerChecker(
-            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()),
+            calls,
+            WAIT_TIMEOUT_MILLIS);
     Path file = Files.writeString(directory.resolve("edges.csv"), "1,2\n");
     long markerMillis = Files.createFile(directory.resolve("_SUCCESS")).toFile().lastModified();
     var export = new UnfinishedExport(markerMillis + 3_600_000, 0, true);
@@ -147,7 +161,9 @@ class MarkerCheckerTest {
   void acceptsAPreservedModificationTimeOnlyInTheClientsDirectory() throws IOException {
     var checker =
         new MarkerChecker(
-            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()),
+            calls,
+            WAIT_TIMEOUT_MILLIS);
     Files.setLastModifiedTime(
         Files.createFile(directory.resolve("_SUCCESS")), FileTime.fromMillis(0));
     long inode = UnfinishedExport.readInode(directory);
@@ -202,7 +218,8 @@ class MarkerCheckerTest {
           }
         };
 
-    new MarkerChecker(store, calls).checkMarker(new TaskMessage.CheckMarker(1, "/input", null));
+    new MarkerChecker(store, calls, WAIT_TIMEOUT_MILLIS)
+        .checkMarker(new TaskMessage.CheckMarker(1, "/input", null));
 
     assertThat(entryCounts).isNotEmpty().allMatch(count -> count <= 50);
   }

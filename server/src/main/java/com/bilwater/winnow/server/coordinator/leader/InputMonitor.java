@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +37,10 @@ final class InputMonitor {
   private static final long PROBE_TIMEOUT_MILLIS = 10_000;
 
   /** The next worker is probed after {@link #PROBE_TIMEOUT_MILLIS}, but a later reply counts. */
-  private static final long SHARED_PROBE_TIMEOUT_MILLIS = 60_000;
+  private static final long REPLY_TIMEOUT_MILLIS = 60_000;
+
+  /** Applies until a {@link WorkerMarker} reports the configured {@code wait-timeout}. */
+  private static final long DEFAULT_WAIT_TIMEOUT_MILLIS = 300_000;
 
   private static final int MAX_CONCURRENT_PROBES = 32;
   private static final int MAX_REFUSED_PROBES = 5;
@@ -54,6 +58,10 @@ final class InputMonitor {
 
     final Map<String, WorkerMarker> markersByWorkerId = new TreeMap<>();
     final Map<String, Integer> refusedProbeCountsByWorkerId = new HashMap<>();
+    final Map<String, Long> replyDeadlinesByPendingWorkerId = new HashMap<>();
+
+    /** How long the job waits beyond its deadline for workers that have not answered. */
+    long waitTimeoutMillis = DEFAULT_WAIT_TIMEOUT_MILLIS;
 
     String subject;
     long nextProbeMillis = Long.MIN_VALUE;
@@ -61,7 +69,7 @@ final class InputMonitor {
     int pendingCount;
     int rejectionCount;
 
-    /** When the last probe of a shared input stops delaying the next one. */
+    /** When the pending probes stop delaying the next one. */
     long replyDeadlineMillis = Long.MAX_VALUE;
 
     /** Whether the last probes showed the marker to be absent. */
@@ -86,6 +94,7 @@ final class InputMonitor {
     List<WorkerInfo> selectUncheckedWorkers(List<WorkerInfo> workers) {
       return workers.stream()
           .filter(worker -> !checkedWorkerIds.contains(worker.id()))
+          .filter(worker -> !replyDeadlinesByPendingWorkerId.containsKey(worker.id()))
           .limit(missing ? 1 : MAX_CONCURRENT_PROBES)
           .toList();
     }
@@ -100,6 +109,9 @@ final class InputMonitor {
   private final RecordAppender appender;
   private final Map<Long, MarkerState> statesByJobId = new HashMap<>();
 
+  /** A driver with a higher epoch has started its listing after the job's deadline. */
+  private final Map<Long, Integer> deadlineEpochsByJobId = new HashMap<>();
+
   InputMonitor(Catalog catalog, LeaderEnvironment environment, RecordAppender appender) {
     this.catalog = catalog;
     this.environment = environment;
@@ -109,8 +121,14 @@ final class InputMonitor {
   void checkInputs() {
     statesByJobId.keySet().removeIf(jobId -> findWaitingJob(jobId) == null);
     for (JobEntry job : catalog.getJobs()) {
+      LogTime inputTime = job.submission().inputTime();
       if (job.isWaitingForInput()) {
         checkInput(job);
+      } else if (job.isFinished()) {
+        deadlineEpochsByJobId.remove(job.id());
+      } else if (inputTime != null && isExpired(job, inputTime.clusterMillis())) {
+        // An earlier leader may have released the job.
+        deadlineEpochsByJobId.putIfAbsent(job.id(), 0);
       }
     }
   }
@@ -169,8 +187,10 @@ final class InputMonitor {
       releaseJob(job, state, state.observer);
       return;
     }
-    // Even after the deadline a marker that exists is found, unless a driver has already missed it.
-    if (expired && (state.missing || job.driver().epoch() > 0)) {
+    int epoch = job.driver().epoch();
+    // A marker that exists is found even after the deadline, unless a listing has missed it since.
+    if (expired
+        && (state.missing || epoch > deadlineEpochsByJobId.computeIfAbsent(job.id(), _ -> epoch))) {
       appender.proposeRecord(
           new CatalogRecord.EndJob(
               job.id(),
@@ -187,7 +207,14 @@ final class InputMonitor {
   private void sendProbes(JobEntry job, MarkerState state, boolean expired) {
     List<WorkerInfo> workers = listWorkers(WorkerInfo.State.UP);
     state.sideInputProbe.sendProbes(job, workers);
-    if (workers.isEmpty() || isUploadForced(job)) {
+    if (workers.isEmpty()
+        && !isUploadForced(job)
+        && !listWorkers(WorkerInfo.State.DOWN).isEmpty()) {
+      state.subject =
+          "the %s of %s; no worker is up, so restart one"
+              .formatted(SuccessMarker.NAME, job.submission().spec().input());
+      awaitSilentWorkers(job, state);
+    } else if (workers.isEmpty() || isUploadForced(job)) {
       state.missing = true;
     } else if (!isOnEveryWorker(job)) {
       // Workers take turns, because one may be dead, or lack the mount or the S3 key.
@@ -195,7 +222,10 @@ final class InputMonitor {
       boolean exhausted = state.lateProbeCount > Math.min(workers.size(), MAX_TRIED_WORKERS);
       state.missing = exhausted && state.pendingCount == 0;
       if (!exhausted) {
-        state.replyDeadlineMillis = environment.getTimeMillis() + PROBE_TIMEOUT_MILLIS;
+        // The last probes overlap, unless every worker may still run an earlier check.
+        boolean overlapping = expired && state.pendingCount < workers.size();
+        state.replyDeadlineMillis =
+            environment.getTimeMillis() + (overlapping ? 0 : PROBE_TIMEOUT_MILLIS);
         sendProbe(
             job, state, workers.get(Math.floorMod(job.id() + state.probeCount++, workers.size())));
       }
@@ -255,29 +285,45 @@ final class InputMonitor {
         state.checkedWorkerIds.remove(entry.getKey());
       }
     }
+    WorkerEntry silentWorker =
+        catalog.getWorkers().getEntries().stream()
+            .filter(worker -> worker.getState() != WorkerInfo.State.REMOVED)
+            .filter(worker -> !markers.containsKey(worker.getId()))
+            .findFirst()
+            .orElse(null);
     markers.keySet().retainAll(state.checkedWorkerIds);
-    if (state.missing && !hasData) {
+    if (state.missing && !hasData && silentWorker != null) {
       // A worker that did not answer may hold all parts, so it is probed again.
       state.checkedWorkerIds.retainAll(markers.keySet());
+      state.subject +=
+          "; %s %s"
+              .formatted(
+                  silentWorker.getId(),
+                  silentWorker.getState() == WorkerInfo.State.DOWN
+                      ? "is down and may hold the parts, so restart it"
+                      : "has not reported its parts");
+      awaitSilentWorkers(job, state);
+    } else if (!state.missing) {
       List<WorkerInfo> downWorkers = listWorkers(WorkerInfo.State.DOWN);
-      if (!downWorkers.isEmpty()) {
-        state.subject +=
-            "; %s is down and may hold the parts, so restart it"
-                .formatted(downWorkers.getFirst().id());
+      if (downWorkers.isEmpty() || !awaitsDownWorkers(job)) {
+        releaseJob(job, state, "the workers");
+      } else {
+        state.subject =
+            "the %s of %s on every worker; %s is down, so restart or remove it"
+                .formatted(
+                    SuccessMarker.NAME,
+                    job.submission().spec().input(),
+                    downWorkers.getFirst().id());
+        state.missing = job.driver().epoch() > 0 && isExpired(job);
       }
     }
-    if (!state.missing) {
-      catalog.getWorkers().getEntries().stream()
-          .filter(worker -> worker.getState() == WorkerInfo.State.DOWN && awaitsDownWorkers(job))
-          .findFirst()
-          .ifPresentOrElse(
-              worker ->
-                  state.subject =
-                      "the %s of %s on every worker; %s is down, so restart or remove it"
-                          .formatted(
-                              SuccessMarker.NAME, job.submission().spec().input(), worker.getId()),
-              () -> releaseJob(job, state, "the workers"));
-    }
+  }
+
+  /** A missing reply counts as a missing marker only {@code wait-timeout} after the deadline. */
+  private void awaitSilentWorkers(JobEntry job, MarkerState state) {
+    state.missing = isExpired(job, appender.getClusterMillis() - state.waitTimeoutMillis);
+    state.nextProbeMillis = environment.getTimeMillis() + PROBE_INTERVAL_MILLIS;
+    state.lateProbeCount = 0;
   }
 
   private static boolean hasData(Content content) {
@@ -286,12 +332,20 @@ final class InputMonitor {
 
   /** Otherwise the listing decides: it may skip such a worker, or waits for its own timeout. */
   private boolean awaitsDownWorkers(JobEntry job) {
-    return job.submission().spec().minRecords() == 0 && !isExpired(job);
+    // A returned job may already have spent that timeout in a listing.
+    return job.submission().spec().minRecords() == 0
+        && (!isExpired(job) || job.driver().epoch() > 0);
   }
 
   private boolean isExpired(JobEntry job) {
-    return (appender.getClusterMillis() - job.submission().time().clusterMillis()) / 1_000
-        >= Objects.requireNonNull(job.submission().spec().waitForInputSeconds());
+    return isExpired(job, appender.getClusterMillis());
+  }
+
+  private static boolean isExpired(JobEntry job, long clusterMillis) {
+    Long limitSeconds = job.submission().spec().waitForInputSeconds();
+    return limitSeconds != null
+        && Math.floorDiv(clusterMillis - job.submission().time().clusterMillis(), 1_000)
+            >= limitSeconds;
   }
 
   private static boolean isOnEveryWorker(JobEntry job) {
@@ -302,13 +356,17 @@ final class InputMonitor {
     UploadOffer offer = job.execution().upload();
     state.pendingCount++;
     int probeNumber = state.probeCount;
+    if (isOnEveryWorker(job)) {
+      state.replyDeadlineMillis = environment.getTimeMillis() + PROBE_TIMEOUT_MILLIS;
+      state.replyDeadlinesByPendingWorkerId.put(worker.id(), state.replyDeadlineMillis);
+    }
     environment.callWorker(
         worker,
         new TaskMessage.CheckMarker(
             job.id(),
             job.submission().spec().input(),
             offer == null ? null : offer.unfinishedExport()),
-        isOnEveryWorker(job) ? PROBE_TIMEOUT_MILLIS : SHARED_PROBE_TIMEOUT_MILLIS,
+        REPLY_TIMEOUT_MILLIS,
         reply -> {
           state.pendingCount--;
           if (!isOnEveryWorker(job)) {
@@ -320,8 +378,14 @@ final class InputMonitor {
             if (waitingJob != null && state.equals(statesByJobId.get(job.id()))) {
               handleSharedReply(waitingJob, state, worker, reply);
             }
-          } else if (!retryRefusedProbe(job, state, worker, reply)) {
-            handlePartReply(state, worker, reply);
+          } else {
+            state.replyDeadlinesByPendingWorkerId.remove(worker.id());
+            state.replyDeadlineMillis =
+                state.replyDeadlinesByPendingWorkerId.values().stream()
+                    .reduce(Long.MIN_VALUE, Math::max);
+            if (!retryRefusedProbe(job, state, worker, reply)) {
+              handlePartReply(state, worker, reply);
+            }
           }
         });
   }
@@ -348,6 +412,7 @@ final class InputMonitor {
       state.checkedWorkerIds.add(worker.id());
       if (reply instanceof WorkerMarker marker) {
         state.markersByWorkerId.put(worker.id(), marker);
+        state.waitTimeoutMillis = marker.waitTimeoutMillis();
       }
       if (!state.missing) {
         state.nextProbeMillis = Long.MIN_VALUE;

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputMonitorTest {
+  private static final long WAIT_TIMEOUT_MILLIS = 120_000;
   private static final UploadOffer FILES =
       new UploadOffer(List.of(new InputFile("/input/part.csv", 4, "1")), List.of(), false);
 
@@ -176,11 +176,13 @@ class InputMonitorTest {
     harness
         .workers
         .values()
-        .forEach(worker -> worker.markerReply = new WorkerMarker(Content.NO_PATH, 0));
+        .forEach(
+            worker ->
+                worker.markerReply = new WorkerMarker(Content.NO_PATH, 0, WAIT_TIMEOUT_MILLIS));
     createMarker("a", "b", "c");
     assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("lacks that path");
 
-    harness.workers.get("c").markerReply = new WorkerMarker(Content.FILE, 0);
+    harness.workers.get("c").markerReply = new WorkerMarker(Content.FILE, 0, WAIT_TIMEOUT_MILLIS);
     harness.advanceTime(3_500);
     assertThat(harness.assignments).hasSize(1);
   }
@@ -250,13 +252,16 @@ class InputMonitorTest {
     harness
         .workers
         .values()
-        .forEach(worker -> worker.markerReply = new WorkerMarker(finished, dayMillis));
-    harness.workers.get("c").markerReply = new WorkerMarker(unfinished, 0);
+        .forEach(
+            worker ->
+                worker.markerReply = new WorkerMarker(finished, dayMillis, WAIT_TIMEOUT_MILLIS));
+    harness.workers.get("c").markerReply = new WorkerMarker(unfinished, 0, WAIT_TIMEOUT_MILLIS);
     createMarker("a", "b", "c");
     assertThat(harness.assignments).isEmpty();
     assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("c has no parts");
 
-    harness.workers.get("c").markerReply = new WorkerMarker(unfinished, dayMillis - 600_000);
+    harness.workers.get("c").markerReply =
+        new WorkerMarker(unfinished, dayMillis - 600_000, WAIT_TIMEOUT_MILLIS);
     harness.advanceTime(3_500);
     assertThat(harness.assignments).hasSize(1);
   }
@@ -266,11 +271,15 @@ class InputMonitorTest {
   void acceptsOnlyARecentMarkerIfAllPartsAreEmpty(Content content) {
     harness.wallClockOffsetMillis = Duration.ofDays(1).toMillis();
     long jobId = submitJob("worker:///input", null);
-    harness.workers.values().forEach(worker -> worker.markerReply = new WorkerMarker(content, 0));
+    harness
+        .workers
+        .values()
+        .forEach(worker -> worker.markerReply = new WorkerMarker(content, 0, WAIT_TIMEOUT_MILLIS));
     createMarker("a", "b", "c");
     assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
 
-    var marker = new WorkerMarker(content, harness.wallClockOffsetMillis - 600_000);
+    var marker =
+        new WorkerMarker(content, harness.wallClockOffsetMillis - 600_000, WAIT_TIMEOUT_MILLIS);
     harness.workers.values().forEach(worker -> worker.markerReply = marker);
     harness.advanceTime(5_000);
     assertThat(harness.assignments).hasSize(1);
@@ -339,9 +348,6 @@ class InputMonitorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The leader refuses the job at its deadline if no answering worker has parts",
-      withExceptions = AssertionError.class)
   void waitsBeyondTheDeadlineForTheOnlyHolder() {
     harness.workers.get("c").state = LeaderHarness.ProcessState.KILLED;
     long jobId = submitJobWithOnlyHolder("c");
@@ -353,7 +359,7 @@ class InputMonitorTest {
     assertThat(harness.getStatus(jobId).reason()).isNull();
 
     harness.startWorker("c");
-    harness.workers.get("c").markerReply = new WorkerMarker(Content.PARTS, 0);
+    harness.workers.get("c").markerReply = new WorkerMarker(Content.PARTS, 0, WAIT_TIMEOUT_MILLIS);
     createMarker("c");
     assertThat(harness.assignments).hasSize(1);
   }
@@ -371,9 +377,6 @@ class InputMonitorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The leader discards a worker:// marker reply after 10 s",
-      withExceptions = AssertionError.class)
   void usesTheSlowReplyOfTheOnlyHolder() {
     harness.workers.get("c").markerDelayMillis = 11_000;
     harness.workers.values().forEach(worker -> worker.markerFailure = null);
@@ -384,9 +387,6 @@ class InputMonitorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A returned job is refused at its deadline despite a pending probe",
-      withExceptions = AssertionError.class)
   void awaitsThePendingProbeOfAReturnedJobAtTheDeadline() {
     long jobId = submitJob("s3://bucket/*.csv", null);
     createMarker("a", "b", "c");
@@ -407,11 +407,98 @@ class InputMonitorTest {
     assertThat(harness.assignments).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void releasesAReturnedJobOnlyOnceAfterTheDeadline(boolean failover) throws IOException {
+    long jobId = submitJobWithoutTimeout("/input");
+    createMarker("a", "b", "c");
+    harness.advanceTime(10_000);
+    returnJob(jobId);
+    assertThat(harness.assignments).hasSize(2);
+    if (failover) {
+      harness.failOver();
+      harness.advanceTime(400);
+    }
+
+    returnJob(jobId);
+    assertThat(harness.assignments).hasSize(2);
+    assertThat(harness.getStatus(jobId).reason().code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
+  }
+
+  @Test
+  void limitsTheWaitOfAReturnedJobForADownWorker() {
+    harness
+        .workers
+        .values()
+        .forEach(
+            worker -> worker.markerReply = new WorkerMarker(Content.PARTS, 0, WAIT_TIMEOUT_MILLIS));
+    long jobId = submitJobWithoutTimeout("worker:///input");
+    createMarker("a", "b", "c");
+    var host = harness.getDriverHost(jobId);
+    harness.workers.get(host.equals(harness.workers.get("a")) ? "b" : "a").state =
+        LeaderHarness.ProcessState.KILLED;
+    returnJob(jobId);
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    harness.advanceTime(10_000);
+    assertThat(harness.getStatus(jobId).reason().message()).contains("is down");
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/input, true", "worker:///input, true", "/input, false"})
+  void waitsBeyondTheDeadlineWhileAllWorkersAreDown(String input, boolean restart) {
+    harness.workers.values().forEach(worker -> worker.state = LeaderHarness.ProcessState.KILLED);
+    long jobId = submitJob(input, null);
+    harness.advanceTime(350_000);
+    assertThat(harness.getWorkerStates()).containsOnly("DOWN");
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    if (restart) {
+      Stream.of("a", "b", "c").forEach(harness::startWorker);
+    }
+    createMarker("a", "b", "c");
+    harness.advanceTime(10_000);
+    assertThat(harness.assignments).hasSize(restart ? 1 : 0);
+    assertThat(harness.getStatus(jobId).state())
+        .isEqualTo(restart ? JobState.LOADING : JobState.REFUSED);
+  }
+
+  @Test
+  void overlapsTheSlowProbesAfterTheDeadline() {
+    Stream.of("d", "e", "f", "g", "h").forEach(harness::startWorker);
+    harness.advanceTime(2_000);
+    assertThat(harness.getWorkerStates()).hasSize(8).containsOnly("UP");
+    harness.workers.values().forEach(worker -> worker.markerDelayMillis = 15_000);
+    long jobId = submitJobWithoutTimeout("s3://bucket/*.csv");
+    harness.advanceTimeWithReplies(45_000);
+
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.REFUSED);
+  }
+
+  private long submitJobWithoutTimeout(String input) {
+    JobSpec spec = JobSpec.builder("test", input).waitForInput(Duration.ofSeconds(10)).build();
+    harness.leader.submitJob(
+        new SubmitRequest(input, spec, null), reason -> assertThat(reason).isNull());
+    harness.advanceTime(200);
+    return harness.catalog.findJobByRequestId(input).id();
+  }
+
+  private void returnJob(long jobId) {
+    Reason absence = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
+    harness.sendAcknowledged(
+        new CatalogMessage.FailJob(harness.getLease(jobId), absence, JobCounters.ZERO));
+    harness.advanceTime(3_500);
+  }
+
   private long submitJobWithOnlyHolder(String holderId) {
     harness.workers.forEach(
         (id, worker) ->
             worker.markerReply =
-                new WorkerMarker(id.equals(holderId) ? Content.PARTS : Content.NO_PARTS, 0));
+                new WorkerMarker(
+                    id.equals(holderId) ? Content.PARTS : Content.NO_PARTS,
+                    0,
+                    WAIT_TIMEOUT_MILLIS));
     return submitJob("worker:///input", null);
   }
 
@@ -421,11 +508,13 @@ class InputMonitorTest {
     harness
         .workers
         .values()
-        .forEach(worker -> worker.markerReply = new WorkerMarker(Content.NO_PARTS, 0));
+        .forEach(
+            worker ->
+                worker.markerReply = new WorkerMarker(Content.NO_PARTS, 0, WAIT_TIMEOUT_MILLIS));
     createMarker("a", "b", "c");
     assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
 
-    harness.workers.get("c").markerReply = new WorkerMarker(Content.PARTS, 0);
+    harness.workers.get("c").markerReply = new WorkerMarker(Content.PARTS, 0, WAIT_TIMEOUT_MILLIS);
     harness.advanceTime(3_500);
     assertThat(harness.assignments).hasSize(1);
   }
