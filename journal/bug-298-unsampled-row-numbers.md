@@ -10,4 +10,7 @@
 
 **Tests.** `LayoutAmbiguityTest.refusesShuffledDecimalRowNumbers` and `refusesAscendingIdsAfterAShortFirstPart` failed without the fix. The cluster now refuses both inputs.
 
-**Cost.** Such an inspection opens one more part. If the largest part also has fewer than ten rows, the ids still become a coordinate.
+**Remainder.** If every part had under ten rows, the ids still became a coordinate. `AscendingFields` now continues the sample in the next parts while one of the first 32 candidate columns ascends.
+`refusesIdsThatAscendAcrossShortParts` failed first. A cluster accepted 60 parts of five rows before, and now refuses them.
+
+**Cost.** Such an inspection opens the largest part, and up to 200 more while a column ascends.

@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
+import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
@@ -33,6 +34,7 @@ import com.bilwater.winnow.formats.text.TextSplitReader;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -236,7 +238,7 @@ public final class InputReader {
           if (inspection.orElseThrow().minRowCount() < RoleChecks.MIN_NUMBERED_ROWS
               && !request.isGraph()
               && RoleChecks.hasInferredRoles(request, layout.get().selection())) {
-            checkRolesInLargestPart(files, file, request);
+            checkRolesInOtherParts(files, file, inspection.get().ascendingFields(), request);
           }
           return layout.get();
         }
@@ -246,23 +248,46 @@ public final class InputReader {
     return firstLayout.orElseGet(() -> createEmptyLayout(request));
   }
 
-  private void checkRolesInLargestPart(
-      List<InputFile> files, InputFile inspectedFile, InputRequest request) {
+  /** Samples the largest part, and the parts after the short {@code inspectedFile}. */
+  private void checkRolesInOtherParts(
+      List<InputFile> files,
+      InputFile inspectedFile,
+      AscendingFields firstFields,
+      InputRequest request) {
     InputFile largestFile = Collections.max(files, Comparator.comparingLong(InputFile::sizeBytes));
-    if (largestFile.equals(inspectedFile)) {
-      return;
+    if (!largestFile.equals(inspectedFile)) {
+      var _ = checkRolesInPart(largestFile, request);
     }
+    Iterator<InputFile> nextFiles =
+        files.stream()
+            .skip(files.indexOf(inspectedFile) + 1L)
+            .filter(file -> file.sizeBytes() > 0)
+            .limit(RoleChecks.MAX_SAMPLED_ROWS)
+            .iterator();
+    AscendingFields fields = firstFields;
+    while (fields.needsNextPart() && nextFiles.hasNext()) {
+      fields = checkRolesInPart(nextFiles.next(), request).map(fields::appendPart).orElse(fields);
+    }
+    fields.checkRoles();
+  }
+
+  /** Returns nothing for a part without a record. */
+  private Optional<AscendingFields> checkRolesInPart(InputFile file, InputRequest request) {
     try {
-      var _ = accessFile(largestFile, openFile -> inspectFile(openFile, request));
+      return accessFile(file, openFile -> inspectFile(openFile, request))
+          .filter(inspection -> inspection.layout().hasRecords())
+          .map(PartInspection::ascendingFields);
     } catch (WinnowException e) {
-      // The load reads this part with the layout of inspectedFile, and reports its other defects.
+      // The load reads this part with the first part's layout, and reports its other defects.
       if (e instanceof RoleAmbiguityException || !LAYOUT_ERROR_CODES.contains(e.getCode())) {
         throw e;
       }
+      return Optional.of(AscendingFields.NONE);
     }
   }
 
-  private record PartInspection(InputLayout layout, long minRowCount) {}
+  private record PartInspection(
+      InputLayout layout, long minRowCount, AscendingFields ascendingFields) {}
 
   private Optional<PartInspection> inspectFile(OpenFile file, InputRequest request) {
     InputFormat format = InputFormat.parseOption(request.options().format());
@@ -285,7 +310,8 @@ public final class InputReader {
                             null,
                             file.signature(),
                             inspection.hasRecords()),
-                        inspection.firstGroupRowCount()));
+                        inspection.firstGroupRowCount(),
+                        inspection.ascendingFields()));
       }
       return Optional.ofNullable(new TextInspector(openText(file, memory), request).inspectFile())
           .map(
@@ -296,7 +322,8 @@ public final class InputReader {
                           inspection.layout(),
                           file.signature(),
                           inspection.hasRecords()),
-                      inspection.sampledRowCount()));
+                      inspection.sampledRowCount(),
+                      inspection.ascendingFields()));
     }
   }
 

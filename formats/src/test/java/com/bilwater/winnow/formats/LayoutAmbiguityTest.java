@@ -192,6 +192,33 @@ class LayoutAmbiguityTest {
     assertThat(text.setOption("columns", "patient,dose").readRows()).hasSize(19);
   }
 
+  @Test
+  void refusesIdsThatAscendAcrossShortParts(@TempDir Path directory) throws Exception {
+    String query = "SELECT 3 * i AS patient, i / 7 AS dose FROM range";
+    new MemoryInput(
+            InputShape.POINTS,
+            DuckDb.exportParquet(directory, query + "(5) t(i)", ""),
+            DuckDb.exportParquet(directory, query + "(0) t(i)", ""),
+            DuckDb.exportParquet(directory, query + "(5, 10) t(i)", ""))
+        .assertRefused(INPUT_AMBIGUOUS, "--columns patient,dose or --columns dose");
+
+    MemoryInput text = createSingleRowParts(IntStream.range(0, 10));
+    text.assertRefused(INPUT_AMBIGUOUS, "--columns patient,dose or --columns dose");
+    assertThat(text.setOption("columns", "patient,dose").readRows()).hasSize(10);
+  }
+
+  @Test
+  void readsShortPartsWhoseConcatenationIsRead() {
+    assertThat(createSingleRowParts(IntStream.range(0, 9)).readRows()).hasSize(9);
+    assertThat(createSingleRowParts(IntStream.range(0, 30).map(row -> row % 24)).readRows())
+        .hasSize(30);
+  }
+
+  private static MemoryInput createSingleRowParts(IntStream values) {
+    return createPoints(
+        values.mapToObj("patient,dose\n%d,0.5\n"::formatted).toArray(String[]::new));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

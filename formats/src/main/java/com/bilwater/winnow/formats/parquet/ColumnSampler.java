@@ -41,6 +41,14 @@ record ColumnSampler(
     return values.stream().distinct().count() == values.size();
   }
 
+  /** Returns the values of {@code field} if the file is one row group of under ten rows. */
+  List<String> listShortPartValues(int field) {
+    return firstGroup.rowCount() < RoleChecks.MIN_NUMBERED_ROWS
+            && footer.streamRowGroups().limit(2).count() == 1
+        ? readValues(firstGroup, field, (int) firstGroup.rowCount())
+        : List.of();
+  }
+
   /**
    * Returns the first of {@code fields} whose sample satisfies {@link
    * RoleChecks#hasAscendingIntegers}. A further row group is read only for the fields that still

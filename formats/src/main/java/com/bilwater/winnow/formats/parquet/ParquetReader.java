@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
@@ -36,7 +37,10 @@ public final class ParquetReader {
 
   /** What a file shows about its input. */
   public record Inspection(
-      ColumnSelection selection, boolean hasRecords, long firstGroupRowCount) {}
+      ColumnSelection selection,
+      boolean hasRecords,
+      long firstGroupRowCount,
+      AscendingFields ascendingFields) {}
 
   public ParquetReader(OpenFile file) {
     this.file = file;
@@ -70,15 +74,19 @@ public final class ParquetReader {
       ParquetFooter.RowGroupMetadata group = descriptions.getFirstGroup();
       // A stalled read of a page must not block the inspections of other inputs.
       permit.releasePermit();
+      AscendingFields ascendingFields = AscendingFields.NONE;
       if (group != null) {
         ColumnSampler sampler = new ColumnSampler(file, footer, group, workspace);
-        resolver.checkRoles(selection, new StatisticsSample(footer.getColumns(), group, sampler));
+        ascendingFields =
+            resolver.checkRoles(
+                selection, new StatisticsSample(footer.getColumns(), group, sampler));
       }
       return Optional.of(
           new Inspection(
               addWeightBits(footer, selection),
               descriptions.hasRecords(),
-              group == null ? 0 : group.rowCount()));
+              group == null ? 0 : group.rowCount(),
+              ascendingFields));
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }

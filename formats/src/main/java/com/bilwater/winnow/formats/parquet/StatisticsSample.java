@@ -101,4 +101,9 @@ final class StatisticsSample implements RoleChecks.ValueSample {
     }
     return sampler.findAscendingField(candidates);
   }
+
+  @Override
+  public List<String> listShortPartValues(int field) {
+    return columns.get(field).isList() ? List.of() : sampler.listShortPartValues(field);
+  }
 }

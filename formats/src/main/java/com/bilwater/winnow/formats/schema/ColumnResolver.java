@@ -40,8 +40,8 @@ public final class ColumnResolver {
   /**
    * Refuses a role in {@code selection} that no option or name has set, if the values oppose it.
    */
-  public void checkRoles(ColumnSelection selection, RoleChecks.ValueSample sample) {
-    RoleChecks.checkRoles(table, request, selection, sample);
+  public AscendingFields checkRoles(ColumnSelection selection, RoleChecks.ValueSample sample) {
+    return RoleChecks.checkRoles(table, request, selection, sample);
   }
 
   /** Resolves edges; only options can select the fields after the first {@code edgeFieldCount}. */

@@ -3,6 +3,9 @@ package com.bilwater.winnow.formats.schema;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -13,6 +16,9 @@ public final class RoleChecks {
 
   /** The most rows that an inspection samples. */
   public static final int MAX_SAMPLED_ROWS = 200;
+
+  /** Bounds the values that an inspection retains across parts. */
+  private static final int MAX_SHORT_PART_FIELDS = 32;
 
   private static final Pattern UNSIGNED_INTEGER = Pattern.compile("[0-9]{1,38}");
 
@@ -32,6 +38,9 @@ public final class RoleChecks {
 
     /** Returns the first of the integer {@code fields} that may number at least ten rows. */
     Optional<Integer> findRowNumbers(List<Integer> fields);
+
+    /** Returns the values of {@code field} if the part has under ten rows, or else none. */
+    List<String> listShortPartValues(int field);
   }
 
   private RoleChecks() {}
@@ -64,15 +73,17 @@ public final class RoleChecks {
         && !selection.fieldIndexes().contains(ColumnSelection.NOT_STORED);
   }
 
-  static void checkRoles(
+  static AscendingFields checkRoles(
       FieldTable table, InputRequest request, ColumnSelection selection, ValueSample sample) {
     List<Integer> fields = selection.fieldIndexes();
     if (!hasInferredRoles(request, selection)) {
-      return;
+      return AscendingFields.NONE;
     }
     if (!request.isGraph()) {
-      checkCoordinates(table, fields.subList(0, selection.schema().getCoordinateCount()), sample);
-    } else if (fields.size() == 3
+      return checkCoordinates(
+          table, fields.subList(0, selection.schema().getCoordinateCount()), sample);
+    }
+    if (fields.size() == 3
         && request.options().weightColumn() == null
         && !ColumnRole.isKnownName(selection.describeColumn(2))) {
       List<String> weights = sample.listValues(fields.getLast());
@@ -80,25 +91,34 @@ public final class RoleChecks {
         throwAmbiguity(table, fields, fields.getLast(), "a weight or a Unix time");
       }
     }
+    return AscendingFields.NONE;
   }
 
-  private static void checkCoordinates(FieldTable table, List<Integer> fields, ValueSample sample) {
+  private static AscendingFields checkCoordinates(
+      FieldTable table, List<Integer> fields, ValueSample sample) {
     List<Integer> integerFields = fields.stream().filter(sample::hasOnlyIntegers).toList();
     if (integerFields.size() == fields.size()) {
-      return;
+      return AscendingFields.NONE;
     }
     List<Integer> candidates =
         integerFields.stream()
             .filter(field -> !COORDINATE_NAME.matcher(table.getName(field)).matches())
             .toList();
-    Optional<Integer> field = sample.findRowNumbers(candidates);
-    if (field.isPresent()) {
-      throwAmbiguity(
-          table,
-          fields.stream().distinct().toList(),
-          field.get(),
-          "a coordinate or, as it has consecutive or ascending integers, an identifier or a time");
-    }
+    IntConsumer refusal =
+        field ->
+            throwAmbiguity(
+                table,
+                fields.stream().distinct().toList(),
+                field,
+                "a coordinate or, as it has consecutive or ascending integers, an identifier or a"
+                    + " time");
+    sample.findRowNumbers(candidates).ifPresent(refusal::accept);
+    SortedMap<Integer, List<String>> runs = new TreeMap<>();
+    candidates.stream()
+        .limit(MAX_SHORT_PART_FIELDS)
+        .forEach(field -> runs.put(field, sample.listShortPartValues(field)));
+    runs.values().removeIf(run -> run.isEmpty() || !isAscending(run));
+    return new AscendingFields(runs, refusal);
   }
 
   /** Refuses {@code fields}, with the options that keep and omit {@code field}. */

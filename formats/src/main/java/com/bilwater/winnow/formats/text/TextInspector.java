@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
@@ -32,7 +33,11 @@ public final class TextInspector {
    * What a file shows about its input; without a record that has an id, the id type is a default.
    */
   public record Inspection(
-      ColumnSelection selection, TextLayout layout, boolean hasRecords, int sampledRowCount) {}
+      ColumnSelection selection,
+      TextLayout layout,
+      boolean hasRecords,
+      int sampledRowCount,
+      AscendingFields ascendingFields) {}
 
   public TextInspector(TextFile text, InputRequest request) {
     this.request = request.withTextRowIds();
@@ -172,7 +177,8 @@ public final class TextInspector {
         selection,
         createLayout(dialect, HeaderStyle.NONE, countLineCount, List.of()),
         !records.isEmpty(),
-        records.size());
+        records.size(),
+        AscendingFields.NONE);
   }
 
   private TextLayout createLayout(
@@ -253,7 +259,7 @@ public final class TextInspector {
       checks.checkFirstIds(idFields);
     }
     ValueChecks valueChecks = new ValueChecks(location, request, selection, records);
-    resolver.checkRoles(selection, valueChecks);
+    AscendingFields ascendingFields = resolver.checkRoles(selection, valueChecks);
     valueChecks.checkIdType(idFields, sample.complete());
     List<Integer> numberFields =
         listStoredFields(selection, idCount, selection.schema().getValueColumnCount());
@@ -269,7 +275,8 @@ public final class TextInspector {
         (idFields.isEmpty() || request.options().idType() != null)
             ? !records.isEmpty()
             : valueChecks.countRowsWithIds(idFields) > 0,
-        records.size());
+        records.size(),
+        sample.complete() ? ascendingFields : AscendingFields.NONE);
   }
 
   private static List<Integer> listStoredFields(

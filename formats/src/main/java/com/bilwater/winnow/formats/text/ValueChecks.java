@@ -37,6 +37,11 @@ final class ValueChecks implements RoleChecks.ValueSample {
         .findFirst();
   }
 
+  @Override
+  public List<String> listShortPartValues(int field) {
+    return records.size() < RoleChecks.MIN_NUMBERED_ROWS ? listValues(field) : List.of();
+  }
+
   /**
    * Refuses an inferred id type that most sampled ids do not show, if invalid rows are skipped.
    * Valid ids would then be skipped, or invalid ones would become vertices.
