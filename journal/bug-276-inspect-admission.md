@@ -11,4 +11,5 @@ The report counts invalid rows.
 
 **Tests.** All seven cases of `InspectCommandTest` failed without the fix. The tester's script exits with 0.
 
-**Limits.** A read that stops after a million records skips these checks. Initial centers are not read.
+**Remainder.** A read that stopped after a million records skipped all these checks. It now skips only those that further records can change.
+`refusesAfterASampleOnlyWhatFurtherRecordsCannotChange` failed first. Initial centers are not read.

@@ -1,10 +1,12 @@
 package com.bilwater.winnow.cli.job;
 
+import com.bilwater.winnow.algorithms.kmeans.planning.KMeansParameters;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -12,6 +14,7 @@ import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.Parameter;
 import java.util.Set;
 
 /** The checks of admission that depend on the records and the options, but not on the cluster. */
@@ -51,19 +54,28 @@ final class AdmissionCheck {
     collector.addBatch(encodedEdges);
   }
 
-  /** Throws the job's refusal, if any. Call it after the last batch. */
-  void checkJob(OmittedRows omittedRows, int fileCount, long byteCount) {
+  /**
+   * Throws the job's refusal, if any. Call it after the last batch.
+   *
+   * @param complete whether the batches had all records; if not, the checks that further records
+   *     can change are skipped
+   */
+  void checkJob(OmittedRows omittedRows, int fileCount, long byteCount, boolean complete) {
     collector.addOmittedRows(omittedRows);
     InputStatistics statistics = collector.getStatistics(byteCount);
-    spec.checkRowCounts(statistics, fileCount);
-    try {
-      algorithm.validateSpec(spec);
-    } catch (WinnowException e) {
-      if (spec.parameters().isEmpty()) {
-        // Required parameters, such as --k, are optional for an inspection.
-        return;
-      }
-      throw e;
+    if (complete) {
+      spec.checkRowCounts(statistics, fileCount);
+    }
+    boolean hasPoints = algorithm.getInputShape() == InputShape.POINTS;
+    if (hasPoints && !spec.parameters().containsKey(KMeansParameters.CENTER_COUNT)) {
+      // --k is optional for an inspection.
+      Parameter.checkDeclarations(algorithm, spec);
+      return;
+    }
+    algorithm.validateSpec(spec);
+    if (hasPoints && !complete) {
+      // That planner checks the row count and the sum of the weights.
+      return;
     }
     try {
       var _ = algorithm.planJob(spec, statistics, LIMITS);

@@ -105,9 +105,7 @@ public final class InspectCommand implements Callable<Integer> {
               column.name(), column.type(), layout.selection().describeColumn(columns.size())));
     }
     long byteCount = files.stream().mapToLong(InputFile::sizeBytes).sum();
-    if (complete) {
-      admission.checkJob(omittedRows, files.size(), byteCount);
-    }
+    admission.checkJob(omittedRows, files.size(), byteCount, complete);
     return new Report(
         files.size(),
         byteCount,

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +25,7 @@ class InspectCommandTest {
           source,target 1,2 | msf | msf --max-weight 5
           source,target oslo,bonn | matching | matching --max-weight 5
           x,y 1,2 3,4 | kmeans --k 2 | kmeans --k 3
+          n,x a,2 | kmeans --id-column n --list-assignments | kmeans --id-column n --k 1
           x,y 1,0 3,0 | kmeans --k 1 --weight-column x | kmeans --k 1 --weight-column y
           """)
   void refusesWhatAdmissionRefuses(
@@ -33,6 +35,19 @@ class InspectCommandTest {
 
     assertThat(inspectInput(input, acceptedArguments)).isEqualTo(ExitStatus.SUCCESS);
     assertThat(inspectInput(input, refusedArguments)).isEqualTo(ExitStatus.REFUSED);
+  }
+
+  @Test
+  void refusesAfterASampleOnlyWhatFurtherRecordsCannotChange(@TempDir Path directory)
+      throws IOException {
+    Path input =
+        Files.writeString(directory.resolve("input.csv"), "1,2\n".repeat(1_200_000) + "3,\n");
+
+    assertThat(inspectInput(input, "msf --all")).isEqualTo(ExitStatus.REFUSED);
+    assertThat(inspectInput(input, "msf --min-records 1200000")).isEqualTo(ExitStatus.SUCCESS);
+    assertThat(inspectInput(input, "kmeans --k 1200000")).isEqualTo(ExitStatus.SUCCESS);
+    assertThat(inspectInput(input, "msf --max-weight 5")).isEqualTo(ExitStatus.REFUSED);
+    assertThat(inspectInput(input, "kmeans --k 0")).isEqualTo(ExitStatus.REFUSED);
   }
 
   private static int inspectInput(Path input, String arguments) {

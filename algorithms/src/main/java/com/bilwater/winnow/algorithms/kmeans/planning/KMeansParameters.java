@@ -18,7 +18,8 @@ public record KMeansParameters(int centerCount, boolean reportDistances, boolean
 
   static final int MAX_CENTER_COUNT = 10_000_000;
 
-  private static final String CENTER_COUNT = "k";
+  public static final String CENTER_COUNT = "k";
+
   private static final Parameter DISTANCES =
       Parameter.createFlag(
           "distances", "k-means: add the mean and maximum distance of each center.");
