@@ -148,6 +148,11 @@ The third review's changes:
 | `S3ReplacementIT` | As strict. The manifest is deleted instead of emptied, as the test's name says | Reading |
 | `StorageShortageTest`, `StoppedWorkerCapTest`, `UnderflowTest` | Only added cases | Reading |
 
+## From a0769536 to 43b07246
+
+A fifth model that wrote none of the changes read those of this range, and the earlier ones of `DiskFaultLibrary`, `disk_faults.c`, `NodeNetwork` and `NodeProcess`.
+It found them as strict, including `DiskLossTest` and `ExportReplicaTest`. It ran nothing.
+
 ## The promise that did not hold
 
 This section describes d278e1b4. [Bug 172](bug-172-degraded-publication.md) has since restored the promise and its check.
