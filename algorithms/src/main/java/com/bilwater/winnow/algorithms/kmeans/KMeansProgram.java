@@ -12,9 +12,10 @@ import com.bilwater.winnow.algorithms.kmeans.totals.ExactSum;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ReplannableProgram;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -29,11 +30,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Runs the planned rounds. Each one broadcasts the candidates or centers of the previous one. */
-final class KMeansProgram implements JobProgram {
-  private final KMeansPlanner planner;
+final class KMeansProgram implements ReplannableProgram {
   private final long seed;
   private final InputSchema schema;
   private final List<Run> input;
+  private KMeansPlanner planner;
+  private boolean seedingEndedEarly;
   private Schedule schedule;
   private List<RoundLayout> rounds;
   private List<Run> centers;
@@ -63,6 +65,34 @@ final class KMeansProgram implements JobProgram {
   @Override
   public Step planFirstStep() {
     return planRound();
+  }
+
+  @Override
+  public Step replanRounds(ClusterLimits limits) {
+    return replacePlanner(new KMeansPlanner(planner.getSchedule(), limits));
+  }
+
+  Step replacePlanner(KMeansPlanner newPlanner) {
+    // The finished weighing has committed either candidates or centers, whatever the new plan does.
+    boolean reclusters = rounds.get(roundIndex).reclusters();
+    planner = newPlanner;
+    updateRounds();
+    if (rounds.get(roundIndex).reclusters() != reclusters) {
+      rounds.set(
+          roundIndex,
+          createRemainingPlanner().replanReclustering(rounds.get(roundIndex), reclusters));
+    }
+    return planRound();
+  }
+
+  private KMeansPlanner createRemainingPlanner() {
+    return seedingEndedEarly ? planner.endSeedingEarly() : planner;
+  }
+
+  private void updateRounds() {
+    KMeansPlanner remaining = createRemainingPlanner();
+    schedule = remaining.getSchedule();
+    rounds = new ArrayList<>(remaining.planRounds());
   }
 
   private Step planRound() {
@@ -218,9 +248,8 @@ final class KMeansProgram implements JobProgram {
       }
       effectiveRowCount = Math.min(effectiveRowCount, estimates.effectiveRowCount());
       if (estimates.endsSeeding()) {
-        KMeansPlanner remaining = planner.endSeedingEarly();
-        schedule = remaining.getSchedule();
-        rounds = remaining.planRounds();
+        seedingEndedEarly = true;
+        updateRounds();
       }
     }
     roundIndex++;

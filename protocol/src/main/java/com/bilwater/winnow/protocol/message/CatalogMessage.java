@@ -40,10 +40,18 @@ public sealed interface CatalogMessage extends Message {
       implements DriverRequest {}
 
   /**
-   * Discards the committed rounds of an accepted job, which starts again from its input under the
-   * limits in {@code manifest}. It ends the lease, which fences the previous plan's commits.
+   * Gives an accepted job the limits in {@code manifest}. It ends the lease, which fences the
+   * previous plan's commits.
+   *
+   * @param keepsRounds whether the limits apply after the committed rounds; otherwise those are
+   *     discarded
    */
-  record ChangeLimits(JobLease lease, ManifestPointer manifest, JobPlan plan, long taskMemoryBytes)
+  record ChangeLimits(
+      JobLease lease,
+      ManifestPointer manifest,
+      JobPlan plan,
+      long taskMemoryBytes,
+      boolean keepsRounds)
       implements DriverRequest {}
 
   /** Reports that the driver's host is being shut down, which is no failure of the job. */

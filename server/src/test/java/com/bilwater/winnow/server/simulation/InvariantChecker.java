@@ -137,7 +137,9 @@ final class InvariantChecker {
                           replicas.workerIds().size()));
       case CatalogMessage.ReplanJob _ -> discardRoundManifests(job, before);
       case CatalogMessage.ChangeLimits change -> {
-        discardRoundManifests(job, before);
+        if (!change.keepsRounds()) {
+          discardRoundManifests(job, before);
+        }
         Manifest manifest = Manifest.decodeManifest(readManifestBytes(job, change.manifest()));
         checkInvariant(
             manifest instanceof Manifest.Limits(var limits)

@@ -15,6 +15,7 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** A multi-round algorithm with shuffles, broadcasts and retained output, and exact plan bounds. */
 final class SyntheticAlgorithm implements Algorithm {
@@ -28,6 +29,9 @@ final class SyntheticAlgorithm implements Algorithm {
 
   /** Whether each task has as many splits as the average worker has slots. */
   boolean usesAllSlots;
+
+  /** Whether the program keeps its rounds when the limits change, as that of k-means does. */
+  boolean replannable;
 
   SyntheticAlgorithm(int version) {
     this(version, false);
@@ -113,17 +117,20 @@ final class SyntheticAlgorithm implements Algorithm {
       ClusterLimits limits,
       List<Run> input,
       List<Run> sideInput) {
-    long bufferedRecords =
-        Math.min(
-            statistics.recordCount(),
-            limits.getRecordCap(statistics.recordCount()).bufferedRecords());
     JobShape shape = JobShape.parseShape(spec);
-    return new SyntheticProgram(
-        shape,
-        input,
-        bufferedRecords,
-        usesAllTaskMemory ? limits.taskMemoryBytes() : 1,
-        usesAllSlots ? limits.getWorkerSlotCount() : shape.threadCount());
+    Function<ClusterLimits, SyntheticProgram> factory =
+        planLimits ->
+            new SyntheticProgram(
+                shape,
+                input,
+                Math.min(
+                    statistics.recordCount(),
+                    planLimits.getRecordCap(statistics.recordCount()).bufferedRecords()),
+                usesAllTaskMemory ? planLimits.taskMemoryBytes() : 1,
+                usesAllSlots ? planLimits.getWorkerSlotCount() : shape.threadCount());
+    return replannable
+        ? new ReplannableSyntheticProgram(shape, input, factory, limits)
+        : factory.apply(limits);
   }
 
   @Override

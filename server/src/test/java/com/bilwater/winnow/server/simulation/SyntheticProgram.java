@@ -18,13 +18,15 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Plans the rounds of a {@link JobShape}. The tasks depend on row numbers, never on placement. */
-final class SyntheticProgram implements JobProgram {
+class SyntheticProgram implements JobProgram {
   private final JobShape shape;
   private final List<Run> input;
-  private final long maxBufferedRecords;
-  private final long taskMemoryBytes;
-  private final int threadCount;
+  long maxBufferedRecords;
+  long taskMemoryBytes;
+  int threadCount;
   private List<Run> output = List.of();
+  private List<Run> roundInput = List.of();
+  private List<Run> roundBroadcast = List.of();
   private int roundIndex;
   private boolean reducing;
 
@@ -46,7 +48,14 @@ final class SyntheticProgram implements JobProgram {
     return planRound(input, List.of());
   }
 
+  /** Plans the latest round again, with the current resources. */
+  Step repeatRound() {
+    return planRound(roundInput, roundBroadcast);
+  }
+
   private Step planRound(List<Run> runs, List<Run> broadcast) {
+    roundInput = runs;
+    roundBroadcast = broadcast;
     List<Run> orderedRuns =
         runs.stream()
             .map(

@@ -80,6 +80,14 @@ public final class KMeansPlanner {
     return rounds;
   }
 
+  /**
+   * Returns {@code round}, which follows the weighing, with map tasks that recluster if {@code
+   * mapsRecluster}. Either way, {@link #planRounds} has checked the memory for reclustering.
+   */
+  public RoundLayout replanReclustering(RoundLayout round, boolean mapsRecluster) {
+    return planAssignment(round.phase(), round.index(), mapsRecluster);
+  }
+
   public Schedule getSchedule() {
     return schedule;
   }

@@ -225,8 +225,12 @@ final class JobTransitions {
     if (accepted == null || plan == null) {
       return pinned;
     }
-    return discardRounds(
-            pinned, plan, accepted.taskMemoryBytes(), List.of(execution.manifests().getFirst()))
+    return replacePlan(
+            pinned,
+            plan,
+            accepted.taskMemoryBytes(),
+            List.of(execution.manifests().getFirst()),
+            List.of())
         .withEvent(
             time,
             "REPLANNED",
@@ -242,11 +246,13 @@ final class JobTransitions {
       JobEntry job, CatalogMessage.ChangeLimits change, LogTime time) {
     List<ManifestPointer> manifests = job.execution().manifests();
     requireInOrder(job, !manifests.isEmpty(), "change its limits");
-    return discardRounds(
+    return replacePlan(
             job.withDriver(job.driver().epoch(), null, 0),
             change.plan(),
             change.taskMemoryBytes(),
-            List.of(manifests.getFirst(), change.manifest()))
+            appendElement(
+                change.keepsRounds() ? manifests : manifests.subList(0, 1), change.manifest()),
+            change.keepsRounds() ? job.execution().rounds() : List.of())
         .withEvent(
             time,
             "REPLANNED",
@@ -254,8 +260,12 @@ final class JobTransitions {
                 .formatted(change.taskMemoryBytes(), change.plan().rounds().size()));
   }
 
-  private static JobEntry discardRounds(
-      JobEntry job, JobPlan plan, long taskMemoryBytes, List<ManifestPointer> manifests) {
+  private static JobEntry replacePlan(
+      JobEntry job,
+      JobPlan plan,
+      long taskMemoryBytes,
+      List<ManifestPointer> manifests,
+      List<RoundReport> rounds) {
     Execution execution = job.execution();
     JobEntry.Acceptance accepted = Objects.requireNonNull(execution.acceptance());
     return job.withDiskBytes(plan.diskBytes())
@@ -266,7 +276,7 @@ final class JobTransitions {
                     accepted.input(), plan.rounds().size(), taskMemoryBytes, accepted.time()),
                 execution.running(),
                 manifests,
-                List.of(),
+                rounds,
                 execution.counters(),
                 Map.of()));
   }

@@ -15,6 +15,7 @@ import com.bilwater.winnow.server.driver.output.BlockTable;
 import com.bilwater.winnow.server.driver.output.Placement;
 import com.bilwater.winnow.server.driver.output.Replicator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -69,6 +70,9 @@ public final class CommitQueue {
   /** The blocks of a large manifest, by the offset of their first byte. */
   private final Map<Integer, Block> manifestParts = new TreeMap<>();
 
+  /** The blocks of the committed and the prepared manifests. */
+  private final List<Long> manifestBlockIds = new ArrayList<>();
+
   private boolean putPending;
   private boolean entryPending;
 
@@ -83,6 +87,20 @@ public final class CommitQueue {
     this.blocks = blocks;
     this.placement = placement;
     this.replicator = replicator;
+    context.assignment.manifests().forEach(this::addManifestBlocks);
+  }
+
+  /** Returns whether a successor driver could read every manifest now. */
+  public boolean areManifestsAvailable() {
+    return manifestBlockIds.stream()
+        .map(blocks::findBlock)
+        .allMatch(block -> block != null && block.isAvailable());
+  }
+
+  private void addManifestBlocks(ManifestPointer manifest) {
+    if (manifest instanceof ManifestPointer.Stored stored) {
+      manifestBlockIds.addAll(stored.blockIds());
+    }
   }
 
   public void addCommit(Commit commit) {
@@ -115,6 +133,7 @@ public final class CommitQueue {
       }
       manifestBytes = null;
       manifestParts.clear();
+      addManifestBlocks(manifest);
       Commit commit = unpreparedCommits.remove();
       preparedCommits.add(new PreparedCommit(commit, commit.createRequest(manifest)));
     }

@@ -26,9 +26,7 @@ public sealed interface Manifest {
       List<LoadedSource> sources)
       implements Manifest {}
 
-  /**
-   * Directly follows the {@link Input} of a job that was planned again, and replaces its limits.
-   */
+  /** The limits of the rounds that follow, in a job that was planned again. */
   record Limits(ClusterLimits limits) implements Manifest {}
 
   /** The outputs of a round. Replaying the job's program restores the plans of its tasks. */

@@ -135,7 +135,7 @@ final class Acceptance implements CommitQueue.Commit {
 
   Phase createComputePhase(Algorithm algorithm) {
     return new ComputePhase(
-        job, algorithm, loadStage, statistics, getChoice().limits(), getChoice().plan());
+        job, algorithm, loadStage, statistics, getChoice().limits(), getChoice());
   }
 
   @Override

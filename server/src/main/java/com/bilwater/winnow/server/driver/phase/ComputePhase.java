@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ReplannableProgram;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
@@ -50,14 +51,18 @@ final class ComputePhase implements Phase {
   private Step step;
   private @Nullable RoundExecution round;
 
-  /** Creates the program for the finished {@code loadStage}. */
+  /**
+   * Creates the program for the finished {@code loadStage} under {@code initialLimits}, which
+   * differ from those of {@code choice} only if {@link #replayLimits} follows.
+   */
   ComputePhase(
       JobServices job,
       Algorithm algorithm,
       Stage loadStage,
       InputStatistics statistics,
-      ClusterLimits limits,
-      JobPlan plan) {
+      ClusterLimits initialLimits,
+      Planner.Choice choice) {
+    JobPlan plan = choice.plan();
     this.job = job;
     this.loadStage = loadStage;
     preparation = new ResultPreparation(job);
@@ -66,7 +71,7 @@ final class ComputePhase implements Phase {
     // Only the plan of a job that an earlier release accepted can exceed its max_rounds.
     maxRounds = Math.max(job.context.assignment.spec().maxRounds(), plan.rounds().size());
     startMillis = job.context.getTimeMillis();
-    cap = limits.getRecordCap(statistics.recordCount());
+    cap = choice.limits().getRecordCap(statistics.recordCount());
     job.scheduler.setInputBytes(statistics.byteCount());
     assignRowNumbers(OutputKind.ROUND_RECORDS);
     assignRowNumbers(OutputKind.ROUND_STATE);
@@ -75,10 +80,11 @@ final class ComputePhase implements Phase {
         algorithm.createProgram(
             job.context.assignment.spec(),
             statistics,
-            limits,
+            initialLimits,
             input.getRuns(OutputKind.ROUND_RECORDS),
             input.getRuns(OutputKind.ROUND_STATE));
     step = program.planFirstStep();
+    job.replanner.setProgramReplannable(program instanceof ReplannableProgram);
 
     maxRoundRecords =
         plan.rounds().stream()
@@ -120,6 +126,14 @@ final class ComputePhase implements Phase {
     writtenRecords += replayed.countCappedReplicaRecords();
     replayed.retireOutputs();
     return replayed.getLiveBlocks();
+  }
+
+  /** Replays a change of limits that kept the rounds before it. */
+  void replayLimits(ClusterLimits limits) {
+    job.replanner.setLastKeptStageIndex(job.lineage.getStages().size() - 1);
+    if (step instanceof Step.Round) {
+      step = ((ReplannableProgram) program).replanRounds(limits);
+    }
   }
 
   @Override

@@ -29,8 +29,8 @@ public final class JobServices {
     reloader = new InputReloader(context, workers, storage, scheduler);
     lineage = new Lineage(context, storage.blocks, scheduler, storage.replicator, reloader);
     stoppedWorkers = new StoppedWorkerLog(context, workers);
-    replanner = new Replanner(context, workers, scheduler, stoppedWorkers);
     commits =
         new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
+    replanner = new Replanner(context, workers, scheduler, stoppedWorkers, commits);
   }
 }

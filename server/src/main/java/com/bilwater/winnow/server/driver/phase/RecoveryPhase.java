@@ -94,7 +94,7 @@ public final class RecoveryPhase implements Phase {
     if (choice.limits().equals(getStoredLimits(input))) {
       return replayManifests(input, choice);
     }
-    job.replanner.changeLimits(choice);
+    job.replanner.changeLimits(choice, /* keepsRounds= */ false);
     return this;
   }
 
@@ -103,11 +103,15 @@ public final class RecoveryPhase implements Phase {
   }
 
   private Optional<ClusterLimits> findChangedLimits() {
-    return manifests.size() > 1
-            && Manifest.decodeManifest(manifests.get(1))
-                instanceof Manifest.Limits(ClusterLimits limits)
-        ? Optional.of(limits)
-        : Optional.empty();
+    for (ManifestPointer pointer :
+        job.context.assignment.manifests().subList(1, manifests.size()).reversed()) {
+      if (pointer instanceof ManifestPointer.Inline inline
+          && Manifest.decodeManifest(inline.bytes())
+              instanceof Manifest.Limits(ClusterLimits limits)) {
+        return Optional.of(limits);
+      }
+    }
+    return Optional.empty();
   }
 
   private ClusterLimits getStoredLimits(Manifest.Input input) {
@@ -191,22 +195,35 @@ public final class RecoveryPhase implements Phase {
     loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
     job.reloader.enableReloads(input.sources());
     findChangedLimits().ifPresent(_ -> job.storage.placement.avoidUnaccountedMachines());
-    List<byte[]> rounds =
-        manifests.subList(findChangedLimits().isPresent() ? 2 : 1, manifests.size());
+    job.replanner.setRecoveredChoice(choice);
 
+    ClusterLimits initialLimits = input.limits();
+    int firstIndex = 1;
+    if (manifests.size() > 1
+        && Manifest.decodeManifest(manifests.get(1))
+            instanceof Manifest.Limits(ClusterLimits limits)) {
+      initialLimits = limits;
+      firstIndex++;
+    }
     ComputePhase compute =
-        new ComputePhase(
-            job, algorithm, loadStage, input.statistics(), choice.limits(), choice.plan());
+        new ComputePhase(job, algorithm, loadStage, input.statistics(), initialLimits, choice);
     Set<Block> roundBlocks = Set.of();
-    for (byte[] manifest : rounds) {
-      roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));
+    int roundCount = 0;
+    for (byte[] bytes : manifests.subList(firstIndex, manifests.size())) {
+      Manifest manifest = Manifest.decodeManifest(bytes);
+      if (manifest instanceof Manifest.Limits(ClusterLimits limits)) {
+        compute.replayLimits(limits);
+      } else {
+        roundBlocks = compute.replayRound((Manifest.Round) manifest);
+        roundCount++;
+      }
     }
     retainBlocks(loadStage.getBlocks(_ -> true), true);
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
     referencedBlocks.forEach(block -> block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS));
     retainBlocks(roundBlocks, false);
     job.storage.inventory.retainOnly(referencedBlocks);
-    job.context.logEvent("resumes after round " + rounds.size());
+    job.context.logEvent("resumes after round " + roundCount);
     return compute;
   }
 

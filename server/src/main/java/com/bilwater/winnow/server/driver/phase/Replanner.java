@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.Manifest;
 import com.bilwater.winnow.server.driver.commit.StoppedWorkerLog;
 import com.bilwater.winnow.server.driver.schedule.Task;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Plans an accepted job again if its plan needs workers that are gone, degraded or have become
  * smaller.
  *
- * <p>The result does not depend on the plan, but the rounds do. So the job repeats them from its
- * input, under a successor driver.
+ * <p>The result does not depend on the plan, but the rounds can. A successor driver continues after
+ * the committed rounds of a {@code ReplannableProgram}, and repeats those of any other program.
  */
 final class Replanner {
   /** A worker that restarts within this time costs the job none of its rounds. */
@@ -35,24 +36,45 @@ final class Replanner {
   private final WorkerTable workers;
   private final TaskScheduler scheduler;
   private final StoppedWorkerLog stoppedWorkers;
+  private final CommitQueue commits;
   private @Nullable Planner planner;
   private @Nullable ClusterLimits limits;
+  private Planner.@Nullable Choice recoveredChoice;
   private List<ClusterLimits> checkedTiers = List.of();
 
   /** The resources of a task that no healthy worker has had since {@link #missingSinceMillis}. */
   private Task.@Nullable Resources missingResources;
 
   private long missingSinceMillis;
+  private boolean programReplannable;
+
+  /** The last stage that was committed under earlier limits, or 0, which is the load. */
+  private int lastKeptStageIndex;
 
   Replanner(
       DriverContext context,
       WorkerTable workers,
       TaskScheduler scheduler,
-      StoppedWorkerLog stoppedWorkers) {
+      StoppedWorkerLog stoppedWorkers,
+      CommitQueue commits) {
     this.context = context;
     this.workers = workers;
     this.scheduler = scheduler;
     this.stoppedWorkers = stoppedWorkers;
+    this.commits = commits;
+  }
+
+  void setProgramReplannable(boolean programReplannable) {
+    this.programReplannable = programReplannable;
+  }
+
+  void setLastKeptStageIndex(int lastKeptStageIndex) {
+    this.lastKeptStageIndex = lastKeptStageIndex;
+  }
+
+  /** Records the plan that a successor driver follows. */
+  void setRecoveredChoice(Planner.Choice recoveredChoice) {
+    this.recoveredChoice = recoveredChoice;
   }
 
   /** Records the arguments of the plan that the log has accepted. */
@@ -72,6 +94,10 @@ final class Replanner {
    * it did.
    */
   boolean replanIfStalled() {
+    if (rerunsKeptRound()) {
+      changeLimits(Objects.requireNonNull(recoveredChoice), /* keepsRounds= */ false);
+      return true;
+    }
     boolean waiting = context.hasWaitedFor(ErrorCode.INSUFFICIENT_WORKERS, REPLAN_DELAY_MILLIS);
     if (planner == null
         || !(dependsOnDegradedWorkers() || waiting)
@@ -90,9 +116,24 @@ final class Replanner {
     checkedTiers = tiers;
     Planner.Choice choice = planner.findPlan(tiers).orElse(null);
     if (choice != null && !choice.limits().equals(limits)) {
-      changeLimits(choice);
+      changeLimits(choice, programReplannable && commits.areManifestsAvailable());
+    } else if (choice != null && lastKeptStageIndex > 0) {
+      // The plan fits the workers, so the blocks of the earlier plan may be what does not.
+      changeLimits(choice, /* keepsRounds= */ false);
     }
     return context.isEnding();
+  }
+
+  /**
+   * Returns whether lost output needs a task of an earlier plan, which may fit no worker or cap.
+   */
+  private boolean rerunsKeptRound() {
+    return lastKeptStageIndex > 0
+        && workers.isFullPass()
+        && !workers.isMajorityUnreachable()
+        && scheduler.getActiveTasks().stream()
+            .mapToInt(task -> task.stage.getIndex())
+            .anyMatch(index -> index > 0 && index <= lastKeptStageIndex);
   }
 
   /**
@@ -135,7 +176,7 @@ final class Replanner {
   }
 
   /** Ends the lease with {@code choice}, which a successor driver then follows. */
-  void changeLimits(Planner.Choice choice) {
+  void changeLimits(Planner.Choice choice, boolean keepsRounds) {
     context.logEvent("is planned again for " + choice.limits());
     var change =
         new CatalogMessage.ChangeLimits(
@@ -143,7 +184,8 @@ final class Replanner {
             new ManifestPointer.Inline(
                 Manifest.encodeManifest(new Manifest.Limits(choice.limits()))),
             choice.plan(),
-            choice.limits().taskMemoryBytes());
+            choice.limits().taskMemoryBytes(),
+            keepsRounds);
     context.endJob(
         new CatalogMessage.CommitBatch(context.lease, stoppedWorkers.prependChanges(change)),
         () -> {});

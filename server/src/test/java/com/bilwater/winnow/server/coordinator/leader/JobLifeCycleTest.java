@@ -242,7 +242,7 @@ class JobLifeCycleTest {
     var acceptance = (CatalogMessage.AcceptJob) createAcceptance(lease);
     cluster.sendAcknowledged(acceptance);
     cluster.sendAcknowledged(
-        new CatalogMessage.ChangeLimits(lease, acceptance.manifest(), acceptance.plan(), 1));
+        new CatalogMessage.ChangeLimits(lease, acceptance.manifest(), acceptance.plan(), 1, false));
     assertEquals(ErrorCode.STALE_EPOCH, cluster.sendRejected(createPublication(lease, "a")));
   }
 
