@@ -21,8 +21,8 @@ import java.util.SplittableRandom;
 final class ResultManifestLimit {
   private static final int SAMPLE_BLOCK_COUNT = 4096;
 
-  /** Each task that writes the result ends with a partial block. */
-  private static final int MAX_PARTIAL_BLOCK_COUNT = 4096;
+  /** The tasks that write a large result. Each ends with a partial block. */
+  private static final int TASK_COUNT = 4096;
 
   /** Stands for the variation of the ids, record counts and sizes of blocks. */
   private static final int VALUE_RANGE = 1 << 14;
@@ -38,7 +38,8 @@ final class ResultManifestLimit {
       return;
     }
     // The size of a manifest depends mostly on how well the worker ids compress.
-    ResultManifest sample = createSample(workerIds);
+    ResultManifest sample =
+        createSample(workerIds, Math.ceilDiv(resultBytes, TASK_COUNT * BlockQuota.BLOCK_BYTES));
     double sampleCount =
         Math.min(
             (double) ReplicatedLog.MAX_COMMAND_BYTES
@@ -46,9 +47,7 @@ final class ResultManifestLimit {
             (double) TransportOptions.createDefault(false).maxMessageBytes()
                 / RecordCodec.encode(ResultManifest.class, sample).length);
     long maxBytes =
-        Math.max(
-                SAMPLE_BLOCK_COUNT,
-                (long) (sampleCount * SAMPLE_BLOCK_COUNT) - MAX_PARTIAL_BLOCK_COUNT)
+        Math.max(SAMPLE_BLOCK_COUNT, (long) (sampleCount * SAMPLE_BLOCK_COUNT) - TASK_COUNT)
             * BlockQuota.BLOCK_BYTES;
     if (resultBytes > maxBytes) {
       throw new WinnowException(
@@ -58,24 +57,31 @@ final class ResultManifestLimit {
     }
   }
 
-  /** The holders are random, as they can be after repairs. */
-  private static ResultManifest createSample(List<String> workerIds) {
+  /**
+   * The blocks of a task share their holders. A random choice per block would refuse results that
+   * fit.
+   */
+  private static ResultManifest createSample(List<String> workerIds, long blocksPerTask) {
     SplittableRandom random = new SplittableRandom(0);
     List<BlockSlice> slices = new ArrayList<>();
     List<ResultManifest.Replicas> blocks = new ArrayList<>();
     long blockId = 1L << Integer.SIZE;
+    List<String> holderIds = List.of();
     for (int index = 0; index < SAMPLE_BLOCK_COUNT; index++) {
+      if (index % blocksPerTask == 0) {
+        holderIds =
+            random
+                .ints(StoredResult.TARGET_REPLICA_COUNT, 0, workerIds.size())
+                .mapToObj(workerIds::get)
+                .toList();
+      }
       blockId += random.nextInt(VALUE_RANGE);
       long recordCount = VALUE_RANGE + random.nextLong(VALUE_RANGE);
       long byteCount = BlockQuota.BLOCK_BYTES + random.nextInt(VALUE_RANGE);
       slices.add(new BlockSlice(blockId, 0, recordCount, List.of()));
       blocks.add(
           new ResultManifest.Replicas(
-              new BlockInfo(blockId, recordCount, byteCount, true),
-              random
-                  .ints(StoredResult.TARGET_REPLICA_COUNT, 0, workerIds.size())
-                  .mapToObj(workerIds::get)
-                  .toList()));
+              new BlockInfo(blockId, recordCount, byteCount, true), holderIds));
     }
     return new ResultManifest(
         List.of(new ResultManifest.Table("", List.of(), slices, 0, "", 0, List.of())),

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultManifestLimitTest {
   private static final long ROW_COUNT = 2_000_000_000L;
@@ -21,6 +24,33 @@ class ResultManifestLimitTest {
   @Test
   void acceptsTwoBillionAssignmentsWithUuids() {
     assertThatCode(() -> ResultManifestLimit.checkResultSize(64 * ROW_COUNT, WORKER_IDS))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsTwoBillionAssignmentsOf148Bytes() {
+    assertThatCode(() -> ResultManifestLimit.checkResultSize(148 * ROW_COUNT, WORKER_IDS))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsTwoBillionAssignmentsWithUuidsOnWorkersWithUuids() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> workerIds =
+        Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
+            .limit(2000)
+            .toList();
+
+    assertThatCode(() -> ResultManifestLimit.checkResultSize(56 * ROW_COUNT, workerIds))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The manifest exceeds one log entry",
+      withExceptions = AssertionError.class)
+  void acceptsTwoBillionAssignmentsWithTheLongestIds() {
+    assertThatCode(() -> ResultManifestLimit.checkResultSize(1024 * ROW_COUNT, WORKER_IDS))
         .doesNotThrowAnyException();
   }
 
