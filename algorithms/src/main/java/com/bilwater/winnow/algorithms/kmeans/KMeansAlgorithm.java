@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.kmeans;
 import com.bilwater.winnow.algorithms.kmeans.planning.KMeansParameters;
 import com.bilwater.winnow.algorithms.kmeans.planning.KMeansPlanner;
 import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
+import com.bilwater.winnow.algorithms.kmeans.points.CenterRuns;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputShape;
@@ -57,8 +58,11 @@ public final class KMeansAlgorithm implements Algorithm {
 
   @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
-    return new KMeansPlanner(Schedule.create(spec, statistics), limits)
-        .planJob(statistics.rowIdBytes());
+    Schedule schedule = Schedule.create(spec, statistics);
+    CenterRuns.checkInitialCoordinate(
+        Math.scalb(statistics.maxSideMagnitude(), schedule.space().coordinateExponent()),
+        schedule.space());
+    return new KMeansPlanner(schedule, limits).planJob(statistics.rowIdBytes());
   }
 
   @Override

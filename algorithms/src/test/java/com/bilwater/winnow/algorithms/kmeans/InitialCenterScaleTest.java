@@ -1,10 +1,12 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
 import org.junit.jupiter.api.Test;
 
 class InitialCenterScaleTest {
@@ -20,6 +22,20 @@ class InitialCenterScaleTest {
     assertThat(space.removeScale(MAX_SCALED_COORDINATE)).isGreaterThan(1e30);
     assertThat(Math.pow(Math.scalb(1e-200, space.coordinateExponent()), 2))
         .isGreaterThan(Double.MIN_NORMAL);
+  }
+
+  @Test
+  void admissionRefusesOnlyAnInitialCenterWhoseDistancesOverflow() {
+    assertThat(planWithInitialCenter(1e130).rounds()).isNotEmpty();
+    assertThatThrownBy(() -> planWithInitialCenter(-1e140))
+        .hasMessageContaining("correct --initial-centers");
+  }
+
+  private static JobPlan planWithInitialCenter(double coordinate) {
+    return KMeansJobs.ALGORITHM.planJob(
+        KMeansJobs.addInitialCenters(KMeansJobs.createSpec(2, 0)),
+        computeStatistics(0, 1, 2).withSideInput(computeStatistics(1, coordinate)),
+        KMeansJobs.LIMITS);
   }
 
   private static InputStatistics computeStatistics(double... values) {

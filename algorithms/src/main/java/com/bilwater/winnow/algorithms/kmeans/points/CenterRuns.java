@@ -81,7 +81,10 @@ public final class CenterRuns {
         for (int row = 0; row < reader.getBatch().rowCount; row++) {
           reader.getBatch().getPoint(row, point);
           if (loaded) {
-            checkInitialCenter(point, centers.getCount(), space);
+            // Admission before release 3.0.0 did not check this.
+            for (double coordinate : point) {
+              checkInitialCoordinate(coordinate, space);
+            }
             space.projectCenter(point);
           }
           centers.addPoint(point, reader.getBatch().weights[row]);
@@ -92,14 +95,13 @@ public final class CenterRuns {
     return centers;
   }
 
-  private static void checkInitialCenter(double[] point, int index, PointSpace space) {
-    for (double coordinate : point) {
-      if (Math.abs(coordinate) > MAX_COORDINATE) {
-        throw new WinnowException(
-            ErrorCode.INPUT_LIMIT_EXCEEDED,
-            "Initial center %d has a coordinate of magnitude above %s, so its squared distance to the input overflows; correct --initial-centers"
-                .formatted(index, Math.scalb(MAX_COORDINATE, -space.coordinateExponent())));
-      }
+  /** Throws if a scaled coordinate of an initial center is too large for squared distances. */
+  public static void checkInitialCoordinate(double coordinate, PointSpace space) {
+    if (Math.abs(coordinate) > MAX_COORDINATE) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "An initial center has a coordinate of magnitude above %s, so its squared distance to the input overflows; correct --initial-centers"
+              .formatted(Math.scalb(MAX_COORDINATE, -space.coordinateExponent())));
     }
   }
 
