@@ -14,3 +14,6 @@ so a job whose third machine has between the two is refused, although 2.0.0 ran 
 **Tests.** `KMeansPlannerTest.plansAssignmentsAtTheirPackedSize` and `MsfPlannerTest.plansTheResultWithPackedIds` failed without the fix.
 
 **Script.** It exits with 0: the job succeeds.
+
+**Still open.** `KMeansPlannerTest.plansNoBytesForConsecutiveRowNumbers` is expected to fail. Counting no bytes for row numbers was considered, and on paper gives 1.2 times the real size.
+But a page that spans two input runs stores them at up to their full width, and the planner does not know the runs. A plan that is too low would bring back bug 258.

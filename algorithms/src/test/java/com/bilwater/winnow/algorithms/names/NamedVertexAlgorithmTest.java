@@ -4,12 +4,14 @@ import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYT
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createSpec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
+import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.LoadedInput;
@@ -25,6 +27,7 @@ import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.ReplannableProgram;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -412,6 +415,25 @@ class NamedVertexAlgorithmTest {
     assertTrue(
         outcome.plan().resultBytes() >= countNameBytes(outcome.getTable("components")),
         outcome.plan().toString());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A graph job that is planned again repeats its committed rounds",
+      withExceptions = AssertionError.class)
+  void graphProgramsKeepTheirRoundsUnderNewLimits() {
+    InputStatistics statistics = createInput(100, 10).computeStatistics();
+    for (Algorithm algorithm : List.of(new MsfAlgorithm(), new MatchingAlgorithm())) {
+      assertInstanceOf(
+          ReplannableProgram.class,
+          new NamedVertexAlgorithm(algorithm)
+              .createProgram(
+                  JobFixtures.createSpec(algorithm.getType(), 0, Map.of()),
+                  statistics,
+                  JobFixtures.createLimits(4, JobFixtures.WORKER_TASK_BYTES, 1),
+                  List.of(),
+                  List.of()));
+    }
   }
 
   /** Returns the one of 5,000 long names that labels their component. */
