@@ -198,3 +198,4 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | tester of bug 263 | An empty mount at `blocks` accepts new replicas | not tried | read; an undocumented layout |
 | fix of bug 309 | First inspections of wide Parquet reserve no heap, so bursts of submissions beside a running load may exhaust it | not shown | run: eight bursts of 16 jobs on workers with 4 cores left up to 30 of 48 MiB live, without a crash |
 | fix of bug 309 | Drivers on many hosts each send one wide attempt to the same small worker at once | not tried | read: the limit applies to each update |
+| initial centers | A center of 1e140 or more ends a job as `REFUSED` or `FAILED`, depending on timing | shown and fixed as bug 323 | run: admission accepted it in a unit test; the race was only read |
