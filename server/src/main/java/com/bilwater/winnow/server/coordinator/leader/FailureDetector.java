@@ -259,7 +259,7 @@ final class FailureDetector {
     environment.callWorker(
         worker.getInfo(),
         new Message.Ack(),
-        workerTimeoutMillis.getAsLong() / MAX_FAILED_HOST_PROBES,
+        Math.max(PROBE_TIMEOUT_MILLIS, workerTimeoutMillis.getAsLong() / MAX_FAILED_HOST_PROBES),
         reply -> {
           liveness.nextHostProbeMillis = nextProbeMillis;
           liveness.hostProbeAnswered = !(reply instanceof Message.Unreachable);

@@ -264,6 +264,10 @@ final class LeaderHarness implements LeaderEnvironment {
   public void callWorker(
       WorkerInfo info, Message request, long timeoutMillis, Consumer<Message> onReply) {
     FakeWorker worker = workers.get(info.id());
+    if (timeoutMillis == 0) {
+      events.add(() -> onReply.accept(new Message.Unreachable(true)));
+      return;
+    }
     if (request instanceof TaskMessage.CheckMarker && worker.markerDelayMillis > 0) {
       Message reply =
           worker.markerDelayMillis > timeoutMillis

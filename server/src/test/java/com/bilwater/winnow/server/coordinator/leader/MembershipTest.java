@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c");
@@ -269,6 +271,38 @@ class MembershipTest {
       assertEquals(
           ErrorCode.INSUFFICIENT_WORKERS, isolatedCluster.getStatus(jobId).reason().code());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No leader lasts long enough to find the workers unreachable",
+      withExceptions = AssertionError.class)
+  void refusesAJobWithoutReachableWorkersDespiteShortTerms() throws IOException {
+    LeaderHarness isolatedCluster = new LeaderHarness("a", "b");
+    isolatedCluster.workers.values().forEach(worker -> worker.unreachable = true);
+    long jobId = isolatedCluster.submitJob("");
+
+    // The harness fails a probe at once, where a real one takes 5 s.
+    for (int term = 0; term < 300; term++) {
+      isolatedCluster.advanceTime(1_000);
+      isolatedCluster.failOver();
+    }
+
+    assertEquals(JobState.REFUSED, isolatedCluster.getStatus(jobId).state());
+  }
+
+  @Test
+  void startsDriversWithTheMinimumWorkerTimeout() {
+    LeaderHarness harness = new LeaderHarness("a");
+    harness.commitRecord(
+        new CatalogRecord.ConfigureCluster(new SettingsOverrides(null, null, null, 1L)));
+    assertEquals(1, harness.catalog.getSettings().workerTimeoutMillis());
+
+    long jobId = harness.submitJob("");
+    harness.advanceTime(130_000);
+
+    assertEquals(JobState.LOADING, harness.getStatus(jobId).state());
+    assertEquals(1, harness.assignments.size());
   }
 
   @Test
