@@ -70,19 +70,24 @@ public sealed interface TaskWork {
       long maxColumnBytes,
       long workspaceBytes)
       implements TaskWork {
-    public InspectionSummary createSummary(Inspection inspection) {
+    public InspectionSummary createSummary(Inspection inspection, boolean hasRecords) {
       long columnBytes = ColumnHeap.estimateBytes(inspection);
       return new InspectionSummary(
-          columnBytes, columnBytes <= maxColumnBytes ? inspection : null, workspaceBytes);
+          columnBytes,
+          columnBytes <= maxColumnBytes ? inspection : null,
+          workspaceBytes,
+          hasRecords);
     }
   }
 
   /**
    * Has no inspection if {@code columnBytes} exceeds the task's {@code maxColumnBytes}, or if the
    * task had less memory than {@code workspaceBytes}.
+   *
+   * @param hasRecords false if no inspected part has a record, so that the schema is a default
    */
   record InspectionSummary(
-      long columnBytes, @Nullable Inspection inspection, long workspaceBytes) {}
+      long columnBytes, @Nullable Inspection inspection, long workspaceBytes, boolean hasRecords) {}
 
   /**
    * How to read an input; {@code layout} is opaque to the driver.

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The {@code worker://} parts of several holders are treated like those of one directory. */
 class MergedListingTest {
@@ -186,9 +185,6 @@ class MergedListingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A part without rows counts as data if it has bytes",
-      withExceptions = AssertionError.class)
   void matchesTheSideInputOnlyAfterInspectingAPartWithRows() {
     SimulatedWorker holder = cluster.getWorker(cluster.addresses.getFirst());
     input.setHolders(List.of(holder.address));

@@ -37,7 +37,7 @@ final class SimulatedInput {
 
   private record Part(InputFile file, long byteOffset, List<String> holderAddresses) {}
 
-  private static final String EMPTY_PART_LOCATION = "/input/empty";
+  static final String EMPTY_PART_LOCATION = "/input/empty";
 
   final Location location;
   final RecordRange rows;

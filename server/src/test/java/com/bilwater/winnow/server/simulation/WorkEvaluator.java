@@ -61,7 +61,14 @@ final class WorkEvaluator {
                       worker.cluster.sourceColumns,
                       new byte[worker.cluster.layoutBytes],
                       0,
-                      0)));
+                      0),
+                  inspect.files().stream()
+                      .anyMatch(
+                          source ->
+                              !source
+                                  .file()
+                                  .location()
+                                  .equals(SimulatedInput.EMPTY_PART_LOCATION))));
       case TaskWork.CountRecords count ->
           TaskResult.createSummary(
               TaskWork.RecordCount.class,

@@ -92,6 +92,7 @@ public final class SourceLoader {
   private long inspectionWorkspaceBytes;
   private long countedRecords;
   private int maxSlotCount;
+  private boolean hasRecords;
 
   /**
    * Creates a loader.
@@ -140,6 +141,11 @@ public final class SourceLoader {
 
   TaskWork.Inspection getInspection() {
     return Objects.requireNonNull(inspection);
+  }
+
+  /** Returns whether the inspection has found a record. */
+  public boolean hasRecords() {
+    return hasRecords;
   }
 
   public InputSchema getSchema() {
@@ -200,6 +206,7 @@ public final class SourceLoader {
       var summary = stage.tasks.getFirst().decodeSummary(TaskWork.InspectionSummary.class);
       columnBytes = summary.columnBytes();
       inspectionWorkspaceBytes = summary.workspaceBytes();
+      hasRecords = summary.hasRecords();
       if (summary.inspection() == null) {
         // The phase withdraws this task unless it can reserve columnBytes.
         submitInspection();

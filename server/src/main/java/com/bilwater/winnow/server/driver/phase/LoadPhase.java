@@ -136,25 +136,8 @@ public final class LoadPhase implements Phase {
         capacity.checkDiskSpace();
         return this;
       }
-      if (!isProvenComplete()) {
-        if (completeLocator == null) {
-          completeLocator =
-              new SourceLocator(
-                  job.context,
-                  job.workers,
-                  job.storage,
-                  job.scheduler,
-                  spec.input(),
-                  ListingPurpose.LOAD_COMPLETE);
-        }
-        if (completeLocator.findSources() == null) {
-          return this;
-        }
-        if (!completeLocator.hasSameParts(mainLoader.getLocator())) {
-          job.context.logEvent("loads again with the parts of the skipped workers");
-          resetLoad(completeLocator);
-          return this;
-        }
+      if (!isProvenComplete() && !confirmListing()) {
+        return this;
       }
       acceptance =
           new Acceptance(
@@ -206,6 +189,29 @@ public final class LoadPhase implements Phase {
     }
     capacity.chargeUndeletedChunks();
     return computePhase;
+  }
+
+  /** Returns whether the skipped workers have no other parts, and resets the load if they do. */
+  private boolean confirmListing() {
+    if (completeLocator == null) {
+      completeLocator =
+          new SourceLocator(
+              job.context,
+              job.workers,
+              job.storage,
+              job.scheduler,
+              spec.input(),
+              ListingPurpose.LOAD_COMPLETE);
+    }
+    if (completeLocator.findSources() == null) {
+      return false;
+    }
+    if (!completeLocator.hasSameParts(mainLoader.getLocator())) {
+      job.context.logEvent("loads again with the parts of the skipped workers");
+      resetLoad(completeLocator);
+      return false;
+    }
+    return true;
   }
 
   /** Returns whether the loaded input is complete even if its listing skipped workers. */
@@ -271,6 +277,12 @@ public final class LoadPhase implements Phase {
 
   private boolean prepareSideInput() {
     if (sideLoader == null && spec.sideInput() != null) {
+      // The side input must match the records' schema, and a skipped worker may hold all records.
+      if (!mainLoader.hasRecords()
+          && !mainLoader.getLocator().isProvenComplete()
+          && !confirmListing()) {
+        return false;
+      }
       SourceLocator locator =
           new SourceLocator(
               job.context,

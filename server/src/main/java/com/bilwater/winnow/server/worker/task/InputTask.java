@@ -107,7 +107,7 @@ final class InputTask {
       return RecordCodec.encode(
           TaskWork.InspectionSummary.class,
           new TaskWork.InspectionSummary(
-              work.maxColumnBytes(), null, ParquetReader.WORKSPACE_BYTES));
+              work.maxColumnBytes(), null, ParquetReader.WORKSPACE_BYTES, false));
     }
     long readerBytes =
         work.files().stream()
@@ -116,7 +116,8 @@ final class InputTask {
             .orElse(0);
     return RecordCodec.encode(
         TaskWork.InspectionSummary.class,
-        work.createSummary(InspectionCodec.createInspection(layout, readerBytes)));
+        work.createSummary(
+            InspectionCodec.createInspection(layout, readerBytes), layout.hasRecords()));
   }
 
   byte[] countRecords(TaskWork.CountRecords work) {
