@@ -63,7 +63,10 @@ final class JobExpiry {
             - catalog.getSettings().maxRetainedJobs();
     long surplusUnsuccessfulCount = countUnsuccessfulJobs(catalog) - MAX_UNSUCCESSFUL_JOBS;
     List<Long> expiredJobIds = new ArrayList<>();
-    for (JobEntry job : catalog.getJobs()) {
+    Comparator<JobEntry> finishOrder =
+        Comparator.comparingLong(
+            job -> job.outcome() == null ? nowMillis : job.outcome().time().clusterMillis());
+    for (JobEntry job : catalog.getJobs().stream().sorted(finishOrder).toList()) {
       if (job.outcome() != null) {
         long ageMillis = nowMillis - job.outcome().time().clusterMillis();
         boolean succeeded = job.getResult() != null;
