@@ -24,7 +24,7 @@ TABLE = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).h
 
 def encode_job(state: str, **members: object) -> bytes:
     defaults = {"id": "7", "name": "job", "state": state, "reason": None, "progress": None, "result": None}
-    return json.dumps({**defaults, "request_id": "own", **members}).encode()
+    return json.dumps({**defaults, "request_id": "own", "submitted_at_millis": 5, **members}).encode()
 
 
 class ClientTest(unittest.TestCase):
@@ -104,6 +104,14 @@ class ClientTest(unittest.TestCase):
         for method_name in ("wait_for_job", "get_job", "cancel_job", "delete_job"):
             with self.assertRaisesRegex(WinnowError, "JOB_NOT_FOUND: Job 7 belongs to request 'other'"):
                 getattr(client, method_name)(job.id)
+
+    def test_recognizes_its_detached_job_by_the_submission_time(self) -> None:
+        responses = [(200, encode_job("FAILED", request_id="", submitted_at_millis=millis)) for millis in (5, 6)]
+        client = Client(self.start_server((200, encode_job("ACCEPTED")), *responses), self.directory)
+        job = client.submit_job("msf", "worker:///edges", request_id="own")
+        self.assertEqual(client.get_job(job.id).document["request_id"], "")
+        with self.assertRaisesRegex(WinnowError, "JOB_NOT_FOUND"):
+            client.get_job(job.id)
 
     def test_does_not_retry_rejected_request(self) -> None:
         url = self.start_server((404, b'{"code": "JOB_NOT_FOUND", "message": "No job 7"}'))

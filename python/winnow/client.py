@@ -8,7 +8,7 @@ import uuid
 from collections.abc import Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import cast
+from typing import NamedTuple, cast
 from urllib.parse import quote, urlencode
 
 from .download import download_table
@@ -28,6 +28,18 @@ MANIFEST_KEYS_BY_MEMBER = {
 UPLOAD_POLL_SECONDS = 0.02
 
 
+class _JobIdentity(NamedTuple):
+    """Distinguishes a job from the jobs with its id in other catalogs."""
+
+    request_id: str
+    submitted_at_millis: int
+
+    def matches_job(self, job: Job) -> bool:
+        """A detached job has no request id, but keeps its submission time."""
+        other = _get_identity(job)
+        return other.request_id == self.request_id if other.request_id else other.submitted_at_millis == self.submitted_at_millis
+
+
 class Client:
     """A thread-safe client of one cluster.
 
@@ -42,7 +54,7 @@ class Client:
         url_list = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
         self._transport = Transport(url_list, Path(credentials_directory), retry_timeout)
         # The jobs that this client has submitted. Another catalog may have other jobs with their ids.
-        self._request_ids_by_job_id: dict[str, str] = {}
+        self._identities_by_job_id: dict[str, _JobIdentity] = {}
         self._run_ids_by_request_id: dict[str, str] = {}
 
     def start_batch(self, batch_id: str, job_names: Sequence[str]) -> None:
@@ -111,15 +123,15 @@ class Client:
     def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
         """Returns the job once it is terminal, or as it is after timeout seconds."""
         deadline = time.monotonic() + timeout
-        request_id = self._request_ids_by_job_id.get(job_id)
+        identity = self._identities_by_job_id.get(job_id)
         while True:
-            job = self._poll_job(job_id, request_id, "finished", min(POLL_SECONDS, deadline - time.monotonic()))
-            request_id = job.document["request_id"]
+            job = self._poll_job(job_id, identity, "finished", min(POLL_SECONDS, deadline - time.monotonic()))
+            identity = _get_identity(job)
             if job.is_terminal or time.monotonic() >= deadline:
                 return job
 
     def get_job(self, job_id: str) -> Job:
-        return self._request_status(_get_job_path(job_id), self._request_ids_by_job_id.get(job_id))
+        return self._request_status(_get_job_path(job_id), self._identities_by_job_id.get(job_id))
 
     def list_jobs(self, request_id: str | None = None) -> list[Job]:
         """Returns all retained jobs, or those of one request or batch."""
@@ -132,7 +144,7 @@ class Client:
         ]
 
     def cancel_job(self, job_id: str) -> Job:
-        if job_id in self._request_ids_by_job_id:
+        if job_id in self._identities_by_job_id:
             self.get_job(job_id)
         return self._request_job("POST", f"{_get_job_path(job_id)}/cancel")
 
@@ -175,9 +187,9 @@ class Client:
                 raise
             upload = None
         job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer if upload else None))
-        request_id = self._request_ids_by_job_id[job.id] = job.document["request_id"]
+        self._identities_by_job_id[job.id] = _get_identity(job)
         while job.is_waiting_for_input:
-            job = self._poll_job(job.id, request_id, "accepted", POLL_SECONDS)
+            job = self._poll_job(job.id, _get_identity(job), "accepted", POLL_SECONDS)
             # The workers may have found the marker first, and the side files may have changed before it.
             if not (job.is_waiting_for_input or (job.state == "LOADING" and local_input.side_location)):
                 break
@@ -193,7 +205,7 @@ class Client:
 
     def _report_failure(self, job: Job, request: dict[str, object], offer: Mapping[str, object], error: WinnowError) -> Job:
         """Refuses a LOADING job and raises error. Returns a job whose upload another client has finished."""
-        job = self._poll_job(job.id, job.document["request_id"], "accepted", 0)
+        job = self._poll_job(job.id, _get_identity(job), "accepted", 0)
         if job.state == "LOADING":
             failure = {"code": error.code, "message": str(error).removeprefix(f"{error.code}: ")}
             job = self._request_job("POST", "/v1/jobs", dict(request, upload=dict(offer, failure=failure)))
@@ -221,22 +233,22 @@ class Client:
                         if renewed_upload is None:
                             return self._report_failure(job, request, upload.offer, error)
                         upload = renewed_upload
-                        if self._poll_job(job.id, job.document["request_id"], "accepted", 0).state == "LOADING":
+                        if self._poll_job(job.id, _get_identity(job), "accepted", 0).state == "LOADING":
                             self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
-            job = self._poll_job(job.id, job.document["request_id"], "accepted", POLL_SECONDS)
+            job = self._poll_job(job.id, _get_identity(job), "accepted", POLL_SECONDS)
         return job
 
-    def _poll_job(self, job_id: str, request_id: str | None, condition: str, wait_seconds: float) -> Job:
+    def _poll_job(self, job_id: str, expected: _JobIdentity | None, condition: str, wait_seconds: float) -> Job:
         wait_millis = max(0, math.ceil(1000 * wait_seconds))
-        return self._request_status(f"{_get_job_path(job_id)}?until={condition}&wait_millis={wait_millis}", request_id)
+        return self._request_status(f"{_get_job_path(job_id)}?until={condition}&wait_millis={wait_millis}", expected)
 
-    def _request_status(self, path: str, request_id: str | None) -> Job:
-        """Raises JOB_NOT_FOUND if the job is of another request than request_id."""
+    def _request_status(self, path: str, expected: _JobIdentity | None) -> Job:
+        """Raises JOB_NOT_FOUND if the job has another identity than expected."""
         job = self._request_job("GET", path)
-        if request_id not in (None, job.document["request_id"]):
+        if expected is not None and not expected.matches_job(job):
             raise WinnowError(
                 "JOB_NOT_FOUND",
-                f"Job {job.id} belongs to request '{job.document['request_id']}' instead of '{request_id}', "
+                f"Job {job.id} belongs to request '{job.document['request_id']}' instead of '{expected.request_id}', "
                 "because the coordinators now have another catalog; submit the job again",
             )
         return job
@@ -256,6 +268,10 @@ def _encode_value(value: object) -> object:
     if isinstance(value, timedelta):
         return value.total_seconds()
     return str(value) if isinstance(value, Path) else value
+
+
+def _get_identity(job: Job) -> _JobIdentity:
+    return _JobIdentity(job.document["request_id"], job.document["submitted_at_millis"])
 
 
 def _get_job_path(job_id: str) -> str:

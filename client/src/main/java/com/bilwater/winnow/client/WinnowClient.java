@@ -72,7 +72,7 @@ public final class WinnowClient {
   /**
    * The jobs that this client has submitted. Another catalog may have other jobs with their ids.
    */
-  private final Map<String, String> requestIdsByJobId = new ConcurrentHashMap<>();
+  private final Map<String, JobIdentity> identitiesByJobId = new ConcurrentHashMap<>();
 
   /**
    * Creates a client without connecting.
@@ -170,7 +170,7 @@ public final class WinnowClient {
           }
         }
       }
-      status = pollJob(status.id(), requestId, "accepted", POLL_MILLIS);
+      status = pollJob(status.id(), new JobIdentity(status), "accepted", POLL_MILLIS);
       listener.accept(status);
     }
     return status;
@@ -179,7 +179,7 @@ public final class WinnowClient {
   private JobStatus sendSubmission(SubmitRequest request) throws InterruptedException {
     JobStatus status =
         coordinators.requestJson(new Request("POST", "/v1/jobs", request, 0), JobStatus.class);
-    requestIdsByJobId.put(status.id(), request.requestId());
+    identitiesByJobId.put(status.id(), new JobIdentity(status));
     return status;
   }
 
@@ -190,11 +190,11 @@ public final class WinnowClient {
     long startNanos = System.nanoTime();
     long timeoutMillis = timeout == null ? Long.MAX_VALUE : timeout.toMillis();
     long remainingMillis = timeoutMillis;
-    String requestId = requestIdsByJobId.get(jobId);
+    JobIdentity identity = identitiesByJobId.get(jobId);
     JobStatus status;
     do {
-      status = pollJob(jobId, requestId, "finished", Math.clamp(remainingMillis, 0, POLL_MILLIS));
-      requestId = status.requestId();
+      status = pollJob(jobId, identity, "finished", Math.clamp(remainingMillis, 0, POLL_MILLIS));
+      identity = new JobIdentity(status);
       listener.accept(status);
       remainingMillis = timeoutMillis - (System.nanoTime() - startNanos) / 1_000_000;
     } while (!status.state().isTerminal() && remainingMillis > 0);
@@ -202,19 +202,19 @@ public final class WinnowClient {
   }
 
   public JobStatus getJob(String jobId) throws InterruptedException {
-    return requestStatus(new Request("GET", getJobPath(jobId)), requestIdsByJobId.get(jobId));
+    return requestStatus(new Request("GET", getJobPath(jobId)), identitiesByJobId.get(jobId));
   }
 
-  /** Throws {@code JOB_NOT_FOUND} if the job is of another request than {@code requestId}. */
-  private JobStatus requestStatus(Request request, @Nullable String requestId)
+  /** Throws {@code JOB_NOT_FOUND} if the job has another identity than {@code expected}. */
+  private JobStatus requestStatus(Request request, @Nullable JobIdentity expected)
       throws InterruptedException {
     JobStatus status = coordinators.requestJson(request, JobStatus.class);
-    if (requestId != null && !requestId.equals(status.requestId())) {
+    if (expected != null && !expected.matchesJob(status)) {
       throw new WinnowException(
           ErrorCode.JOB_NOT_FOUND,
           ("Job %s belongs to request '%s' instead of '%s', because the coordinators now have"
                   + " another catalog; submit the job again")
-              .formatted(status.id(), status.requestId(), requestId));
+              .formatted(status.id(), status.requestId(), expected.requestId()));
     }
     return status;
   }
@@ -242,7 +242,11 @@ public final class WinnowClient {
   /** Cancels the unfinished jobs of a batch, and the further submissions of its present runs. */
   public void cancelBatch(String batchId) throws InterruptedException {
     coordinators.sendRequest(
-        new Request("POST", "/v1/batches/cancel", new BatchSelector(batchId), 0),
+        new Request(
+            "POST",
+            "/v1/batches/cancel",
+            new BatchSelector(batchId, UUID.randomUUID().toString()),
+            0),
         InputStream::readAllBytes);
   }
 
@@ -253,7 +257,7 @@ public final class WinnowClient {
 
   /** Cancels the job unless it has finished, and returns its status. */
   public JobStatus cancelJob(String jobId) throws InterruptedException {
-    if (requestIdsByJobId.containsKey(jobId)) {
+    if (identitiesByJobId.containsKey(jobId)) {
       var _ = getJob(jobId);
     }
     return coordinators.requestJson(
@@ -277,7 +281,6 @@ public final class WinnowClient {
   public void detachJob(String jobId) throws InterruptedException {
     coordinators.sendRequest(
         new Request("POST", getJobPath(jobId) + "/detach"), InputStream::readAllBytes);
-    requestIdsByJobId.remove(jobId);
   }
 
   public ClusterStatus getClusterStatus() throws InterruptedException {
@@ -398,10 +401,10 @@ public final class WinnowClient {
   }
 
   private JobStatus pollJob(
-      String jobId, @Nullable String requestId, String condition, int waitMillis)
+      String jobId, @Nullable JobIdentity expected, String condition, int waitMillis)
       throws InterruptedException {
     String path = getJobPath(jobId) + "?until=" + condition + "&wait_millis=" + waitMillis;
-    JobStatus status = requestStatus(new Request("GET", path, null, waitMillis), requestId);
+    JobStatus status = requestStatus(new Request("GET", path, null, waitMillis), expected);
     if (status.input() != null && !status.state().isTerminal()) {
       DownloadWarmUp.startWarmUp(status.input().byteCount(), pageStreamsEnabled, tlsEnabled);
     }

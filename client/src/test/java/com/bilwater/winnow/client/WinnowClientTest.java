@@ -32,6 +32,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -133,6 +135,29 @@ class WinnowClientTest {
     for (ThrowingCallable operation : operations) {
       assertThatThrownBy(operation).hasMessageContaining("Job 7 belongs to request 'other'");
     }
+  }
+
+  @Test
+  void recognizesItsDetachedJobByTheSubmissionTime() throws Exception {
+    Queue<String> members =
+        new ConcurrentLinkedQueue<>(
+            List.of(
+                "'night', 'submitted_at_millis': 5",
+                "'', 'submitted_at_millis': 5",
+                "'', 'submitted_at_millis': 6"));
+    URI url =
+        startServer(
+            exchange ->
+                sendResponse(
+                    exchange,
+                    200,
+                    SUCCEEDED_JOB.replace("\"night\"", members.remove().replace('\'', '"'))));
+    WinnowClient client = createClient(Duration.ofMinutes(1), url);
+    String jobId = client.submitJob("night", createSpec(), false, _ -> {}).id();
+
+    assertThat(client.getJob(jobId).requestId()).isEmpty();
+    assertThatThrownBy(() -> client.getJob(jobId))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.JOB_NOT_FOUND);
   }
 
   @Test

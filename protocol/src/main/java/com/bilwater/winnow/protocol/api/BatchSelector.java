@@ -1,4 +1,10 @@
 package com.bilwater.winnow.protocol.api;
 
-/** The body of {@code POST /v1/batches/cancel}. */
-public record BatchSelector(String batchId) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/batches/cancel}.
+ *
+ * @param cancellationId equal in all attempts, so that a delayed one cancels no later run
+ */
+public record BatchSelector(String batchId, @Nullable String cancellationId) {}

@@ -212,7 +212,10 @@ class CoordinatorNodeTest {
         204);
     cluster.callApi("POST", "/v1/batches", "{}", 400);
     cluster.callApi(
-        "POST", "/v1/batches/cancel", ApiJson.GSON.toJson(new BatchSelector("night")), 204);
+        "POST",
+        "/v1/batches/cancel",
+        ApiJson.GSON.toJson(new BatchSelector("night", "cancellation")),
+        204);
     assertEquals(
         1,
         cluster

@@ -5,11 +5,14 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.protocol.api.BatchList;
 import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.BatchSelector;
+import com.bilwater.winnow.server.coordinator.catalog.BatchTable;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.IOException;
+import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that declare, inspect and cancel batches. Every answer is linearizable. */
@@ -34,10 +37,15 @@ record BatchRoutes(CoordinatorService service) {
   }
 
   void cancelBatch(HttpCall call) throws IOException {
-    String batchId = JsonBodies.readStrictBody(call, BatchSelector.class).batchId();
+    BatchSelector selector = JsonBodies.readStrictBody(call, BatchSelector.class);
+    String batchId = selector.batchId();
+    String cancellationId =
+        Objects.requireNonNullElseGet(
+            selector.cancellationId(), () -> UUID.randomUUID().toString());
     requirePresent("batch_id", batchId);
     if (service.readLinearizable(leader -> leader.getCatalog().hasBatch(batchId))) {
-      service.commitRecord(new CatalogRecord.CancelBatch(batchId));
+      service.commitRecord(
+          new CatalogRecord.CancelBatch(batchId, BatchTable.hashName(cancellationId)));
     }
     call.sendText(204, "");
   }

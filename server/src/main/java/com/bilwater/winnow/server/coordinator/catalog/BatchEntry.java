@@ -10,6 +10,7 @@ import java.util.List;
  * @param removedNames the jobs that expired, or were deleted or detached, and were not replaced
  * @param runIds the latest runs, oldest first
  * @param cancelledRunCount the length of the prefix of {@code runIds} that is cancelled
+ * @param cancellationIds the latest cancellations, newest first
  */
 public record BatchEntry(
     String id,
@@ -17,9 +18,10 @@ public record BatchEntry(
     List<Long> unsubmittedNames,
     List<Long> removedNames,
     List<String> runIds,
-    int cancelledRunCount) {
+    int cancelledRunCount,
+    List<Long> cancellationIds) {
   BatchEntry withNames(List<Long> newUnsubmittedNames, List<Long> newRemovedNames) {
     return new BatchEntry(
-        id, time, newUnsubmittedNames, newRemovedNames, runIds, cancelledRunCount);
+        id, time, newUnsubmittedNames, newRemovedNames, runIds, cancelledRunCount, cancellationIds);
   }
 }

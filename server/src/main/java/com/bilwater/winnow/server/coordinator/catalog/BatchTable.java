@@ -63,21 +63,28 @@ public final class BatchTable {
             removeNames(entry.removedNames(), absentNames::contains),
             Stream.concat(entry.runIds().stream().skip(droppedRunCount), Stream.of(run.runId()))
                 .toList(),
-            Math.max(0, entry.cancelledRunCount() - droppedRunCount)));
+            Math.max(0, entry.cancelledRunCount() - droppedRunCount),
+            entry.cancellationIds()));
   }
 
-  /** Cancels the runs that have started. A later run of the batch is unaffected. */
-  void cancelRuns(String batchId, LogTime time) {
-    entriesById.computeIfPresent(
-        batchId,
-        (_, entry) ->
-            new BatchEntry(
-                batchId,
-                time,
-                entry.unsubmittedNames(),
-                entry.removedNames(),
-                entry.runIds(),
-                entry.runIds().size()));
+  /** Cancels the runs that have started, or returns false if {@code cancellationId} is known. */
+  boolean cancelRuns(String batchId, long cancellationId, LogTime time) {
+    BatchEntry entry = getOrCreateEntry(batchId, time);
+    if (entry.cancellationIds().contains(cancellationId)) {
+      return false;
+    }
+    putEntry(
+        new BatchEntry(
+            batchId,
+            time,
+            entry.unsubmittedNames(),
+            entry.removedNames(),
+            entry.runIds(),
+            entry.runIds().size(),
+            Stream.concat(Stream.of(cancellationId), entry.cancellationIds().stream())
+                .limit(MAX_RUN_COUNT)
+                .toList()));
+    return true;
   }
 
   /** Records the creation of a job, or throws {@code CANCELLED} if its run is cancelled. */
@@ -126,7 +133,7 @@ public final class BatchTable {
 
   private BatchEntry getOrCreateEntry(String batchId, LogTime time) {
     return entriesById.computeIfAbsent(
-        batchId, _ -> new BatchEntry(batchId, time, List.of(), List.of(), List.of(), 0));
+        batchId, _ -> new BatchEntry(batchId, time, List.of(), List.of(), List.of(), 0, List.of()));
   }
 
   private static List<Long> addNames(List<Long> names, Collection<Long> addedNames) {
@@ -140,7 +147,7 @@ public final class BatchTable {
     return names.stream().filter(condition.negate()).toList();
   }
 
-  private static long hashName(String name) {
+  public static long hashName(String name) {
     return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits();
   }
 }

@@ -162,7 +162,8 @@ public final class Catalog {
           jobIds.forEach(jobId -> deleteJob(jobId, batchesUpdated, time));
       case CatalogRecord.StartBatch(var run) ->
           batches.startRun(run, listBatchJobs(run.batchId()), time);
-      case CatalogRecord.CancelBatch(String batchId) -> cancelBatch(batchId, time);
+      case CatalogRecord.CancelBatch(String batchId, long cancellationId) ->
+          cancelBatch(batchId, cancellationId, time);
       case CatalogRecord.DeleteBatches(var timesByBatchId) -> batches.deleteEntries(timesByBatchId);
     }
   }
@@ -334,8 +335,10 @@ public final class Catalog {
     }
   }
 
-  private void cancelBatch(String batchId, LogTime time) {
-    batches.cancelRuns(batchId, time);
+  private void cancelBatch(String batchId, long cancellationId, LogTime time) {
+    if (!batches.cancelRuns(batchId, cancellationId, time)) {
+      return;
+    }
     Reason reason = new Reason(ErrorCode.CANCELLED, "A client cancelled the job's batch");
     for (JobEntry member : listBatchJobs(batchId)) {
       updateJob(member.id(), job -> JobTransitions.interruptJob(job, reason, time));

@@ -152,8 +152,12 @@ public sealed interface CatalogRecord {
   /** Declares the jobs that a client is going to submit. */
   record StartBatch(BatchRun run) implements CatalogRecord {}
 
-  /** Cancels the unfinished jobs of a batch, and the later submissions of its present runs. */
-  record CancelBatch(String batchId) implements CatalogRecord {}
+  /**
+   * Cancels the unfinished jobs of a batch, and the later submissions of its present runs.
+   *
+   * @param cancellationId makes a repetition have no effect
+   */
+  record CancelBatch(String batchId, long cancellationId) implements CatalogRecord {}
 
   /** Deletes the entries of the {@link BatchTable} that still have the given times. */
   record DeleteBatches(Map<String, LogTime> timesByBatchId) implements CatalogRecord {}

@@ -216,7 +216,10 @@ final class CatalogBudget {
     return BATCH_BYTES
         + CatalogHeap.estimateBytes(batch.id())
         + CatalogHeap.estimateBytes(batch.runIds())
-        + (long) BATCH_NAME_BYTES * (batch.unsubmittedNames().size() + batch.removedNames().size());
+        + (long) BATCH_NAME_BYTES
+            * (batch.unsubmittedNames().size()
+                + batch.removedNames().size()
+                + batch.cancellationIds().size());
   }
 
   private static JobCharge computeCharge(JobEntry job) {

@@ -139,12 +139,32 @@ class BatchStatusTest {
   }
 
   @Test
+  void repeatedCancellationDoesNotAffectALaterRun() throws IOException {
+    submitJob("night", null, "x");
+    cluster.commitRecord(new CatalogRecord.CancelBatch("night", 1));
+    cluster.failOver();
+    startRun("night", "retry", "y", "z");
+    submitJob("night", "retry", "y");
+
+    cluster.commitRecord(new CatalogRecord.CancelBatch("night", 1));
+
+    assertThat(submitJob("night", "retry", "z")).isNull();
+    assertThat(cluster.catalog.getJobs())
+        .extracting(JobEntry::getState)
+        .containsExactly(JobState.CANCELLED, JobState.LOADING, JobState.LOADING);
+    cluster.commitRecord(new CatalogRecord.CancelBatch("night", 2));
+    assertThat(cluster.catalog.getJobs())
+        .extracting(JobEntry::getState)
+        .containsOnly(JobState.CANCELLED);
+  }
+
+  @Test
   void cancellationStopsTheRunsThatHaveStartedAndNoLaterOne() throws IOException {
     startRun("night", "first", "x", "y");
     startRun("night", "second", "x", "y");
     submitJob("night", "first", "x");
     submitJob("other", null, "x");
-    cluster.commitRecord(new CatalogRecord.CancelBatch("night"));
+    cluster.commitRecord(new CatalogRecord.CancelBatch("night", 1));
     cluster.failOver();
     // A retry of the start, whose response was lost.
     startRun("night", "first", "x", "y");
