@@ -29,6 +29,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -226,6 +228,39 @@ class CatalogHistoryTest {
 
       assertThat(cluster.callApi("GET", "/metrics", "", 200).body())
           .contains("\nwinnow_catalog_loss_detected 1");
+    }
+  }
+
+  @ParameterizedTest(name = "workerKnown={0}")
+  @CsvSource({"false", "true"})
+  void aRestartedCoordinatorDelaysASubmissionUntilTheWorkerShowsALoss(boolean workerKnown)
+      throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false);
+        var executor = Executors.newSingleThreadScheduledExecutor()) {
+      if (workerKnown) {
+        cluster.sendAcknowledged(createRegistration(cluster, 0));
+      }
+      var rejected = createRegistration(cluster, submitJob(cluster) + 1);
+      cluster.stopNodes();
+      long restartMillis = System.currentTimeMillis();
+      cluster.startNode(0, SETTINGS, null);
+      cluster.waitForLeader();
+
+      var reply =
+          executor.schedule(() -> cluster.callNodePort(0, rejected), 500, TimeUnit.MILLISECONDS);
+      var response =
+          cluster.sendRequest(
+              0,
+              "POST",
+              "/v1/jobs",
+              CoordinatorFixtures.createSubmissionJson("late", ""),
+              cluster.credentials.getClientToken());
+
+      // An overloaded machine can delay the registration beyond the leader's timeout.
+      if (System.currentTimeMillis() - restartMillis < 3_000) {
+        assertThat(response.body()).contains("have lost data");
+      }
+      assertThat(reply.get()).isInstanceOf(Message.Failure.class);
     }
   }
 

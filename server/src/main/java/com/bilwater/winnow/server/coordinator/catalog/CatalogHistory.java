@@ -77,7 +77,7 @@ public record CatalogHistory(
   }
 
   /** Returns a membership or catalog version above those that lost entries may have assigned. */
-  long getMinVersion() {
+  public long getMinVersion() {
     return resumedMillis * VERSIONS_PER_MILLI;
   }
 

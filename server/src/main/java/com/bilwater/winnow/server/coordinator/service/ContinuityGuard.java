@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogLineage;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog.Cause;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogVersions;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class ContinuityGuard {
   /** Exceeds the interval at which a rejected worker registers again. */
   private static final Duration EVIDENCE_LIFETIME = Duration.ofSeconds(10);
+
+  /** Bounds {@link #isAwaitingWorkers}. A rejected worker registers again after 2 s. */
+  static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(3);
 
   private static final String REMEDY =
       ", which the catalog does not know, so the coordinators have lost data. Stop them all and"
@@ -62,6 +66,8 @@ final class ContinuityGuard {
 
   private final Catalog catalog;
   private final ReplicatedLog log;
+  private final Set<String> pendingWorkerIds = new HashSet<>();
+  private long pendingGenerationId;
   private @Nullable Evidence evidence;
   private volatile @Nullable Rejection localRejection;
   private volatile @Nullable Rejection peerRejection;
@@ -114,8 +120,10 @@ final class ContinuityGuard {
   Optional<Message> checkRequest(Message request) {
     CatalogHistory history = catalog.getHistory();
     return switch (request) {
-      case MembershipMessage.RegisterWorker registration ->
-          checkRegistration(registration, System.nanoTime());
+      case MembershipMessage.RegisterWorker registration -> {
+        getPendingWorkerIds().remove(registration.worker().id());
+        yield checkRegistration(registration, System.nanoTime());
+      }
       // A worker that kept running during a rollback is still registered.
       case MembershipMessage.Heartbeat heartbeat ->
           heartbeat.heldJobs().stream()
@@ -129,6 +137,34 @@ final class ContinuityGuard {
           Optional.of(new MembershipMessage.NotLeader(null));
       default -> Optional.empty();
     };
+  }
+
+  /**
+   * Returns whether a possible rollback is so recent at {@code wallMillis} that a running worker
+   * may still show a loss. A restarted catalog without workers may have lost their registrations.
+   */
+  boolean isAwaitingWorkers(long wallMillis) {
+    CatalogHistory history = catalog.getHistory();
+    if (Math.abs(wallMillis - history.resumedMillis()) >= REGISTRATION_TIMEOUT.toMillis()
+        || isLossDetected()) {
+      return false;
+    }
+    boolean restarted = history.getMinVersion() > catalog.getVersions().firstVersion();
+    return !getPendingWorkerIds().isEmpty()
+        || (restarted && catalog.getWorkers().getEntries().isEmpty());
+  }
+
+  /** Returns the known workers that have not registered since the latest possible rollback. */
+  private Set<String> getPendingWorkerIds() {
+    if (pendingGenerationId != catalog.getHistory().getGenerationId()) {
+      pendingGenerationId = catalog.getHistory().getGenerationId();
+      pendingWorkerIds.clear();
+      catalog.getWorkers().getEntries().stream()
+          .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+          .map(WorkerEntry::getId)
+          .forEach(pendingWorkerIds::add);
+    }
+    return pendingWorkerIds;
   }
 
   /** Returns a registration that has recently shown a loss. It needs no monitor. */

@@ -262,8 +262,11 @@ public final class CoordinatorService implements AutoCloseable {
     continuity.recordPeerRejection(worker);
   }
 
-  /** Throws while workers show that the catalog has lost jobs. */
+  /** Throws while workers show that the catalog has lost jobs. After a restart it awaits them. */
   public void requireNoLoss() {
+    waitUntil(
+        _ -> !continuity.isAwaitingWorkers(System.currentTimeMillis()),
+        ContinuityGuard.REGISTRATION_TIMEOUT);
     synchronized (catalog) {
       // The first request of a term can precede the event thread's check of the evidence.
       var _ = updateLeader();

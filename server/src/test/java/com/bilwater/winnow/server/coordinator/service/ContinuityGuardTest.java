@@ -111,6 +111,25 @@ class ContinuityGuardTest {
   }
 
   @Test
+  void awaitsEveryKnownWorkerAfterARestartUntilTheTimeout() {
+    resumeCatalog(1, 0);
+    assertThat(createGuard(1, 0).isAwaitingWorkers(1_000)).isFalse();
+    var first = CoordinatorFixtures.createRegistration("a", 1, "a:1");
+    var second = CoordinatorFixtures.createRegistration("b", 1, "b:1");
+    catalog.applyRecord(
+        new CatalogRecord.AddWorkers(List.of(first, second)), new LogTime(1_000, 1_000));
+    resumeCatalog(2, 0);
+    ContinuityGuard guard = createGuard(2, 0);
+
+    var _ = guard.checkRequest(first);
+    assertThat(guard.isAwaitingWorkers(3_500)).isTrue();
+    assertThat(guard.isAwaitingWorkers(4_500)).isFalse();
+
+    var _ = guard.checkRequest(second);
+    assertThat(guard.isAwaitingWorkers(3_500)).isFalse();
+  }
+
+  @Test
   void appliesEachRecoveryOnce() {
     assertThat(resumeCatalog(1, 7)).isEqualTo(ResumeCatalog.Cause.RECOVERY);
     assertThat(resumeCatalog(2, 7)).isEqualTo(ResumeCatalog.Cause.MAJORITY_RESTART);
