@@ -29,6 +29,7 @@ public sealed interface MembershipMessage extends Message {
    * @param catalogVersion the highest {@link HeartbeatReply#catalogVersion} from that catalog
    * @param directoryId distinguishes the data directories of one worker; 0 before release 3.0.0
    * @param legacyFiles a sample of the files that earlier releases wrote; null in the catalog
+   * @param upgradeId the {@link HeartbeatReply#upgradeId} that came with {@code catalogVersion}
    */
   record RegisterWorker(
       WorkerInfo worker,
@@ -40,7 +41,8 @@ public sealed interface MembershipMessage extends Message {
       long catalogId,
       long catalogVersion,
       long directoryId,
-      @Nullable List<BlockFileSample> legacyFiles)
+      @Nullable List<BlockFileSample> legacyFiles,
+      long upgradeId)
       implements MembershipMessage {
     public RegisterWorker(
         WorkerInfo worker,
@@ -61,7 +63,8 @@ public sealed interface MembershipMessage extends Message {
           catalogId,
           catalogVersion,
           0,
-          null);
+          null,
+          0);
     }
 
     public RegisterWorker withoutLegacyFiles() {
@@ -75,7 +78,8 @@ public sealed interface MembershipMessage extends Message {
           catalogId,
           catalogVersion,
           directoryId,
-          null);
+          null,
+          upgradeId);
     }
   }
 

@@ -323,7 +323,8 @@ public final class WorkerNode implements AutoCloseable {
                 catalogPosition.getCatalogId(),
                 catalogPosition.getVersion(),
                 directoryId,
-                getUnconfirmedFiles()),
+                getUnconfirmedFiles(),
+                catalogPosition.getUpgradeId()),
         reporter);
   }
 
@@ -383,7 +384,7 @@ public final class WorkerNode implements AutoCloseable {
           if ((message instanceof BlockMessage.ReadPages
                   || message instanceof BlockMessage.GetRawBlock)
               && !membership.hasRegistered()
-              && !getUnconfirmedFiles().isEmpty()) {
+              && (catalogPosition.getUpgradeId() != 0 || !getUnconfirmedFiles().isEmpty())) {
             throw new IOException("No leader has checked the blocks of worker " + workerInfo.id());
           }
           yield storage.handleRequest(message, body);

@@ -81,7 +81,9 @@ final class WorkerReporter implements MembershipAgent.Participant {
   public void applyReply(
       MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply) {
     catalogPosition.advanceVersion(
-        reply.catalogVersion(), () -> !startedWithBlocks || storage.hasConfirmedTag());
+        reply.catalogVersion(),
+        reply.upgradeId(),
+        () -> !startedWithBlocks || storage.hasConfirmedTag());
     health.applyReply(reply);
     storage.clearDamagedJobIds(heartbeat.damagedJobIds());
     for (JobLease lease : reply.revokedLeases()) {

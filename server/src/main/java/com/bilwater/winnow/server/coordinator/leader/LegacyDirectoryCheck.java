@@ -30,7 +30,6 @@ final class LegacyDirectoryCheck {
   static void requireOwnDirectory(Catalog catalog, RegisterWorker registration) {
     List<BlockFileSample> files = registration.legacyFiles();
     if (files == null
-        || files.isEmpty()
         || catalog.getVersions().isAssigned(registration.catalogVersion())
         || files.stream().anyMatch(file -> isOriginalReplica(catalog, file))) {
       return;
@@ -41,8 +40,19 @@ final class LegacyDirectoryCheck {
     if (registration.catalogVersion() != 0 && previousId == registration.directoryId()) {
       return;
     }
+    boolean secondDirectory = previousId != 0 && previousId != registration.directoryId();
+    // A first directory may be of an upgrade that the restore of an earlier release's backup lost.
+    if (secondDirectory
+        && registration.highestJobId() != 0
+        && registration.upgradeId() != 0
+        && registration.upgradeId() != catalog.getUpgradeId()) {
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          "Data directory %s of worker %s is of another upgrade to release 3.0.0 than the catalog, with which the worker has used another directory. Start the worker on its own data, or on an empty directory. If this is its own data, stop the worker and delete the file catalog-id in that directory"
+              .formatted(registration.dataDirectory(), registration.worker().id()));
+    }
     Optional<String> conflict =
-        previousId != 0 && previousId != registration.directoryId()
+        secondDirectory && !files.isEmpty()
             ? Optional.of("the worker has used another directory since the upgrade")
             : files.stream()
                 .filter(file -> catalog.findJob(file.jobId()) != null)

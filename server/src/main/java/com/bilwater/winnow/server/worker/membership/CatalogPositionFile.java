@@ -31,6 +31,7 @@ public final class CatalogPositionFile implements AutoCloseable {
   private final Thread writer;
   private volatile long catalogId;
   private volatile long version;
+  private volatile long upgradeId;
   private volatile boolean closed;
   private long firstSeenVersion;
 
@@ -40,10 +41,11 @@ public final class CatalogPositionFile implements AutoCloseable {
     guard = new DirectoryGuard(directory);
     try {
       String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-      String[] fields = content.split(" ", 3);
+      String[] fields = content.split(" ", 4);
       catalogId = Long.parseLong(fields[0], 16);
-      version = Long.parseLong(fields.length == 3 ? fields[1] : "");
-      if (!content.equals(formatContent(catalogId, version))) {
+      version = Long.parseLong(fields.length >= 3 ? fields[1] : "");
+      upgradeId = fields.length == 4 ? Long.parseLong(fields[2]) : 0;
+      if (!content.equals(formatContent(catalogId, version, upgradeId))) {
         throw new NumberFormatException("The checksum does not match the id and version");
       }
     } catch (NoSuchFileException _) {
@@ -62,6 +64,11 @@ public final class CatalogPositionFile implements AutoCloseable {
     return version;
   }
 
+  /** Returns the upgrade id of the catalog that assigned the version, or 0 if it has none. */
+  public long getUpgradeId() {
+    return upgradeId;
+  }
+
   /**
    * Returns whether a leader must check the files of earlier releases. A version does not exempt
    * them, because a recovered catalog with id 0 accepts the versions of all others.
@@ -76,12 +83,13 @@ public final class CatalogPositionFile implements AutoCloseable {
    * first version binds an upgraded directory to its catalog, so it is stored only once the catalog
    * has changed, or {@code blocksConfirmed}.
    */
-  public void advanceVersion(long newVersion, BooleanSupplier blocksConfirmed) {
+  public void advanceVersion(long newVersion, long newUpgradeId, BooleanSupplier blocksConfirmed) {
     if (firstSeenVersion == 0) {
       firstSeenVersion = newVersion;
     }
     boolean unbound = catalogId == 0 && version == 0 && newVersion == firstSeenVersion;
     if (newVersion > version && (!unbound || blocksConfirmed.getAsBoolean())) {
+      upgradeId = newUpgradeId;
       version = newVersion;
       writeRequests.release();
     }
@@ -89,9 +97,10 @@ public final class CatalogPositionFile implements AutoCloseable {
 
   /** Durably replaces the id. The directory must have no blocks. */
   public synchronized void writeCatalogId(long newCatalogId) throws IOException {
-    writeFile(newCatalogId, 0);
+    writeFile(newCatalogId, 0, 0);
     catalogId = newCatalogId;
     version = 0;
+    upgradeId = 0;
   }
 
   private void writeUntilClosed() {
@@ -119,14 +128,16 @@ public final class CatalogPositionFile implements AutoCloseable {
 
   private synchronized void writeVersion() throws IOException {
     if (!closed) {
-      writeFile(catalogId, version);
+      writeFile(catalogId, version, upgradeId);
     }
   }
 
   /** Creates no directory, because the data directory may be absent during a remount. */
-  private void writeFile(long storedCatalogId, long storedVersion) throws IOException {
+  private void writeFile(long storedCatalogId, long storedVersion, long storedUpgradeId)
+      throws IOException {
     Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
-    Files.writeString(temporaryFile, formatContent(storedCatalogId, storedVersion));
+    Files.writeString(
+        temporaryFile, formatContent(storedCatalogId, storedVersion, storedUpgradeId));
     DurableFiles.syncPath(temporaryFile);
     guard.requireSameDirectory();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -134,8 +145,9 @@ public final class CatalogPositionFile implements AutoCloseable {
   }
 
   /** Appends a checksum, because the leader takes a wrong id or version for a loss of its data. */
-  private static String formatContent(long catalogId, long version) {
-    String position = Long.toHexString(catalogId) + " " + version;
+  private static String formatContent(long catalogId, long version, long upgradeId) {
+    String position =
+        Long.toHexString(catalogId) + " " + version + (upgradeId == 0 ? "" : " " + upgradeId);
     CRC32C checksum = new CRC32C();
     checksum.update(position.getBytes(StandardCharsets.US_ASCII));
     return "%s %08x\n".formatted(position, checksum.getValue());

@@ -90,14 +90,33 @@ class LegacyDirectoryCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A foreign directory without a sample looks like a disk replaced after the backup",
-      withExceptions = AssertionError.class)
   void rejectsAForeignDirectoryWithoutLegacyFilesAfterARecovery() {
     long ownVersion = upgradeAndRecoverCatalog();
 
-    assertThat(registerFiles("a", 2, ownVersion - 1, List.of()))
-        .isInstanceOf(Message.Failure.class);
+    assertThat(registerWithoutSample(2, ownVersion - 1)).asString().contains("another upgrade");
+    assertThat(registerWithoutSample(2, ownVersion + 1)).asString().contains("another upgrade");
+  }
+
+  @Test
+  void acceptsADiskThatWasReplacedAfterTheBackup() {
+    assertThat(registerWithoutSample(2, upgradeAndRecoverCatalog()))
+        .isInstanceOf(Message.Ack.class);
+  }
+
+  @Test
+  void acceptsTheDirectoryOfALostUpgradeAfterRestoringABackupOfAnEarlierRelease() {
+    resumeCatalog(ResumeCatalog.Cause.RECOVERY);
+    long lostUpgradeId = cluster.catalog.getUpgradeId() - DAY_MILLIS;
+
+    assertThat(registerWithoutSample(1, lostUpgradeId)).isInstanceOf(Message.Ack.class);
+    // The worker registers again before it applies its first heartbeat reply.
+    assertThat(registerWithoutSample(1, lostUpgradeId)).isInstanceOf(Message.Ack.class);
+  }
+
+  private Message registerWithoutSample(long directoryId, long upgradeId) {
+    long version = upgradeId + 1_000;
+    assertThat(cluster.catalog.getVersions().isAssigned(version)).isFalse();
+    return registerFiles("a", directoryId, version, List.of(), upgradeId);
   }
 
   /** Registers directory 1 before the recovery, and returns the version of the upgrade. */
@@ -140,11 +159,15 @@ class LegacyDirectoryCheckTest {
                 block.byteCount() + extraBytes,
                 block.capped()),
             cluster.catalog.getJob(jobId).outcome().time().wallMillis() + timeOffsetMillis);
-    return registerFiles(workerId, directoryId, catalogVersion, List.of(file));
+    return registerFiles(workerId, directoryId, catalogVersion, List.of(file), 0);
   }
 
   private Message registerFiles(
-      String workerId, long directoryId, long catalogVersion, List<BlockFileSample> files) {
+      String workerId,
+      long directoryId,
+      long catalogVersion,
+      List<BlockFileSample> files,
+      long upgradeId) {
     RegisterWorker previous = cluster.catalog.getWorkers().findWorker(workerId).registration();
     RegisterWorker restarted =
         CoordinatorFixtures.createRegistration(
@@ -160,6 +183,7 @@ class LegacyDirectoryCheckTest {
             0,
             catalogVersion,
             directoryId,
-            files));
+            files,
+            upgradeId));
   }
 }

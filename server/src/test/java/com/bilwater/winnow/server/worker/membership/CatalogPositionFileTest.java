@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,17 +42,34 @@ class CatalogPositionFileTest {
   void bindsAnUpgradedWorkerOnlyAfterAConfirmationOrAChange(
       long secondVersion, boolean confirmed, long expectedVersion) throws IOException {
     try (var position = new CatalogPositionFile(directory)) {
-      position.advanceVersion(7, () -> false);
-      position.advanceVersion(secondVersion, () -> confirmed);
+      position.advanceVersion(7, 5, () -> false);
+      position.advanceVersion(secondVersion, 5, () -> confirmed);
 
       assertThat(position.getVersion()).isEqualTo(expectedVersion);
+      assertThat(position.getUpgradeId()).isEqualTo(expectedVersion == 0 ? 0 : 5);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void storesTheUpgradeIdWithTheVersion() throws Exception {
+    try (var position = new CatalogPositionFile(directory)) {
+      position.advanceVersion(7, 5, () -> true);
+      while (Files.notExists(directory.resolve("catalog-id"))) {
+        Thread.sleep(10);
+      }
+    }
+
+    try (var position = new CatalogPositionFile(directory)) {
+      assertThat(position.getVersion()).isEqualTo(7);
+      assertThat(position.getUpgradeId()).isEqualTo(5);
     }
   }
 
   @Test
   void requiresTheLegacyCheckOfABoundDirectoryUntilItHasACatalogId() throws IOException {
     try (var position = new CatalogPositionFile(directory)) {
-      position.advanceVersion(7, () -> true);
+      position.advanceVersion(7, 5, () -> true);
       assertThat(position.getVersion()).isEqualTo(7);
       assertThat(position.requiresLegacyCheck()).isTrue();
 
