@@ -10,6 +10,7 @@ import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -175,13 +176,25 @@ public final class BatchCommand implements Callable<Integer> {
             TextTable.escapeControlCharacters(
                 "Replacing job %s (%s), which ended with %s"
                     .formatted(job.id(), job.name(), reason.code())));
-        if (job.result() == null) {
-          client.deleteJob(job.id());
-        } else {
-          // Only its export failed, and its input may be gone.
-          client.detachJob(job.id());
-          System.err.printf("'winnow result %s' still downloads its result%n", job.id());
-        }
+        freeRequestId(client, job);
+      }
+    }
+  }
+
+  private static void freeRequestId(WinnowClient client, JobStatus job)
+      throws InterruptedException {
+    try {
+      if (job.result() == null) {
+        client.deleteJob(job.id());
+      } else {
+        // Only its export failed, and its input may be gone.
+        client.detachJob(job.id());
+        System.err.printf("'winnow result %s' still downloads its result%n", job.id());
+      }
+    } catch (WinnowException e) {
+      // An expiry or another client's deletion frees the request id too.
+      if (e.getCode() != ErrorCode.JOB_NOT_FOUND) {
+        throw e;
       }
     }
   }

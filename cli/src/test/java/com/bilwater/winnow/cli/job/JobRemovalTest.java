@@ -101,6 +101,25 @@ class JobRemovalTest {
   }
 
   @Test
+  void retryContinuesIfAListedJobIsDeletedConcurrently() {
+    cluster.submissionState = JobState.REFUSED;
+    assertThat(cluster.runCommand(BATCH)).isEqualTo(ExitStatus.REFUSED);
+    cluster.submissionState = JobState.SUCCEEDED;
+    String lookup = "GET /v1/jobs/" + getJob().get("id").getAsString();
+    AtomicBoolean jobDeleted = new AtomicBoolean();
+    cluster.requestHook =
+        request -> {
+          if (request.equals(lookup) && !jobDeleted.getAndSet(true)) {
+            cluster.jobsByRequestId.remove("night/forest");
+            throw new WinnowException(ErrorCode.JOB_NOT_FOUND, "The job was deleted");
+          }
+        };
+
+    assertThat(cluster.runCommand(BATCH + " --retry-failed")).isZero();
+    assertThat(jobDeleted).isTrue();
+  }
+
+  @Test
   void cancelledBatchSubmitsNoFurtherJobs() throws IOException {
     Files.writeString(
         directory.resolve("night.json"),
