@@ -94,8 +94,7 @@ public final class BatchTable {
     if (entry == null) {
       return;
     }
-    if (request.batchRunId() != null
-        && entry.runIds().subList(0, entry.cancelledRunCount()).contains(request.batchRunId())) {
+    if (request.batchRunId() != null && isRunCancelled(entry, request.batchRunId())) {
       throw new WinnowException(
           ErrorCode.CANCELLED,
           "Batch '%s' was cancelled before this job was submitted; run the batch again"
@@ -106,6 +105,13 @@ public final class BatchTable {
         entry.withNames(
             removeNames(entry.unsubmittedNames(), name::equals),
             removeNames(entry.removedNames(), name::equals)));
+  }
+
+  /** A run that a full list lacks was evicted, so it precedes all listed ones. */
+  private static boolean isRunCancelled(BatchEntry entry, String runId) {
+    int index = entry.runIds().indexOf(runId);
+    return (index >= 0 || entry.runIds().size() == MAX_RUN_COUNT)
+        && Math.max(index, 0) < entry.cancelledRunCount();
   }
 
   /** Records that {@code job} no longer belongs to its batch, if it had one. */

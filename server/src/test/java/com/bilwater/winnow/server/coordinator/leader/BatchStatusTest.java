@@ -159,6 +159,19 @@ class BatchStatusTest {
   }
 
   @Test
+  void cancellationStopsARunWhoseIdWasEvicted() {
+    IntStream.range(0, 40).forEach(run -> startRun("night", "run" + run, "x", "y"));
+    assertThat(cluster.catalog.getBatches().findEntry("night").runIds()).doesNotContain("run0");
+    assertThat(submitJob("night", "run0", "x")).isNull();
+
+    cluster.commitRecord(new CatalogRecord.CancelBatch("night", 1));
+
+    assertThat(submitJob("night", "run0", "y")).returns(ErrorCode.CANCELLED, Reason::code);
+    startRun("night", "retry", "x", "y");
+    assertThat(submitJob("night", "retry", "y")).isNull();
+  }
+
+  @Test
   void cancellationStopsTheRunsThatHaveStartedAndNoLaterOne() throws IOException {
     startRun("night", "first", "x", "y");
     startRun("night", "second", "x", "y");
