@@ -190,7 +190,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | report of bug 247 | An old marker also refuses a waiting glob on S3 | shown and fixed as bug 247 | Run on MinIO: 2.0.0 refuses, the fix succeeds |
 | review | A reload accepts an expired certificate | shown and fixed as bug 227 | run |
 | promises tester | Frequent restarts postpone the scrub for ever | refuted | read: every start verifies all pages in the background |
-| history tester | Java's `getJob` gives `JOB_NOT_FOUND` after another client detaches the job | not tried | read: true for the client that submitted it; a new client reads the job |
+| history tester | Java's `getJob` gives `JOB_NOT_FOUND` after another client detaches the job | shown and fixed as bug 329 | run with the Python client |
 | outputs tester | `result` overwrites its job's former input once the input's link has been switched | not tried | the cluster records the input's path, not its targets |
 | tester of bug 264 | A stale driver opens an upload after `RESULT_LOST` | seen twice; eight targeted runs did not repeat it | run; billed parts only |
 | tester of bug 260 | A restore of a backup from before an export cleans up nothing | not tried | read: that backup has no upload id |
