@@ -113,6 +113,17 @@ class LegacyDirectoryCheckTest {
     assertThat(registerWithoutSample(1, lostUpgradeId)).isInstanceOf(Message.Ack.class);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The upgrade of another catalog looks like one that the restore has lost",
+      withExceptions = AssertionError.class)
+  void rejectsAForeignFirstDirectoryAfterRestoringABackupOfAnEarlierRelease() {
+    resumeCatalog(ResumeCatalog.Cause.RECOVERY);
+    long foreignUpgradeId = cluster.catalog.getUpgradeId() - 2 * DAY_MILLIS;
+
+    assertThat(registerWithoutSample(2, foreignUpgradeId)).isInstanceOf(Message.Failure.class);
+  }
+
   private Message registerWithoutSample(long directoryId, long upgradeId) {
     long version = upgradeId + 1_000;
     assertThat(cluster.catalog.getVersions().isAssigned(version)).isFalse();
