@@ -179,6 +179,22 @@ class BlockQuarantineTest extends StorageFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A catalog that is upgraded again looks like another one",
+      withExceptions = AssertionError.class)
+  void releasesTheFilesOfAnUpgradeThatARestoreHasLost() throws IOException {
+    Files.delete(holder.listFiles().getFirst());
+    holder.restartStorage(Long.MAX_VALUE);
+    holder.getStorage().attachCatalog(7_000);
+    writeBlocks(holder, 500);
+
+    holder.getStorage().attachCatalog(8_000);
+    retireJob();
+
+    assertThat(holder.getStorage().getStoredBytes()).isZero();
+  }
+
+  @Test
   void forgetsTheFilesThatAnOperatorDeletes() throws IOException {
     retireJob();
     FileUtils.deleteFully(holder.directory.resolve("quarantine"));
