@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -112,16 +113,16 @@ final class LogDirectory {
 
   /** Writes and syncs a small file, which fails or hangs if the disk does. */
   void writeProbeFile(LogPosition appliedEntry) throws IOException {
-    byte[] content =
-        ByteBuffer.allocate(2 * Long.BYTES)
+    ByteBuffer content =
+        ByteBuffer.allocate(3 * Long.BYTES)
             .putLong(appliedEntry.term())
-            .putLong(appliedEntry.index())
-            .array();
+            .putLong(appliedEntry.index());
+    content.putLong(computeChecksum(content));
     // Without truncation, a crash leaves the previous position.
     syncPath(
         Files.write(
             rootDirectory.resolve(PROBE_NAME),
-            content,
+            content.array(),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE));
   }
@@ -132,10 +133,18 @@ final class LogDirectory {
   LogPosition readAppliedEntry() {
     try {
       var content = ByteBuffer.wrap(Files.readAllBytes(rootDirectory.resolve(PROBE_NAME)));
-      return new LogPosition(content.getLong(), content.getLong());
+      var appliedEntry = new LogPosition(content.getLong(), content.getLong());
+      return computeChecksum(content) == content.getLong() ? appliedEntry : LogPosition.EMPTY;
     } catch (IOException | BufferUnderflowException _) {
       return LogPosition.EMPTY;
     }
+  }
+
+  /** Returns the CRC-32C of the bytes before the position of {@code buffer}. */
+  private static long computeChecksum(ByteBuffer buffer) {
+    var checksum = new CRC32C();
+    checksum.update(buffer.duplicate().flip());
+    return checksum.getValue();
   }
 
   /** Returns the latest entry of any segment or snapshot. Call it before Ratis starts. */

@@ -9,6 +9,7 @@ import java.util.List;
  * @param term the larger of its Raft term and the term floor of its {@link VoteGate}
  * @param hasLeader whether it leads, or reaches a leader of at least its own term
  * @param loss what its {@link SupersededLog}s show
+ * @param peers the latest reports of the peers that it reaches and admits
  */
 record MemberReport(
     int memberIndex,
@@ -19,7 +20,16 @@ record MemberReport(
     boolean candidate,
     boolean leader,
     boolean hasLeader,
-    SupersededLog.Loss loss) {
+    SupersededLog.Loss loss,
+    List<Summary> peers) {
+  /** The part of a report that is relayed to members without a link to its author. */
+  record Summary(
+      int memberIndex,
+      long term,
+      LogPosition lastEntry,
+      boolean hasFloor,
+      OmissionTracker.State omissions) {}
+
   /**
    * The state of a member's {@link VoteGate}.
    *
@@ -41,6 +51,10 @@ record MemberReport(
     boolean isIdentityFixed(LogPosition lastEntry) {
       return lastEntry.index() > 0 || !lossAcceptedProcessIds.isEmpty();
     }
+  }
+
+  Summary toSummary() {
+    return new Summary(memberIndex, term, lastEntry, gate.hasFloor(), gate.omissions());
   }
 
   boolean isIdentityFixed() {

@@ -49,9 +49,11 @@ final class OmissionTracker {
    * @param pending the omission of another member, until that one acknowledges it
    * @param acknowledgedIds the latest omissions, of any member, known to be acknowledged, newest
    *     first
+   * @param latestRecorded the latest value of {@code pending}, which outlasts its acknowledgement
    */
-  record State(@Nullable Omission pending, List<Long> acknowledgedIds) {
-    static final State EMPTY = new State(null, List.of());
+  record State(
+      @Nullable Omission pending, List<Long> acknowledgedIds, @Nullable Omission latestRecorded) {
+    static final State EMPTY = new State(null, List.of(), null);
 
     /** Returns whether the member with {@code index} and state {@code other} must acknowledge. */
     boolean isAwaiting(int index, State other) {
@@ -106,6 +108,15 @@ final class OmissionTracker {
       if (peerState.isAwaiting(local.memberIndex(), state)) {
         acknowledgeOmission(Objects.requireNonNull(peerState.pending()), local.lastEntry());
       }
+      // A holder behind a cut link is acknowledged before the others send this member new entries.
+      for (MemberReport.Summary holder : peer.peers()) {
+        Omission omission = holder.omissions().pending();
+        if (omission != null
+            && holder.omissions().isAwaiting(local.memberIndex(), state)
+            && local.lastEntry().compareTo(omission.latestEntry()) <= 0) {
+          storeAcknowledgement(state.pending(), omission.id());
+        }
+      }
     }
   }
 
@@ -124,7 +135,8 @@ final class OmissionTracker {
             pending,
             Stream.concat(Stream.of(acknowledgedId), state.acknowledgedIds().stream())
                 .limit(MAX_ACKNOWLEDGED_COUNT)
-                .toList()));
+                .toList(),
+            state.latestRecorded()));
   }
 
   /** Records the member that is omitted if this one takes its floors from {@code peers}. */
@@ -165,15 +177,14 @@ final class OmissionTracker {
     Omission earliest =
         inherited.stream().min(Comparator.comparing(Omission::latestEntry)).orElse(current);
     Omission restart = continuous ? earliest : current;
-    storeState(
-        new State(
-            new Omission(
-                restart.id(),
-                missingIndex,
-                earliest.latestEntry(),
-                restart.restartEntry(),
-                separationEntry),
-            state.acknowledgedIds()));
+    var pending =
+        new Omission(
+            restart.id(),
+            missingIndex,
+            earliest.latestEntry(),
+            restart.restartEntry(),
+            separationEntry);
+    storeState(new State(pending, state.acknowledgedIds(), pending));
   }
 
   private void storeState(State newState) {

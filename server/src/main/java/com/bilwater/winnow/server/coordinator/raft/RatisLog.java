@@ -152,6 +152,9 @@ public final class RatisLog implements ReplicatedLog {
             () -> {
               directory.writeProbeFile(
                   LogPosition.fromEntry(ratisStateMachine.getLastAppliedTermIndex()));
+              if (loss == SupersededLog.Loss.POSSIBLE) {
+                SupersededLog.reassessArchives(configuration, monitor.getReplies());
+              }
               loss = SupersededLog.readLoss(configuration.directory());
               ratisStateMachine.repairSnapshot();
               purgeCorruptSegment();
@@ -391,7 +394,8 @@ public final class RatisLog implements ReplicatedLog {
         candidate,
         leader,
         hasLeader,
-        loss);
+        loss,
+        peers.stream().map(MemberReport::toSummary).toList());
   }
 
   private LogPosition getLastEntry() {

@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.coordinator.raft;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -111,12 +110,7 @@ final class SupersededLog {
   private static Loss assessLoss(
       RaftConfiguration configuration, List<OmissionTracker.Omission> omissions) {
     var directory = new LogDirectory(configuration);
-    // Some peer stored the applied entry before it separated from this member, and it can be any
-    // peer. A loss is therefore proven only if every peer separated at an earlier entry.
-    LogPosition appliedEntry = directory.readAppliedEntry();
-    if (omissions.size() == configuration.memberCount() - 1
-        && omissions.stream()
-            .allMatch(omission -> omission.separationEntry().compareTo(appliedEntry) < 0)) {
+    if (isLossProven(configuration, omissions)) {
       return Loss.PROVEN;
     }
     try {
@@ -136,17 +130,67 @@ final class SupersededLog {
   /** Returns the most severe loss that an archive of the member's {@code directory} shows. */
   static Loss readLoss(Path directory) throws IOException {
     EnumSet<Loss> losses = EnumSet.of(Loss.NONE);
-    try (DirectoryStream<Path> archives =
-        Files.newDirectoryStream(
-            directory.toAbsolutePath().resolveSibling(""),
-            directory.getFileName() + ARCHIVE_INFIX + "*")) {
-      for (Path archive : archives) {
-        Stream.of(Loss.values())
-            .filter(loss -> Files.exists(loss.resolveMarker(archive)))
-            .forEach(losses::add);
-      }
+    for (Path archive : listArchives(directory)) {
+      Stream.of(Loss.values())
+          .filter(loss -> Files.exists(loss.resolveMarker(archive)))
+          .forEach(losses::add);
     }
     return Collections.max(losses);
+  }
+
+  /** Marks each archive whose loss {@code peers} prove. Some may have been absent at the start. */
+  static void reassessArchives(RaftConfiguration configuration, List<MemberReport> peers)
+      throws IOException {
+    int memberIndex = configuration.memberIndex();
+    for (Path archive : listArchives(configuration.directory())) {
+      try {
+        long logId = LogIdentity.readFile(archive).orElse(LogIdentity.LEGACY).id();
+        List<Long> acknowledgedIds = OmissionTracker.readFile(archive).acknowledgedIds();
+        List<OmissionTracker.Omission> omissions =
+            peers.stream()
+                .filter(peer -> peer.gate().identity().id() == logId)
+                .flatMap(peer -> Stream.ofNullable(peer.gate().omissions().latestRecorded()))
+                .filter(omission -> omission.memberIndex() == memberIndex)
+                .filter(omission -> !acknowledgedIds.contains(omission.id()))
+                .toList();
+        var archived =
+            new RaftConfiguration(
+                memberIndex,
+                configuration.memberCount(),
+                archive,
+                configuration.snapshotIntervalEntries());
+        // With different ids, an earlier disk of this member may have acknowledged some of them.
+        if (omissions.stream().map(OmissionTracker.Omission::id).distinct().count() == 1
+            && isLossProven(archived, omissions)) {
+          Files.write(Loss.PROVEN.resolveMarker(archive), new byte[0]);
+          DurableFiles.syncPath(archive);
+          Files.deleteIfExists(Loss.POSSIBLE.resolveMarker(archive));
+          LOG.warn("{}", Loss.PROVEN.describeLoss(memberIndex).orElseThrow());
+        }
+      } catch (IOException exception) {
+        // An operator may be deleting the archive.
+        LOG.warn("Cannot assess the log in {}: {}", archive, exception.toString());
+      }
+    }
+  }
+
+  /**
+   * Some peer stored the applied entry before it separated from this member, and it can be any
+   * peer. A loss is therefore proven only if every peer separated at an earlier entry.
+   */
+  private static boolean isLossProven(
+      RaftConfiguration configuration, List<OmissionTracker.Omission> omissions) {
+    LogPosition appliedEntry = new LogDirectory(configuration).readAppliedEntry();
+    return omissions.size() == configuration.memberCount() - 1
+        && omissions.stream()
+            .allMatch(omission -> omission.separationEntry().compareTo(appliedEntry) < 0);
+  }
+
+  private static List<Path> listArchives(Path directory) throws IOException {
+    String prefix = directory.toAbsolutePath() + ARCHIVE_INFIX;
+    try (Stream<Path> paths = Files.list(directory.toAbsolutePath().resolveSibling(""))) {
+      return paths.filter(path -> path.toString().startsWith(prefix)).toList();
+    }
   }
 
   private static Optional<OmissionTracker.Omission> findOmission(
@@ -158,8 +202,11 @@ final class SupersededLog {
     try {
       byte[] reply =
           channel.callMember(peerIndex, RaftEnvelope.Kind.PROBE, new byte[0], PROBE_TIMEOUT);
-      MemberReport.GateStatus gate = RecordCodec.decode(MemberReport.class, reply).gate();
-      return gate.identity().id() == logId && gate.omissions().isAwaiting(memberIndex, state)
+      MemberReport report = RecordCodec.decode(MemberReport.class, reply);
+      MemberReport.GateStatus gate = report.gate();
+      // The VoteGate stops this member for the omission of any peer that is not foreign.
+      boolean foreign = gate.identity().id() != logId && report.isIdentityFixed();
+      return !foreign && gate.omissions().isAwaiting(memberIndex, state)
           ? Optional.ofNullable(gate.omissions().pending())
           : Optional.empty();
     } catch (IOException | RuntimeException _) {

@@ -104,7 +104,7 @@ final class VoteGate {
 
   /** Throws if a peer must acknowledge its omission before it exchanges votes or entries. */
   synchronized void requireNotOmitted(int peerIndex) throws IOException {
-    if (omissions.getState().isAwaiting(peerIndex, OmissionTracker.State.EMPTY)) {
+    if (isOmitted(peerIndex)) {
       throw new IOException(
           "Coordinator %d has not rejoined after a restart without it".formatted(peerIndex));
     }
@@ -127,11 +127,20 @@ final class VoteGate {
     requireNoForeignMajority(replies);
     List<MemberReport> peers = replies.stream().filter(this::isAdmitted).toList();
     if (isSufficient(local, peers, uptime)) {
-      LogPosition latestEntry = getLatestEntry(peers);
+      List<MemberReport.Summary> relayed = findRelayedReports(replies);
+      List<MemberReport.Summary> summaries =
+          Stream.concat(peers.stream().map(MemberReport::toSummary), relayed.stream()).toList();
+      LogPosition latestEntry =
+          summaries.stream()
+              .map(MemberReport.Summary::lastEntry)
+              .max(Comparator.naturalOrder())
+              .orElse(LogPosition.EMPTY);
       if (!hasFloor) {
-        termFloor = peers.stream().mapToLong(MemberReport::term).max().orElse(0);
+        termFloor = summaries.stream().mapToLong(MemberReport.Summary::term).max().orElse(0);
         entryFloor = latestEntry;
-        omissions.recordOmission(local, peers);
+        if (relayed.isEmpty()) {
+          omissions.recordOmission(local, peers);
+        }
         hasFloor = true;
       }
       // Every sufficient set gives a valid floor, so the lowest is kept. An earlier one may name an
@@ -147,6 +156,29 @@ final class VoteGate {
           termFloor,
           local.lastEntry());
     }
+  }
+
+  /**
+   * Returns what {@code replies}, of which at most one is missing, relay about the missing member,
+   * if it has enough links to be elected. It is then not omitted, and the floors include its log.
+   */
+  private List<MemberReport.Summary> findRelayedReports(List<MemberReport> replies) {
+    List<MemberReport.Summary> relayed =
+        replies.stream()
+            .flatMap(peer -> peer.peers().stream())
+            .filter(summary -> summary.memberIndex() != configuration.memberIndex())
+            .filter(
+                summary ->
+                    replies.stream().noneMatch(peer -> peer.memberIndex() == summary.memberIndex()))
+            .filter(summary -> !isOmitted(summary.memberIndex()))
+            .toList();
+    // Taking floors needs one more peer than winning an election.
+    int ownVoteCount = relayed.stream().anyMatch(MemberReport.Summary::hasFloor) ? 1 : 0;
+    return relayed.size() + ownVoteCount >= configuration.getMajorityCount() ? relayed : List.of();
+  }
+
+  private boolean isOmitted(int peerIndex) {
+    return omissions.getState().isAwaiting(peerIndex, OmissionTracker.State.EMPTY);
   }
 
   private void requireNoForeignMajority(List<MemberReport> replies) {
@@ -239,7 +271,13 @@ final class VoteGate {
       return !lossAcceptedProcessIds.isEmpty()
           || findLostMembers(members).size() < configuration.getMajorityCount();
     }
-    boolean timedOut = uptime.compareTo(MISSING_PEER_TIMEOUT) >= 0;
+    // Peers do not count an empty log. Its member omits the missing peer only if its vote completes
+    // a majority, because the others would otherwise still need that peer.
+    boolean mayOmitPeer =
+        !local.lastEntry().equals(LogPosition.EMPTY)
+            || reports.stream().filter(report -> report.gate().hasFloor()).count() + 1
+                >= configuration.getMajorityCount();
+    boolean timedOut = mayOmitPeer && uptime.compareTo(MISSING_PEER_TIMEOUT) >= 0;
     long trustedCount =
         reports.stream()
             .filter(

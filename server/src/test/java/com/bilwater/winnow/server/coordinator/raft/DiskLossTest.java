@@ -405,22 +405,20 @@ class DiskLossTest {
     return cluster;
   }
 
-  /** Asserts that a member gives the message, and that it neither commits nor holds elections. */
   @Test
-  @ExpectedToFail(
-      value = "The loss is assessed only at the start",
-      withExceptions = AssertionError.class)
   void provesALossOnceTheLastPeerAnswers() throws Exception {
     try (var cluster = new RaftCluster(directory, 5, 1_000)) {
       restartWithoutCommitsOfMember2(cluster, true);
       cluster.stopMembers(4);
 
       cluster.startMembers(2);
+      assertThat(cluster.getReport(2).loss()).isEqualTo(SupersededLog.Loss.POSSIBLE);
       cluster.startMembers(4);
       cluster.commitValues(20, 21);
       cluster.waitForValueCount(21);
 
-      assertThat(cluster.getLog(2).findLostCommits()).isPresent();
+      RaftCluster.waitUntil(
+          "the loss is proven", () -> cluster.getLog(2).findLostCommits().isPresent());
     }
   }
 
@@ -449,6 +447,7 @@ class DiskLossTest {
     StaleOmissionTest.waitForOmission(cluster, 0, 1, 3, 4);
   }
 
+  /** Asserts that a member gives the message, and that it neither commits nor holds elections. */
   private static void assertStopped(RaftCluster cluster, int index, String expectedMessage)
       throws InterruptedException {
     RatisLog log = cluster.getLog(index);

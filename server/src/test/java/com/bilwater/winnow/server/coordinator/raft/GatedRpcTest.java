@@ -50,7 +50,8 @@ class GatedRpcTest {
             false,
             false,
             false,
-            SupersededLog.Loss.NONE);
+            SupersededLog.Loss.NONE,
+            List.of());
     gate.updateFloors(local, List.of(), Duration.ZERO);
     List<String> calls = new CopyOnWriteArrayList<>();
     var release = new CountDownLatch(1);

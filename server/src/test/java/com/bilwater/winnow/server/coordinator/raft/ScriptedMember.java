@@ -78,7 +78,8 @@ final class ScriptedMember implements AutoCloseable {
                   false,
                   false,
                   peersHaveLeader,
-                  SupersededLog.Loss.NONE);
+                  SupersededLog.Loss.NONE,
+                  List.of());
           return encodeEnvelope(
               request.kind(),
               request.kind() == RaftEnvelope.Kind.PROBE

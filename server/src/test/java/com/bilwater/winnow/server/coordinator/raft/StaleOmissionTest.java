@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -81,6 +82,32 @@ class StaleOmissionTest {
       assertThat(cluster.getReport(4).lastEntry()).isNotEqualTo(LogPosition.EMPTY);
       cluster.commitValues(21, 22);
       cluster.waitForValueCount(22);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The whole log is archived, so that the member counts as a lost disk",
+      withExceptions = AssertionError.class)
+  void keepsTheCommonEntriesOfAnOmittedMemberWithAnUnconfirmedEntry() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      int leader = cluster.waitForLeader();
+      int[] followers = IntStream.range(0, 5).filter(index -> index != leader).toArray();
+      cluster.isolateMember(leader);
+      var append = cluster.getLog(leader).appendCommand(RaftCluster.encodeValue(-1));
+      cluster.stopMembers(followers);
+      cluster.startMembers(followers);
+      waitForOmission(cluster, followers);
+      RaftCluster.waitUntil("the append fails", append::isCompletedExceptionally);
+      cluster.stopMembers(leader);
+      cluster.healNetwork();
+      cluster.blockReplication(leader);
+
+      cluster.startMembers(leader);
+
+      assertThat(cluster.getReport(leader).lastEntry()).isNotEqualTo(LogPosition.EMPTY);
     }
   }
 

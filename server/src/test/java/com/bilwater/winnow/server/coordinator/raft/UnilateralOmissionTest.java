@@ -2,17 +2,19 @@ package com.bilwater.winnow.server.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * One of five members records an omission that the others do not share. The {@link
- * IllegalStateException} of {@link VoteGate#updateFloors} ends a coordinator's process.
+ * Five members disagree about which of them is missing. The {@link IllegalStateException} of {@link
+ * VoteGate#updateFloors} ends a coordinator's process.
  */
 class UnilateralOmissionTest {
   private static final int MEMBER_COUNT = 5;
@@ -22,6 +24,7 @@ class UnilateralOmissionTest {
 
   private final VoteGate[] gates = new VoteGate[MEMBER_COUNT];
   private final LogPosition[] lastEntries = new LogPosition[MEMBER_COUNT];
+  private final int[][] peerIndexesByMember = new int[MEMBER_COUNT][0];
 
   @TempDir private Path directory;
 
@@ -34,14 +37,10 @@ class UnilateralOmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Member 4 exits for an omission under another log id, which SupersededLog ignores",
-      withExceptions = IllegalStateException.class)
-  void admitsALateFormerLeaderAfterOnlyAReplacedMemberTookItsFloors() throws IOException {
+  void admitsALateFormerLeaderAfterTheTimeoutOfAReplacedMember() throws IOException {
     startFollowersWithOneEmptyLog();
     probePeers(3, 0, 1, 2);
     startMember(4, UNCOMMITTED_ENTRY);
-    assertThat(gates[3].getStatus().hasFloor()).isTrue();
     assertThat(gates[3].getStatus().identity().id())
         .isNotEqualTo(gates[4].getStatus().identity().id());
 
@@ -56,9 +55,6 @@ class UnilateralOmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An entry of the current leader counts as one that the others lacked",
-      withExceptions = IllegalStateException.class)
   void keepsAllMembersIfCutLinksHealAfterTheLeaderAppended() throws IOException {
     restartWithTwoCutLinks();
     // Member 0 is the leader, and every gate lets it replicate.
@@ -71,6 +67,86 @@ class UnilateralOmissionTest {
     probePeersWithTwoCutLinks();
 
     assertAllMembersSupportCandidate(NEW_LEADER_ENTRY);
+  }
+
+  @Test
+  void acknowledgesAnOmissionWhoseOnlyHolderIsBehindACutLink() throws IOException {
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      startMember(index, RESTART_ENTRY);
+    }
+    probePeers(3, 0, 1, 2);
+    assertThat(gates[3].getStatus().omissions().pending()).isNotNull();
+    for (int index = 0; index < 3; index++) {
+      probePeers(index, 0, 1, 2, 3, 4);
+    }
+    probePeers(4, 0, 1, 2);
+    Arrays.fill(lastEntries, NEW_LEADER_ENTRY);
+
+    assertAllMembersSupportCandidate(NEW_LEADER_ENTRY);
+  }
+
+  @Test
+  void includesTheRelayedLogOfAnUnreachableMemberInItsFloors() throws IOException {
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      startMember(index, index == 4 ? UNCOMMITTED_ENTRY : RESTART_ENTRY);
+    }
+    for (int index = 0; index < 3; index++) {
+      probePeers(index, 0, 1, 2, 3, 4);
+    }
+
+    probePeers(3, 0, 1, 2);
+
+    assertThat(gates[3].allowsCandidate(2, RESTART_ENTRY)).isFalse();
+    assertAllMembersSupportCandidate(UNCOMMITTED_ENTRY);
+  }
+
+  @Test
+  void letsAnEmptyMemberOmitAPeerIfItsVoteCompletesAMajority() throws IOException {
+    recordOmissionOnEmptyMember();
+
+    assertThat(gates[3].allowsCandidate(2, RESTART_ENTRY)).isTrue();
+  }
+
+  @Test
+  void archivesALaterLogForTheOmissionOfAnEmptyMember() throws Exception {
+    recordOmissionOnEmptyMember();
+    RaftConfiguration configuration = createConfiguration(4);
+    try (var member = new ScriptedMember(configuration.directory())) {
+      member.appendEntries(2, 0, 0, 3, -1);
+    }
+    PeerChannel holderChannel = createChannel(3, (_, _, _) -> new byte[0]);
+    byte[] report = RecordCodec.encode(MemberReport.class, createReport(3));
+
+    SupersededLog.archiveIfOmitted(
+        configuration,
+        createChannel(4, (_, request, _) -> holderChannel.handleMessage(request, _ -> report)));
+
+    assertThat(directory).isDirectoryContaining("glob:**member-4.superseded-*");
+  }
+
+  private RaftConfiguration createConfiguration(int index) {
+    return new RaftConfiguration(index, MEMBER_COUNT, directory.resolve("member-" + index), 1);
+  }
+
+  private PeerChannel createChannel(int index, RaftNetwork network) {
+    var incarnation = new IncarnationTracker.Incarnation(index, index);
+    return new PeerChannel(
+        createConfiguration(index),
+        network,
+        new IncarnationTracker(MEMBER_COUNT, incarnation),
+        gates[index]);
+  }
+
+  private void recordOmissionOnEmptyMember() throws IOException {
+    startFollowersWithOneEmptyLog();
+    startMember(4, RESTART_ENTRY);
+    for (int index = 0; index < 2; index++) {
+      probePeers(index, 0, 1, 2, 3, 4);
+      probePeers(index, 0, 1, 2, 3);
+    }
+
+    probePeers(3, 0, 1, 2);
+    assertThat(gates[3].getStatus().omissions().pending()).isNotNull();
   }
 
   private void startFollowersWithOneEmptyLog() throws IOException {
@@ -88,6 +164,11 @@ class UnilateralOmissionTest {
     for (int index = 0; index < MEMBER_COUNT; index++) {
       startMember(index, RESTART_ENTRY);
     }
+    // Every member has probed its peers long before the timeout.
+    peerIndexesByMember[1] = new int[] {0, 3, 4};
+    peerIndexesByMember[2] = new int[] {0, 3, 4};
+    peerIndexesByMember[3] = new int[] {0, 1, 2};
+    peerIndexesByMember[4] = new int[] {0, 1, 2};
     probePeersWithTwoCutLinks();
     assertThat(gates).allMatch(gate -> gate.getStatus().caughtUp());
   }
@@ -110,26 +191,43 @@ class UnilateralOmissionTest {
   }
 
   private void startMember(int index, LogPosition lastEntry) throws IOException {
-    Path memberDirectory = Files.createDirectory(directory.resolve("member-" + index));
-    gates[index] = new VoteGate(new RaftConfiguration(index, MEMBER_COUNT, memberDirectory, 1));
+    RaftConfiguration configuration = createConfiguration(index);
+    Files.createDirectory(configuration.directory());
+    gates[index] = new VoteGate(configuration);
     gates[index].loadIdentity(lastEntry);
     lastEntries[index] = lastEntry;
   }
 
   private void probePeers(int index, int... reachableIndexes) {
+    peerIndexesByMember[index] =
+        IntStream.of(reachableIndexes).filter(peerIndex -> peerIndex != index).toArray();
     gates[index].updateFloors(
         createReport(index),
-        IntStream.of(reachableIndexes)
-            .filter(peerIndex -> peerIndex != index)
-            .mapToObj(this::createReport)
-            .toList(),
+        IntStream.of(peerIndexesByMember[index]).mapToObj(this::createReport).toList(),
         VoteGate.MISSING_PEER_TIMEOUT);
   }
 
   private MemberReport createReport(int index) {
+    return createReport(
+        index,
+        IntStream.of(peerIndexesByMember[index])
+            .mapToObj(peerIndex -> createReport(peerIndex, List.of()).toSummary())
+            .toList());
+  }
+
+  private MemberReport createReport(int index, List<MemberReport.Summary> peers) {
     LogPosition entry = lastEntries[index];
     MemberReport.GateStatus status = gates[index].getStatus();
     return new MemberReport(
-        index, index, entry.term(), entry, status, false, false, false, SupersededLog.Loss.NONE);
+        index,
+        index,
+        entry.term(),
+        entry,
+        status,
+        false,
+        false,
+        false,
+        SupersededLog.Loss.NONE,
+        peers);
   }
 }

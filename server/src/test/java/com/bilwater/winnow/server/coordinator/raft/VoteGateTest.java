@@ -35,13 +35,31 @@ class VoteGateTest {
             LogIdentity.LEGACY,
             OmissionTracker.State.EMPTY);
     return new MemberReport(
-        index, index, entry.term(), entry, status, false, false, false, SupersededLog.Loss.NONE);
+        index,
+        index,
+        entry.term(),
+        entry,
+        status,
+        false,
+        false,
+        false,
+        SupersededLog.Loss.NONE,
+        List.of());
   }
 
   private void updateFloors(List<MemberReport> peers, LogPosition localEntry, Duration uptime) {
     gate.updateFloors(
         new MemberReport(
-            0, 0, 0, localEntry, gate.getStatus(), false, false, false, SupersededLog.Loss.NONE),
+            0,
+            0,
+            0,
+            localEntry,
+            gate.getStatus(),
+            false,
+            false,
+            false,
+            SupersededLog.Loss.NONE,
+            List.of()),
         peers,
         uptime);
   }
