@@ -35,6 +35,7 @@ class S3ReplacementIT {
   private static final String PRIMARY = "forest.csv";
   private static final String COMPONENTS = "forest.components.csv";
   private static final String MANIFEST = "_MANIFEST.json";
+  private static final String OBSOLETE_RESULTS = "_OBSOLETE.json";
   private static final AtomicInteger TEST_COUNT = new AtomicInteger();
 
   @TempDir static Path directory;
@@ -290,15 +291,69 @@ class S3ReplacementIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The failed batch replaces the manifest that lists the object",
-      withExceptions = AssertionError.class)
   void batchDeletesAResultInAnotherFormatThatAFailedBatchLeft() throws Exception {
     runBatch(0, "first", "csv", Map.of());
     runBatch(3, "absent", "parquet", Map.of());
     assertThat(readObject(PRIMARY)).isNotEmpty();
 
     runBatch(0, "second", "parquet", Map.of());
+    assertThat(readObject(PRIMARY)).isEmpty();
+    assertThat(readObject(OBSOLETE_RESULTS)).isEmpty();
+  }
+
+  @Test
+  void batchRecordsAResultInAnotherFormatBeforeItDeletesTheManifest() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    List<String> recordedTexts = new CopyOnWriteArrayList<>();
+    server.setFaultSelector(
+        exchange -> {
+          if (exchange.getRequestMethod().equals("DELETE")
+              && exchange.getRequestURI().getPath().endsWith(prefix + "/" + MANIFEST)) {
+            recordedTexts.add(readObject(OBSOLETE_RESULTS));
+          }
+          return Fault.NONE;
+        });
+
+    runBatch(3, "absent", "parquet", Map.of());
+
+    assertThat(recordedTexts).singleElement().asString().contains(PRIMARY);
+  }
+
+  @Test
+  void batchKeepsAResultThatWasWrittenAfterAFailedChangeOfFormat() throws Exception {
+    runJob(0, "first --list-components");
+    // Release 2.0.0 lists no digest of an extra table.
+    writeObject(
+        MANIFEST,
+        "{'jobs': [{'name': 'forest', 'type': 'msf', 'digest': 'old', 'file': 'forest.csv'}]}"
+            .replace('\'', '"'));
+    runBatch(3, "absent", "parquet", Map.of());
+    assertThat(readObject(OBSOLETE_RESULTS)).contains(PRIMARY);
+    runJob(0, "second --list-components");
+
+    runBatch(0, "second", "parquet", Map.of());
+
+    assertThat(readObject(PRIMARY)).contains("second");
+    assertThat(readObject(COMPONENTS)).contains("second");
+    assertThat(readObject(OBSOLETE_RESULTS)).isEmpty();
+  }
+
+  @Test
+  void batchChangesItsFormatWithoutAccessToTheListOfObsoleteResults() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    List<String> deniedMethods = new CopyOnWriteArrayList<>();
+    server.setFaultSelector(
+        exchange -> {
+          if (!exchange.getRequestURI().getPath().endsWith(OBSOLETE_RESULTS)) {
+            return Fault.NONE;
+          }
+          deniedMethods.add(exchange.getRequestMethod());
+          return Fault.ACCESS_DENIED;
+        });
+
+    runBatch(0, "second", "parquet", Map.of());
+
+    assertThat(deniedMethods).contains("GET", "PUT");
     assertThat(readObject(PRIMARY)).isEmpty();
   }
 

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The S3 prefix of a batch. The workers write the results. The client writes {@code _MANIFEST.json}
@@ -28,7 +30,8 @@ final class BatchPrefix implements BatchOutput {
   private final JobInputs inputs;
   private final ExportedObjects objects;
   private final S3ObjectWriter manifestWriter;
-  private OutputManifest earlierManifest = OutputManifest.EMPTY;
+  private final ObsoleteResults obsoleteResults;
+  private List<OutputManifest.Entry> obsoleteEntries = List.of();
 
   /** Whether the client has shown its access by deleting an earlier manifest. */
   private boolean manifestWritable;
@@ -39,6 +42,7 @@ final class BatchPrefix implements BatchOutput {
     this.format = format;
     this.objects = objects;
     manifestWriter = objects.openObject(prefix + OutputManifest.FILE_NAME);
+    obsoleteResults = new ObsoleteResults(prefix, objects);
     jobs = specs.stream().map(job -> assignOutput(job, prefix, format)).toList();
     inputs = new JobInputs(jobs, InputMatcher::createUnresolved);
     ResultFiles.requireSeparateLocations(jobs, inputs, BatchPrefix::getLocation);
@@ -69,7 +73,8 @@ final class BatchPrefix implements BatchOutput {
   @Override
   public void startBatch() {
     Optional<String> earlierText = findManifestText().map(StoredText::text);
-    earlierManifest = OutputManifest.parseManifest(earlierText.orElse(""));
+    obsoleteEntries = findObsoleteEntries(OutputManifest.parseManifest(earlierText.orElse("")));
+    obsoleteResults.writeEntries(obsoleteEntries);
     try {
       manifestWriter.deleteObject();
       manifestWritable = true;
@@ -88,6 +93,31 @@ final class BatchPrefix implements BatchOutput {
     }
   }
 
+  /** Retains the recorded entries of jobs that only another batch has. */
+  private List<OutputManifest.Entry> findObsoleteEntries(OutputManifest earlierManifest) {
+    Map<String, JobSpec> jobsByName =
+        jobs.stream().collect(Collectors.toMap(JobSpec::name, job -> job));
+    List<OutputManifest.Entry> recordedEntries = obsoleteResults.readUnchangedEntries();
+    return Stream.concat(recordedEntries.stream(), earlierManifest.jobs().stream())
+        .filter(
+            entry -> {
+              JobSpec job = jobsByName.get(entry.name());
+              return job == null
+                  ? recordedEntries.contains(entry)
+                  : !listObsoleteTables(entry, job).isEmpty();
+            })
+        .distinct()
+        .toList();
+  }
+
+  private List<OutputManifest.Table> listObsoleteTables(OutputManifest.Entry entry, JobSpec job) {
+    List<String> fileNames = BatchOutput.listPossibleFileNames(job);
+    return entry.listTables().stream()
+        .filter(table -> ResultFormat.fromLocation(table.file()) != format)
+        .filter(table -> fileNames.contains(table.file()) && !isUsed(prefix + table.file()))
+        .toList();
+  }
+
   private Optional<StoredText> findManifestText() {
     try {
       return manifestWriter.findText();
@@ -98,7 +128,7 @@ final class BatchPrefix implements BatchOutput {
   }
 
   /** Rethrows throttling and network failures, which say nothing about the client's access. */
-  private static void requireDeniedAccess(WinnowException failure) {
+  static void requireDeniedAccess(WinnowException failure) {
     if (failure.getCode() != ErrorCode.OUTPUT_NOT_ALLOWED) {
       throw failure;
     }
@@ -117,6 +147,13 @@ final class BatchPrefix implements BatchOutput {
         verifyOutcomes(jobOutcomes).stream()
             .map(outcome -> deleteOtherFormat(outcome, otherBatchFiles))
             .toList();
+    Set<String> replacedNames =
+        outcomes.stream()
+            .filter(BatchPrefix::hasNewResult)
+            .map(outcome -> outcome.spec().name())
+            .collect(Collectors.toSet());
+    obsoleteResults.writeEntries(
+        obsoleteEntries.stream().filter(entry -> !replacedNames.contains(entry.name())).toList());
     Set<String> sentTexts = new HashSet<>();
     String writtenText = "";
     // An object can change while a request for the manifest is under way. Errors only accumulate.
@@ -164,19 +201,20 @@ final class BatchPrefix implements BatchOutput {
         requestId, outcomes, this::formatRelativeLocation, Map.of());
   }
 
-  /** Deletes the objects that the earlier batch wrote for a succeeded job in another format. */
+  /** A job that had ended before this batch started may be older than the manifest. */
+  private static boolean hasNewResult(JobOutcome outcome) {
+    return outcome.findDeliveredResult() != null && !outcome.endedEarlier();
+  }
+
+  /** Deletes the objects that an earlier batch wrote for a succeeded job in another format. */
   private JobOutcome deleteOtherFormat(JobOutcome outcome, Set<String> otherBatchFiles) {
-    // A job that had ended before this batch started may be older than the manifest.
-    if (outcome.findDeliveredResult() == null || outcome.endedEarlier()) {
+    if (!hasNewResult(outcome)) {
       return outcome;
     }
-    List<String> fileNames = BatchOutput.listPossibleFileNames(outcome.spec());
     try {
-      earlierManifest.jobs().stream()
+      obsoleteEntries.stream()
           .filter(entry -> entry.name().equals(outcome.spec().name()))
-          .flatMap(entry -> entry.listTables().stream())
-          .filter(table -> ResultFormat.fromLocation(table.file()) != format)
-          .filter(table -> fileNames.contains(table.file()) && !isUsed(prefix + table.file()))
+          .flatMap(entry -> listObsoleteTables(entry, outcome.spec()).stream())
           .filter(table -> !otherBatchFiles.contains(table.file()))
           .forEach(this::deleteTable);
       return outcome;
