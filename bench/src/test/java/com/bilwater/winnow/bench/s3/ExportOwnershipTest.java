@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -81,7 +82,7 @@ class ExportOwnershipTest {
     writeTable(COMPONENTS, "other", "forest,other");
     writeTable(PRIMARY, "forest", "forest,other");
 
-    assertThat(listMissingTables()).isEmpty();
+    assertThat(listMissingTables("forest")).isEmpty();
   }
 
   @Test
@@ -94,7 +95,7 @@ class ExportOwnershipTest {
     writeTable(PRIMARY, "forest", RESULT_DIGESTS);
 
     assertThat(openUpload(COMPONENTS, "extra", RESULT_DIGESTS, upload)).isNull();
-    assertThat(listMissingTables()).containsExactly(COMPONENTS);
+    assertThat(listMissingTables("forest")).containsExactly(COMPONENTS);
   }
 
   @ParameterizedTest
@@ -198,9 +199,6 @@ class ExportOwnershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A primary object of release 2.0.0 does not list the digests of its extra tables",
-      withExceptions = AssertionError.class)
   void cleanupDeletesTheEqualTableOfTwoFailedExports() {
     writeTable(COMPONENTS, "other", "");
     writeTable(PRIMARY, "old", "");
@@ -226,6 +224,128 @@ class ExportOwnershipTest {
         .isEqualTo(openObject(PRIMARY).findObject().isPresent());
   }
 
+  @ParameterizedTest
+  @CsvSource({", extra, false", "extra, extra, true", "extra, other, true"})
+  void cleanupAfterSeveralFailedExportsKeepsOnlyTheContentOfRelease2(
+      String originalDigest, String intermediateDigest, boolean expectedPresent) {
+    if (originalDigest != null) {
+      writeTable(COMPONENTS, originalDigest, "");
+    }
+    writeTable(PRIMARY, "old", "");
+    writeTable(COMPONENTS, intermediateDigest, "second," + intermediateDigest);
+    writeTable(COMPONENTS, intermediateDigest, "third," + intermediateDigest);
+
+    cleanUpExport(writeTable(COMPONENTS, "extra", RESULT_DIGESTS));
+
+    assertThat(openObject(COMPONENTS).findObject().isPresent()).isEqualTo(expectedPresent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old, ''", "second, ''", "second, 'second,extra'"})
+  void cleanupKeepsTheEqualTableOfAResultThatReplacedOneOfRelease2(
+      String primaryDigest, String primaryResultDigests) {
+    writeTable(COMPONENTS, "other", "");
+    writeTable(PRIMARY, "old", "");
+    writeTable(COMPONENTS, "extra", primaryDigest + ",extra");
+    writeTable(PRIMARY, primaryDigest, primaryResultDigests);
+
+    cleanUpExport(writeTable(COMPONENTS, "extra", RESULT_DIGESTS));
+
+    assertThat(openObject(COMPONENTS).findObject()).isPresent();
+  }
+
+  @Test
+  void exportThatRelease2BeganRewritesTheEqualTableOfAnotherExport() {
+    writeTable(PRIMARY, "old", "");
+    ObjectUpload resumedUpload = uploadTable(PRIMARY, "old", "");
+    ObjectUpload failedPrimaryUpload = openUpload(PRIMARY, "forest", RESULT_DIGESTS, null);
+    ObjectUpload failedUpload = writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    completeUpload(PRIMARY, "old", resumedUpload);
+
+    listMissingTables("old").forEach(location -> writeTable(location, "extra", "old,extra"));
+    assertThat(listMissingTables("old")).isEmpty();
+    cleanUpExport(failedUpload, failedPrimaryUpload);
+
+    assertThat(openObject(COMPONENTS).findObject()).isPresent();
+  }
+
+  @Test
+  void cleanupKeepsThePrimaryObjectOfAnEqualExportThatRestoresItsTable() {
+    ObjectUpload primaryUpload = openUpload(PRIMARY, "forest", RESULT_DIGESTS, null);
+    ObjectUpload upload = writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    openObject(PRIMARY).abortUpload(primaryUpload.uploadId());
+    writeTable(PRIMARY, "forest", RESULT_DIGESTS);
+    openObject(COMPONENTS).deleteObject();
+    assertThat(listMissingTables("forest")).containsExactly(COMPONENTS);
+
+    cleanUpExport(upload, primaryUpload);
+    writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+
+    assertThat(listMissingTables("forest")).isEmpty();
+    assertThat(openObject(PRIMARY).findObject()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "forest"})
+  void cleanupDeletesOnlyAManifestThatContradictsItsPrimaryObject(String listedDigest) {
+    ObjectUpload upload = writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    ObjectUpload primaryUpload = writeTable(PRIMARY, "forest", RESULT_DIGESTS);
+    S3ObjectWriter manifest = openObject("s3://bucket/_MANIFEST.json");
+    manifest.putObject(
+        "application/json",
+        "{\"jobs\": [{\"file\": \"forest.csv\", \"digest\": \"%s\"}]}".formatted(listedDigest));
+
+    cleanUpExport(upload, primaryUpload);
+
+    assertThat(manifest.findObject().isPresent()).isEqualTo(listedDigest.equals("forest"));
+  }
+
+  @Test
+  void cleanupDeletesTheProbeObject() {
+    S3ObjectWriter probe =
+        openObject(
+            "s3://bucket/.winnow-"
+                + UUID.nameUUIDFromBytes(PRIMARY.getBytes(StandardCharsets.UTF_8)));
+    probe.putObject("text/plain", "");
+    assertThat(probe.findObject()).isPresent();
+
+    cleanUpExport(writeTable(COMPONENTS, "extra", RESULT_DIGESTS));
+
+    assertThat(probe.findObject()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An upload that was never logged cannot be told from that of another writer",
+      withExceptions = AssertionError.class)
+  void cleanupAbortsAnUploadWhoseCreationResponseWasLost() {
+    server.setFaultSelector(
+        exchange ->
+            exchange.getRequestMethod().equals("POST") && server.getCreatedUploadCount() == 0
+                ? MockS3Server.Fault.LOST_RESPONSE
+                : MockS3Server.Fault.NONE);
+
+    cleanUpExport(openUpload(COMPONENTS, "extra", RESULT_DIGESTS, null));
+
+    assertThat(server.getOpenUploadIds()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The verification spares the tables of every result with an equal primary table",
+      withExceptions = AssertionError.class)
+  void verificationDeletesTheTableOfAnotherResultWithAnEqualPrimaryTable() {
+    writeTable(COMPONENTS, "extra", RESULT_DIGESTS);
+    writeTable(PRIMARY, "forest", "forest");
+
+    executeOperation(
+        PRIMARY,
+        new ObjectOperation.VerifyResult(
+            "forest", "forest", List.of(new ExtraTable(COMPONENTS, null, false))));
+
+    assertThat(openObject(COMPONENTS).findObject()).isEmpty();
+  }
+
   /** Cleans up an export whose primary upload began at the current primary object. */
   private void cleanUpExport(ObjectUpload upload) {
     ObjectUpload primaryUpload = openUpload(PRIMARY, "forest", RESULT_DIGESTS, null);
@@ -245,10 +365,12 @@ class ExportOwnershipTest {
             new TaskMessage.CleanUpExport(PRIMARY, Map.of("components", upload), deletion));
   }
 
-  private List<String> listMissingTables() {
+  private List<String> listMissingTables(String primaryDigest) {
     var verification =
         new ObjectOperation.VerifyResult(
-            "forest", RESULT_DIGESTS, List.of(new ExtraTable(COMPONENTS, "extra", true)));
+            primaryDigest,
+            primaryDigest + ",extra",
+            List.of(new ExtraTable(COMPONENTS, "extra", true)));
     return RecordCodec.decode(MissingTables.class, executeOperation(PRIMARY, verification))
         .locations();
   }

@@ -40,6 +40,7 @@ public final class S3ObjectWriter {
 
   private static final String DIGEST_HEADER = "x-amz-meta-winnow-digest";
   private static final String RESULT_DIGESTS_HEADER = "x-amz-meta-winnow-result-digests";
+  private static final String ORIGINAL_DIGEST_HEADER = "x-amz-meta-winnow-original-digest";
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
   private static final int SEARCH_BLOCK_BYTES = 64 << 10;
   private static final int MAX_MATCH_BYTES = 8 << 10;
@@ -52,9 +53,15 @@ public final class S3ObjectWriter {
    * An existing object. The digests are empty unless a job wrote it.
    *
    * @param resultDigests those of all tables of its result, the primary table first
+   * @param originalDigest for an extra table that was written beside a primary object of release
+   *     2.0.0, the digest of that object's own table; otherwise empty
    */
   public record StoredObject(
-      String entityTag, long byteCount, String digest, String resultDigests) {}
+      String entityTag,
+      long byteCount,
+      String digest,
+      String resultDigests,
+      String originalDigest) {}
 
   /** The content of an object. */
   public record StoredText(String entityTag, String text) {}
@@ -101,19 +108,30 @@ public final class S3ObjectWriter {
                 response.headers().apply("ETag").orElseThrow(),
                 Long.parseLong(response.headers().apply("Content-Length").orElse("0")),
                 response.headers().apply(DIGEST_HEADER).orElse(""),
-                response.headers().apply(RESULT_DIGESTS_HEADER).orElse("")));
+                response.headers().apply(RESULT_DIGESTS_HEADER).orElse(""),
+                response.headers().apply(ORIGINAL_DIGEST_HEADER).orElse("")));
   }
 
   /** Returns the id of a new upload, whose object will have the digests in its metadata. */
   public String createUpload(String contentType, String digest, String resultDigests) {
+    return createUpload(contentType, digest, resultDigests, "");
+  }
+
+  /** Also stores {@link StoredObject#originalDigest}, unless {@code originalDigest} is empty. */
+  public String createUpload(
+      String contentType, String digest, String resultDigests, String originalDigest) {
     Map<String, String> headers =
-        Map.of(
-            "content-type",
-            contentType,
-            DIGEST_HEADER,
-            digest,
-            RESULT_DIGESTS_HEADER,
-            resultDigests);
+        new HashMap<>(
+            Map.of(
+                "content-type",
+                contentType,
+                DIGEST_HEADER,
+                digest,
+                RESULT_DIGESTS_HEADER,
+                resultDigests));
+    if (!originalDigest.isEmpty()) {
+      headers.put(ORIGINAL_DIGEST_HEADER, originalDigest);
+    }
     return runWithRetries(
         client ->
             sendRequest(client, "POST", Map.of("uploads", ""), headers, createPayload(""), Set.of())

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * complete no other.
  *
  * @param previousEntityTag the tag of the only object that it may replace, or empty for none
- * @param previousDigest the digest of that object, or empty for none; null before release 3.0.0
+ * @param previousDigest the digest of that object, or empty for none; null before release 3.0.0.
+ *     Beside a primary object of release 2.0.0, it is the digest of that object's own extra table.
  * @param previousResultDigests the result digests of that object; null for an extra table, and
  *     before release 3.0.0
  */

@@ -91,7 +91,7 @@ public final class ObjectExporter {
 
   /** Uses each permission that an export needs. */
   private void checkAccess() {
-    String uploadId = createUpload("none", "none");
+    String uploadId = createUpload("none", "none", "");
     try {
       var _ = writer.listParts(uploadId);
       var _ = writer.findObject();
@@ -100,9 +100,12 @@ public final class ObjectExporter {
     }
   }
 
-  private String createUpload(String digest, String resultDigests) {
+  private String createUpload(String digest, String resultDigests, String originalDigest) {
     return writer.createUpload(
-        ResultFormat.fromLocation(location).getContentType(), digest, resultDigests);
+        ResultFormat.fromLocation(location).getContentType(),
+        digest,
+        resultDigests,
+        originalDigest);
   }
 
   private UploadState openUpload(ObjectOperation.OpenUpload open) {
@@ -110,7 +113,7 @@ public final class ObjectExporter {
     // The parts are listed first, so that the object shows a completion that ended the upload.
     Optional<List<StoredPart>> parts =
         logged == null ? Optional.empty() : writer.listParts(logged.uploadId());
-    StoredObject object = writer.findObject().orElse(new StoredObject("", 0, "", ""));
+    StoredObject object = writer.findObject().orElse(new StoredObject("", 0, "", "", ""));
     if (logged != null) {
       boolean replaced =
           !object.entityTag().isEmpty()
@@ -126,11 +129,16 @@ public final class ObjectExporter {
         return new UploadState(logged, parts.get().stream().map(StoredPart::partNumber).toList());
       }
     }
+    String originalDigest =
+        location.equals(open.primaryLocation())
+            ? ""
+            : new ObjectReplacement(open.primaryLocation(), objectOpener)
+                .findOriginalDigest(object);
     return new UploadState(
         new ObjectUpload(
-            createUpload(open.digest(), open.resultDigests()),
+            createUpload(open.digest(), open.resultDigests(), originalDigest),
             object.entityTag(),
-            object.digest(),
+            originalDigest.isEmpty() ? object.digest() : originalDigest,
             location.equals(open.primaryLocation()) ? object.resultDigests() : null),
         List.of());
   }

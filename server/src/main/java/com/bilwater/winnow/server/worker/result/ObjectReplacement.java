@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class ObjectReplacement {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectReplacement.class);
   private static final String MANIFEST_NAME = "_MANIFEST.json";
+  private static final String ABSENT_TABLE_DIGEST = "none";
   private static final long MAX_RESPONSE_AGE_NANOS = 200_000_000;
   private static final int HEADER_PREFIX_BYTES = 64;
 
@@ -112,7 +113,9 @@ public final class ObjectReplacement {
     for (ExtraTable table : work.extraTables()) {
       if (table.digest() != null) {
         abortUploads(table.location());
-        if (findTable(table.location(), table.digest()).isEmpty()) {
+        if (findTable(table.location(), table.digest())
+            .filter(object -> isProtectedFromCleanup(object, primary.get(), work.resultDigests()))
+            .isEmpty()) {
           missingLocations.add(table.location());
         }
       }
@@ -127,6 +130,34 @@ public final class ObjectReplacement {
         object -> !object.resultDigests().startsWith(work.primaryDigest()),
         () -> isUnchanged(primaryLocation, primary.get()));
     return List.of();
+  }
+
+  /** Another result's cleanup may delete its own {@code table} unless {@code primary} lists it. */
+  private static boolean isProtectedFromCleanup(
+      StoredObject table, StoredObject primary, String resultDigests) {
+    return !primary.resultDigests().isEmpty()
+        || table.resultDigests().isEmpty()
+        || table.resultDigests().equals(resultDigests);
+  }
+
+  /**
+   * Returns the digest that a primary object of release 2.0.0 needs at the location of {@code
+   * table}, which unfinished exports may have replaced. It is empty if unknown, and beside any
+   * other primary object.
+   *
+   * @param table has an empty entity tag if the location has no object
+   */
+  String findOriginalDigest(StoredObject table) {
+    StoredObject primary = objectOpener.apply(primaryLocation).findObject().orElse(null);
+    if (primary == null || primary.digest().isEmpty() || !primary.resultDigests().isEmpty()) {
+      return "";
+    }
+    if (table.entityTag().isEmpty()) {
+      return ABSENT_TABLE_DIGEST;
+    }
+    boolean unfinished =
+        !table.resultDigests().isEmpty() && !isPrimaryOf(primary, table.resultDigests());
+    return unfinished ? table.originalDigest() : table.digest();
   }
 
   /** Results with equal primary tables may differ. Release 2.0.0 wrote only the table's digest. */
@@ -266,8 +297,10 @@ public final class ObjectReplacement {
 
   /** Compares {@code object} with the one that existed when {@code upload} began. */
   private static boolean hasChangedContent(StoredObject object, ObjectUpload upload) {
-    return !object.entityTag().equals(upload.previousEntityTag())
-        && !object.digest().equals(upload.previousDigest());
+    String previousDigest = upload.previousDigest();
+    return (previousDigest == null || previousDigest.isEmpty())
+        ? !object.entityTag().equals(upload.previousEntityTag())
+        : !object.digest().equals(previousDigest);
   }
 
   private static boolean mayHaveOpenUpload(S3ObjectWriter writer) {
