@@ -346,6 +346,19 @@ class ExportOwnershipTest {
     assertThat(openObject(COMPONENTS).findObject()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "An equal primary object of release 2.0.0 may belong to the failed export's result",
+      withExceptions = AssertionError.class)
+  void cleanupDeletesItsTableBesideAnEqualPrimaryObjectOfRelease2() {
+    writeTable(COMPONENTS, "other", "");
+    writeTable(PRIMARY, "forest", "");
+
+    cleanUpExport(writeTable(COMPONENTS, "extra", RESULT_DIGESTS));
+
+    assertThat(openObject(COMPONENTS).findObject()).isEmpty();
+  }
+
   /** Cleans up an export whose primary upload began at the current primary object. */
   private void cleanUpExport(ObjectUpload upload) {
     ObjectUpload primaryUpload = openUpload(PRIMARY, "forest", RESULT_DIGESTS, null);
