@@ -8,8 +8,10 @@
 
 **Fix.** Only a job that ends after the batch has read the manifest deletes another format.
 
-**Open.** The CSV tables stay after the kill, as in 2.0.0. Without the manifest nothing shows that a batch, and not `run`, wrote them. `S3ReplacementIT.batchDeletesAResultInAnotherFormatAfterAKilledBatchRemovedTheManifest` is expected to fail.
+The [fix of bug 237](bug-237-other-format-after-failure.md) keeps the list of the CSV tables through the kill.
 
-**Tests.** `S3ReplacementIT.repeatedBatchKeepsALaterResultInAnotherFormat` failed first. The tester's script loses no table, and exits with 1 for the open part.
+**Open sibling.** The tables stay if the killed batch still had the old format. Recording the list in every batch was rejected by reading: an overlapping batch in another format would delete the equal tables that a running batch has just written. `S3ReplacementIT.batchDeletesAResultInAnotherFormatAfterAKilledBatchRemovedTheManifest` is expected to fail.
 
-**Cost.** None.
+**Tests.** `S3ReplacementIT.repeatedBatchKeepsALaterResultInAnotherFormat` and `batchRecordsAResultInAnotherFormatBeforeItDeletesTheManifest` failed first. The tester's script exits with 0.
+
+**Cost.** That of bug 237.

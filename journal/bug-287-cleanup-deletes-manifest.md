@@ -10,4 +10,4 @@
 
 **Tests.** `S3ReplacementIT.rerunOfARefusedJobKeepsTheManifestOfItsBatch` fails with that member. The tester's script exits with 0.
 
-**Cost.** Bug 237 is open again.
+**Cost.** Bug 237 needed another fix.

@@ -1,4 +1,4 @@
-# Bug 296: a repeated batch leaves the S3 result in another format (open)
+# Bug 296: a repeated batch leaves the S3 result in another format
 
 **Found by** a model tester, in the check of the fix of bug 270.
 
@@ -6,4 +6,6 @@
 
 **Cause.** A job that ended before its batch started deletes nothing, because it may be the older one.
 
-**Why it is open.** It is [bug 237](bug-237-other-format-after-failure.md) with another failure, and has the same expected failure.
+**Fix.** With the [fix of bug 237](bug-237-other-format-after-failure.md), the list outlives both attempts. The repeated batch still deletes nothing, and the next one deletes the old tables.
+
+**Tests.** Those of bug 237. The tester's script exits with 0.

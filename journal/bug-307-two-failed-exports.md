@@ -1,4 +1,4 @@
-# Bug 307: Two failed exports leave their equal table beside a primary object of 2.0.0 (open)
+# Bug 307: Two failed exports leave their equal table beside a primary object of 2.0.0
 
 **Found by** a model tester of the export fixes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The first job no longer owns the table. For the second its content is unchanged, so the primary object may need it.
 
-**Why it is open.** A primary object of 2.0.0 does not list its tables. Deleting the table regardless loses data when the old result had equal components (bug 288). A fix must pass the original digest from each table to its replacement. None was attempted.
+**Fix.** Beside a primary object of 2.0.0, each extra table has the digest of that object's own table in `winnow-original-digest`, and passes it on to its replacement. The cleanup compares with that digest. A table of the primary object's own result starts a new chain.
 
-**Test.** `ExportOwnershipTest.cleanupDeletesTheEqualTableOfTwoFailedExports` is expected to fail.
+**Tests.** `ExportOwnershipTest.cleanupDeletesTheEqualTableOfTwoFailedExports` and two cases of `cleanupAfterSeveralFailedExportsKeepsOnlyTheContentOfRelease2` failed before the fix. The variants `two` and `single` of the tester's script exit with 0, as do the scripts of bugs 288 and 305.
+
+**Cost.** One HEAD request per extra table.
+
+**Partly open.** The variant `equal-primary` exits with 1: the failed job's forest equals the old one, and its components stay. The two objects are then exactly that job's result. A succeeded export that 2.0.0 began leaves the same objects and metadata, so no deletion was attempted. `cleanupDeletesItsTableBesideAnEqualPrimaryObjectOfRelease2` is expected to fail.

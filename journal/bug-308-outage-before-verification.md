@@ -6,6 +6,11 @@
 
 **Cause.** Only a running export writes a table again.
 
-**Why it is open.** The cleanup cannot write tables. Deleting the primary object was rejected, because a succeeded job with an equal result may have written it. No other fix was attempted.
+**Failed attempts.** Both were implemented in one build, run and undone.
 
-**Test.** `ExportOwnershipTest.cleanupLeavesNoPrimaryObjectWithoutItsExtraTable` is expected to fail.
+1. The cleanup deleted its result's primary object if that had changed since the upload began, and a table was missing and had no open upload. The expected failure then passed. But a concurrent job with an equal result, which was about to restore the table, passed its verification without a primary object. `ExportOwnershipTest.cleanupKeepsThePrimaryObjectOfAnEqualExportThatRestoresItsTable` shows that loss.
+2. The leader assigned no export driver while another job exported to the key. One throttled upload then blocked a healthy later job: in `S3ReplacementIT.failedExportKeepsAnEqualExtraTableOfTheJobThatOvertookIt`, it was still queued when the test ended it after about 5 minutes. The lock would also not cover a second cluster or a delayed request, so it could replace none of the existing checks.
+
+**Why it is open.** A safe repair has to write the table, which needs a driver for a failed job. No job is `SUCCEEDED` in this state, and `winnow result` downloads both tables.
+
+**Test.** `ExportOwnershipTest.cleanupLeavesNoPrimaryObjectWithoutItsExtraTable` is expected to fail. The tester's script exits with 1.

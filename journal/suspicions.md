@@ -199,3 +199,6 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | fix of bug 309 | First inspections of wide Parquet reserve no heap, so bursts of submissions beside a running load may exhaust it | not shown | run: eight bursts of 16 jobs on workers with 4 cores left up to 30 of 48 MiB live, without a crash |
 | fix of bug 309 | Drivers on many hosts each send one wide attempt to the same small worker at once | not tried | read: the limit applies to each update |
 | initial centers | A center of 1e140 or more ends a job as `REFUSED` or `FAILED`, depending on timing | shown and fixed as bug 323 | run: admission accepted it in a unit test; the race was only read |
+| script of bug 260 | An empty multipart upload stays, in 1 of 7 runs | one cause shown; open | run: a lost response leaves one in the expected failure `ExportOwnershipTest.cleanupAbortsAnUploadWhoseCreationResponseWasLost`. That run's own cause is unknown. Read: a listing does not tell it from another writer's upload |
+| fix of bug 286 | Another job's components stay beside an equal forest | shown; open, and the manual is corrected | run: the expected failure `ExportOwnershipTest.verificationDeletesTheTableOfAnotherResultWithAnEqualPrimaryTable`. The table belongs to an equal forest, so no deletion was attempted |
+| fix of bug 260 | A cleanup without `s3:DeleteObject` retries for ever | true until the permission is granted or the job is deleted; kept and documented | read: one attempt per 5 minutes; giving up would leave the table. Run: `StaleExportTest.cleanupReportsARejectionAndThenDeletesTheUploadAndTheExtraTable` |
