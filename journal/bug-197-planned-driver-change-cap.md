@@ -36,3 +36,5 @@ If no other machine has room, a result block lacks replicas until the worker ret
 
 **Open side effect.** The charge can keep a block of an exporting result at one replica until the stopped worker returns.
 `ExportReplicaTest.addsASecondReplicaWhileAWorkerWithInputStaysDown` is the earlier assertion, and is expected to fail.
+Placing a second replica above the cap made it pass, but `PlannedDriverCapTest.Export` then failed with 280,535 records against a cap of 270,000.
+If the stopped worker's machine is full and is the only other one, the cap and a second replica exclude each other. The change was dropped, because the project's brief requires the cap.

@@ -202,3 +202,5 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | script of bug 260 | An empty multipart upload stays, in 1 of 7 runs | one cause shown; open | run: a lost response leaves one in the expected failure `ExportOwnershipTest.cleanupAbortsAnUploadWhoseCreationResponseWasLost`. That run's own cause is unknown. Read: a listing does not tell it from another writer's upload |
 | fix of bug 286 | Another job's components stay beside an equal forest | shown; open, and the manual is corrected | run: the expected failure `ExportOwnershipTest.verificationDeletesTheTableOfAnotherResultWithAnEqualPrimaryTable`. The table belongs to an equal forest, so no deletion was attempted |
 | fix of bug 260 | A cleanup without `s3:DeleteObject` retries for ever | true until the permission is granted or the job is deleted; kept and documented | read: one attempt per 5 minutes; giving up would leave the table. Run: `StaleExportTest.cleanupReportsARejectionAndThenDeletesTheUploadAndTheExtraTable` |
+| tester of bug 285 | `cluster remove` forgets a worker's directory, so a foreign one is accepted | refuted | run: the script of bug 311 with a removal; the worker is rejected |
+| tester of bug 285 | A restored backup of 2.0.0 knows no directory, so a foreign one is accepted | shown, and open as part of bug 229 | run: accepted and served if it is the worker's first after the restore, and otherwise rejected |

@@ -1,0 +1,12 @@
+# Bug 334: restoring a backup of 2.0.0 leaves later results in quarantine (open)
+
+**Found by** a model tester.
+
+**Symptom.** The results of all jobs since the upgrade stayed in `blocks/quarantine` and reduced the free space, although a restore should delete them.
+
+**Cause.** The restored catalog is upgraded again and gets a new tag. It lists no result with the earlier tag, so it cannot prove that those files are its own.
+
+**Why it is open.** A worker gets the same messages from a recovered foreign catalog, and deleting the files then lost results in
+[bug 164](bug-164-upgraded-catalogs.md). `BlockQuarantineTest.deletesANewFileOnlyForTheUpgradedCatalogThatWroteIt` requires that they stay. No change was tried.
+
+**Test.** `BlockQuarantineTest.releasesTheFilesOfAnUpgradeThatARestoreHasLost` is expected to fail. The tester's case was not rerun.
