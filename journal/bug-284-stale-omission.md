@@ -16,9 +16,11 @@ acknowledged omission is not inherited. That alone fixes the reported case, but 
 **Tests.** Both tests of `StaleOmissionTest` failed with a proven loss before the fix. The test of a true loss in `DiskLossTest` now
 waits until all four have recorded the omission. The script exits with 0.
 
-**Cost.** A true loss stops the cluster only if all four answer at the fifth's start, instead of three. It may also go unproven if one
+**Cost.** A true loss stops the cluster only once all four have [answered](bug-320-loss-assessed-once.md), instead of three. It may also go unproven if one
 of them got a new disk since the restart. The fifth is then `DEGRADED`.
 
 **Open.** If one member records an omission and is killed before the other three do, a second start without the fifth still makes the
 fifth `DEGRADED` with a possible loss, until its archive is deleted. The cluster keeps running.
-`StaleOmissionTest` has the expected failure.
+`StaleOmissionTest` has the expected failure. A running fifth also exits when that member returns. Two fixes were rejected by reading: dropping an
+omission after which its holder stored no entry, and ignoring one that the other three do not share. Each can hide a real loss, because two
+running members and one holder can elect a leader.

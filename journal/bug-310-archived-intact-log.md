@@ -18,5 +18,6 @@ asserts that there is none, and that the fifth acknowledges the omission and get
 
 **Cost.** None known.
 
-**Open.** By the code, a fifth with a later entry than the four had, even an unconfirmed one, still archives its log and counts as empty
-until it has copied theirs. That was not run, and has no test. Truncating a copy of the log to the common prefix is left to try.
+**Open.** A fifth with a later entry than the four had, even an unconfirmed one, still archives its log and counts as empty
+until it has copied theirs. `StaleOmissionTest.keepsTheCommonEntriesOfAnOmittedMemberWithAnUnconfirmedEntry` is expected to fail.
+Truncating a copy of the log to the common prefix is left to try.

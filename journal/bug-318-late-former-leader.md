@@ -1,6 +1,6 @@
 # Bug 318: a replaced disk and a late former leader leave five coordinators without a leader
 
-**Open.** Found by a model tester of the catalog. It is a regression from the omission records that the fixes of bugs
+**Found by** a model tester of the catalog. It is a regression from the omission records that the fixes of bugs
 [15](bug-15-old-minority-disks.md) and [114](bug-114-paused-fifth-coordinator.md) use: 2.0.0 recovered in 2 s.
 
 **Symptom.** All five stop while the leader has an entry that no follower has. One follower's disk is replaced. The followers start, and
@@ -11,17 +11,17 @@ random, unfixed log identity. `SupersededLog.findOmission` ignores that omission
 `VoteGate.isForeign` is false for an unfixed identity, so `OmissionTracker.observePeers` does see it, and throws. The other three
 keep waiting for the former leader's report.
 
-**Test.** `UnilateralOmissionTest.admitsALateFormerLeaderAfterOnlyAReplacedMemberTookItsFloors` is expected to fail, and only with an
-`IllegalStateException`. It exchanges reports between five `VoteGate`s, without threads or clocks, and showed the message of the exit. Its
-control, in which the former leader starts in time, passes. It does not run `SupersededLog`, so a fix there needs a `RaftCluster` test instead.
+**Fix.** A member with an empty log omits a peer only if two others have their floors, so that its vote completes a majority. Otherwise the
+others still need that peer, and it waits with them. `findOmission` now also accepts the omission of a member without a fixed identity, so
+that a start archives the log instead of exiting again.
 
-**Remedy.** Stop the replaced coordinator, empty its data directory again, and start it together with the former leader. With that step
-added to the tester's script, both of two runs showed five exits, had a leader 3 s after the step, and ended with all five `UP`.
+**Rejected, by reading.** If an empty member never omitted a peer, two running members, a restarted one and a replaced one would elect no leader.
 
-**Left to try.** No fix was attempted. By the code, neither one-line way to make the two checks agree is clearly safe:
+**Tests.** In `UnilateralOmissionTest`, `admitsALateFormerLeaderAfterTheTimeoutOfAReplacedMember` and
+`archivesALaterLogForTheOmissionOfAnEmptyMember` failed without the fix. The first no longer asserts that the empty member has a floor, which
+was the bug. `letsAnEmptyMemberOmitAPeerIfItsVoteCompletesAMajority` covers the rejected case.
 
-- If `observePeers` ignores the omission, the empty member still rejects the former leader's entries, and stays empty if that one is elected.
-- If `findOmission` accepts it, a member without a log can make another archive the most recent log, or that of another cluster.
+**Script.** It exits with 0, and the former leader never exits.
 
-Instead, keep an empty member from taking its floors after `MISSING_PEER_TIMEOUT`. It would wait for all four peers, or for three that
-have caught up. The other three cannot elect a leader with it anyway. The test's assertion that it has a floor must then go.
+**Cost.** By the code, a coordinator that starts on another cluster's directory archives it, instead of only exiting, if an empty member has
+omitted it and has not yet heard from a leader.

@@ -1,6 +1,6 @@
 # Bug 319: healed links make current coordinators exit and report a possible loss
 
-**Open.** Found by a model tester of the catalog. It is a sibling of bug 284.
+**Found by** a model tester of the catalog. It is a sibling of bug 284.
 
 **Symptom.** Five coordinators with intact disks restart while the links 1-2 and 3-4 are cut. All become `UP`, and a job succeeds. When
 the links heal, up to one member of each pair exits with status 1, archives its log and stays `DEGRADED` with a possible loss that did not
@@ -9,13 +9,20 @@ happen. Submissions still succeed. The first remedy in the message, a recovery f
 **Cause.** `OmissionTracker.recordOmission` treats a peer as omitted even if only this member cannot reach it. The leader has no such
 record and replicates to that peer. `acknowledgeOmission` then takes the leader's new entries for entries that the others lacked.
 
-**Test.** `UnilateralOmissionTest.keepsAllMembersIfCutLinksHealAfterTheLeaderAppended` is expected to fail, and only with an
-`IllegalStateException`. It exchanges reports between five `VoteGate`s, without threads or clocks, and showed the message of the exit. Its
-control, in which the links heal before the election, passes.
+**Fix.** Each report relays the term, last entry and omissions of the peers that its author reaches. A member that has enough links to be
+elected is not omitted, and the floors include its relayed log. A member also acknowledges a relayed omission if it has no later entry. That
+covers a member that starts late behind a cut link.
 
-**Remedy.** Delete the `raft.superseded-*` directories. With that step added to the tester's script, both of two runs showed two exits
-and two `DEGRADED` members. All five were `UP` 6 s after the step, and both jobs were still in the catalog.
+**Tests.** In `UnilateralOmissionTest`, `keepsAllMembersIfCutLinksHealAfterTheLeaderAppended`, `includesTheRelayedLogOfAnUnreachableMemberInItsFloors`
+and `acknowledgesAnOmissionWhoseOnlyHolderIsBehindACutLink` failed without the fix.
 
-**Left to try.** No fix was attempted. A member could acknowledge an omission once its holder confirms that it has the member's last
-entry. Term and index do not prove that, because members that restarted from old disks can reuse both. It needs a digest of the log's
-prefix, or the process id of the leader that sent the entry.
+**Script.** It exits with 0: no coordinator exits, and all five are `UP`.
+
+**Random faults.** A temporary driver of `RaftCluster` ran 182 seeded schedules of stops, restarts and one-way or two-way cuts under writes, with
+intact disks and a `MISSING_PEER_TIMEOUT` of 2 s. 150 had five members, and the rest three. All ended with a leader and every confirmed value on
+every member, and none with a proven loss. Of the 104 that also ran on the earlier code, 17 ended with a possible loss before the fix, and 2 after it.
+
+**Cost.** A probe's reply has up to four more summaries.
+
+**Open.** An omission whose holder is down or isolated while the omitted member rejoins is not relayed. That is the remainder of
+[bug 284](bug-284-stale-omission.md), and by its schedule the cause of one of those two runs. The other was not analyzed.

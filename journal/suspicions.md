@@ -204,3 +204,5 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | fix of bug 260 | A cleanup without `s3:DeleteObject` retries for ever | true until the permission is granted or the job is deleted; kept and documented | read: one attempt per 5 minutes; giving up would leave the table. Run: `StaleExportTest.cleanupReportsARejectionAndThenDeletesTheUploadAndTheExtraTable` |
 | tester of bug 285 | `cluster remove` forgets a worker's directory, so a foreign one is accepted | refuted | run: the script of bug 311 with a removal; the worker is rejected |
 | tester of bug 285 | A restored backup of 2.0.0 knows no directory, so a foreign one is accepted | shown, and open as part of bug 229 | run: accepted and served if it is the worker's first after the restore, and otherwise rejected |
+| review of bug 15 | `raft/probe` has no checksum, so damage can turn into a proven loss | shown in a unit test, and fixed | run: `LogDirectoryTest.ignoresAnAppliedEntryWithAFlippedBit` read a wrong term without the new CRC-32C; the stop itself was only read |
+| review of bug 319 | One-way cuts make three of five coordinators archive their logs | not shown | run: in 45 random schedules, at most two archived before the fix of bug 319. In 46 after it, one did, once |
