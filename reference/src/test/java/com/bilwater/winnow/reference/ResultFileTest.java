@@ -113,4 +113,20 @@ class ResultFileTest {
     assertThat(table.coordinates()).isDeepEqualTo(new double[][] {{5}, {6}});
     assertThat(table.pointCounts()).containsExactly(9);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "center;x;point_count\r\n0;5;9\r\n1;6,5;9\r\n",
+        "\"center\";\"x\";\"point_count\"\n0;5;9\n1;6.5;9\n",
+        "center\tx\tpoint_count\n0\t5\t9\n1\t6.5\t9\n"
+      })
+  void readsCentersThatASpreadsheetSaved(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("result.csv"), text);
+    InputSchema schema =
+        new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
+
+    assertThat(CenterTable.readTable(store, file.toString(), schema, false).coordinates())
+        .isDeepEqualTo(new double[][] {{5, 6.5}});
+  }
 }
