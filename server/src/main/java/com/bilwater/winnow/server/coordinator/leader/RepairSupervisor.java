@@ -391,7 +391,8 @@ final class RepairSupervisor {
             : Math.min(state.lossDeadlineMillis, nowMillis + LOSS_TIMEOUT_MILLIS);
     if (unavailableBlock != null
         && !unavailableBlock.workerIds().isEmpty()
-        && nowMillis < state.lossDeadlineMillis) {
+        && nowMillis < state.lossDeadlineMillis
+        && !isLossReported(lease.jobId())) {
       outcome.blocks().forEach(block -> state.otherHolderIds.addAll(block.workerIds()));
       endRepair(lease.jobId(), state);
       return;
@@ -416,6 +417,11 @@ final class RepairSupervisor {
           }
           endRepair(lease.jobId(), state);
         });
+  }
+
+  private boolean isLossReported(long jobId) {
+    JobEntry job = catalog.findJob(jobId);
+    return job != null && job.getLoss() != null;
   }
 
   /** A manifest omits a holder after a read error, so a silent worker may have any block. */

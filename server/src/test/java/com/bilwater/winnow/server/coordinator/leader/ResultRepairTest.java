@@ -146,6 +146,24 @@ class ResultRepairTest {
   }
 
   @Test
+  void namesTheUnreadableHoldersOfAReportedLossWhenTheyReturn() throws IOException {
+    List.of("a", "b", "c").forEach(workerId -> getStore(workerId).failingJobIds.add(jobId));
+    cluster.leader.getAudit().startCheck();
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    killWorkers("a", "b", "c");
+    cluster.failOver();
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertTrue(cluster.getStatus(jobId).reason().message().startsWith("No worker that answers"));
+
+    cluster.failOver();
+    List.of("a", "b", "c").forEach(cluster::startWorker);
+    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS / 2);
+
+    String message = cluster.getStatus(jobId).reason().message();
+    assertTrue(message.contains("[a, b, c]"), message);
+  }
+
+  @Test
   void drainsAWorkerOnlyAfterItsUnreadableLastReplicaIsCopied() {
     getStore("a").failingJobIds.add(jobId);
     List.of("b", "c").forEach(workerId -> getStore(workerId).blocksByJobId.clear());
