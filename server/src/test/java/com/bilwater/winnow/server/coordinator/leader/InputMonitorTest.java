@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputMonitorTest {
   private static final long WAIT_TIMEOUT_MILLIS = 120_000;
@@ -446,6 +447,69 @@ class InputMonitorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "EMPTY_PARTS, 0, 0, true",
+    "EMPTY_PARTS, 0, 0, false",
+    "EMPTY_PARTS, 10, 60000, false",
+    "PARTS, 10, 60000, true",
+    "PARTS, 10, 60000, false"
+  })
+  void returnedJobAwaitsADownWorkerForOneTimeoutBeyondTheDeadline(
+      Content content, long minRecords, long listingMillis, boolean restart) {
+    long jobId = startListing(content, minRecords);
+    String workerId = listIdleWorkerIds(jobId).getFirst();
+    harness.workers.get(workerId).state = LeaderHarness.ProcessState.KILLED;
+    harness.advanceTime(listingMillis);
+    returnJob(jobId);
+    harness.advanceTime(WAIT_TIMEOUT_MILLIS - listingMillis);
+    assertThat(harness.getWorkerStates()).containsOnlyOnce("DOWN");
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    if (restart) {
+      harness.startWorker(workerId);
+      createMarker(workerId);
+    } else {
+      harness.advanceTime(10_000);
+      assertThat(harness.getStatus(jobId).reason().message()).contains(workerId + " is down");
+    }
+    assertThat(harness.assignments).hasSize(restart ? 2 : 1);
+  }
+
+  @Test
+  void listsAgainWithMinRecordsIfOneOfTwoDownWorkersRestarts() {
+    long jobId = startListing(Content.PARTS, 10);
+    List<String> workerIds = listIdleWorkerIds(jobId);
+    workerIds.forEach(id -> harness.workers.get(id).state = LeaderHarness.ProcessState.KILLED);
+    harness.advanceTime(60_000);
+    returnJob(jobId);
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    harness.startWorker(workerIds.getFirst());
+    createMarker(workerIds.getFirst());
+    assertThat(harness.getWorkerStates()).containsOnlyOnce("DOWN");
+    assertThat(harness.assignments).hasSize(2);
+  }
+
+  private long startListing(Content content, long minRecords) {
+    var marker = new WorkerMarker(content, 0, WAIT_TIMEOUT_MILLIS);
+    harness.workers.values().forEach(worker -> worker.markerReply = marker);
+    JobSpec spec =
+        JobSpec.builder("test", "worker:///input")
+            .minRecords(minRecords)
+            .waitForInput(Duration.ofSeconds(10))
+            .build();
+    harness.leader.submitJob(
+        new SubmitRequest("id", spec, null), reason -> assertThat(reason).isNull());
+    createMarker("a", "b", "c");
+    return harness.catalog.findJobByRequestId("id").id();
+  }
+
+  private List<String> listIdleWorkerIds(long jobId) {
+    var host = harness.getDriverHost(jobId);
+    return Stream.of("a", "b", "c").filter(id -> !host.equals(harness.workers.get(id))).toList();
+  }
+
+  @ParameterizedTest
   @CsvSource({"/input, true", "worker:///input, true", "/input, false"})
   void waitsBeyondTheDeadlineWhileAllWorkersAreDown(String input, boolean restart) {
     harness.workers.values().forEach(worker -> worker.state = LeaderHarness.ProcessState.KILLED);
@@ -472,6 +536,24 @@ class InputMonitorTest {
     harness.workers.values().forEach(worker -> worker.markerDelayMillis = 15_000);
     long jobId = submitJobWithoutTimeout("s3://bucket/*.csv");
     harness.advanceTimeWithReplies(45_000);
+
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.REFUSED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A second slow listing follows the one that ran across the deadline",
+      withExceptions = AssertionError.class)
+  void refusesWithinOneCheckOfTheDeadlineDespiteSlowListings() {
+    long jobId = submitJobWithoutTimeout("s3://bucket/*.csv");
+    createMarker("a", "b", "c");
+    harness.advanceTime(60_000);
+    returnJob(jobId);
+    if (harness.catalog.findJob(jobId).events().stream()
+        .noneMatch(event -> event.type().equals(ErrorCode.INPUT_NOT_READY.name()))) {
+      throw new IllegalStateException("The listing did not return the job");
+    }
+    harness.advanceTime(30_000);
 
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.REFUSED);
   }
