@@ -206,3 +206,4 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | tester of bug 285 | A restored backup of 2.0.0 knows no directory, so a foreign one is accepted | shown, and open as part of bug 229 | run: accepted and served if it is the worker's first after the restore, and otherwise rejected |
 | review of bug 15 | `raft/probe` has no checksum, so damage can turn into a proven loss | shown in a unit test, and fixed | run: `LogDirectoryTest.ignoresAnAppliedEntryWithAFlippedBit` read a wrong term without the new CRC-32C; the stop itself was only read |
 | review of bug 319 | One-way cuts make three of five coordinators archive their logs | not shown | run: in 45 random schedules, at most two archived before the fix of bug 319. In 46 after it, one did, once |
+| tester of bug 317 | Beside an earlier marker, a job on slow S3 is refused long after its deadline | shown, and open | run by the tester: 70 to 141 s late. Only read: `MarkerChecker.requireParts` releases the job after 2 s, `SourceAccess` repeats a listing without parts on up to 8 workers in sequence, the driver ignores the deadline, and the last check can start one more such series. No fix was tried, because ending a listing early could refuse a complete export. `InputMonitorTest.refusesWithinOneCheckOfTheDeadlineDespiteSlowListings` is expected to fail |
