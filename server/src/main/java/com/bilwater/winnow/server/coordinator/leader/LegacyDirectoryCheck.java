@@ -31,6 +31,9 @@ final class LegacyDirectoryCheck {
     List<BlockFileSample> files = registration.legacyFiles();
     if (files == null
         || catalog.getVersions().isAssigned(registration.catalogVersion())
+        // A recovery can lose a version, but only this catalog has given a directory its upgrade
+        // id.
+        || (registration.upgradeId() != 0 && registration.upgradeId() == catalog.getUpgradeId())
         || files.stream().anyMatch(file -> isOriginalReplica(catalog, file))) {
       return;
     }
@@ -42,10 +45,7 @@ final class LegacyDirectoryCheck {
     }
     boolean secondDirectory = previousId != 0 && previousId != registration.directoryId();
     // A first directory may be of an upgrade that the restore of an earlier release's backup lost.
-    if (secondDirectory
-        && registration.highestJobId() != 0
-        && registration.upgradeId() != 0
-        && registration.upgradeId() != catalog.getUpgradeId()) {
+    if (secondDirectory && registration.highestJobId() != 0 && registration.upgradeId() != 0) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
           "Data directory %s of worker %s is of another upgrade to release 3.0.0 than the catalog, with which the worker has used another directory. Start the worker on its own data, or on an empty directory. If this is its own data, stop the worker and delete the file catalog-id in that directory"

@@ -98,6 +98,20 @@ class LegacyDirectoryCheckTest {
   }
 
   @Test
+  void acceptsADirectoryThatWasCopiedWithoutTimesAfterTheBackup() {
+    long upgradeId = upgradeAndRecoverCatalog();
+    long lostVersion = upgradeId + 1_000;
+    assertThat(cluster.catalog.getVersions().isAssigned(lostVersion)).isFalse();
+    List<BlockFileSample> files = List.of(createSample(DAY_MILLIS, 0));
+
+    assertThat(registerFiles("a", 2, lostVersion, files, upgradeId + 1))
+        .asString()
+        .contains("another upgrade");
+    assertThat(registerFiles("a", 2, lostVersion, files, upgradeId))
+        .isInstanceOf(Message.Ack.class);
+  }
+
+  @Test
   void acceptsADiskThatWasReplacedAfterTheBackup() {
     assertThat(registerWithoutSample(2, upgradeAndRecoverCatalog()))
         .isInstanceOf(Message.Ack.class);
@@ -160,17 +174,17 @@ class LegacyDirectoryCheckTest {
       long timeOffsetMillis,
       long extraBytes,
       long catalogVersion) {
-    BlockInfo block = cluster.catalog.getResult(jobId).decodeManifest().blocks().getFirst().block();
-    var file =
-        new BlockFileSample(
-            jobId,
-            new BlockInfo(
-                block.blockId(),
-                block.recordCount(),
-                block.byteCount() + extraBytes,
-                block.capped()),
-            cluster.catalog.getJob(jobId).outcome().time().wallMillis() + timeOffsetMillis);
+    BlockFileSample file = createSample(timeOffsetMillis, extraBytes);
     return registerFiles(workerId, directoryId, catalogVersion, List.of(file), 0);
+  }
+
+  private BlockFileSample createSample(long timeOffsetMillis, long extraBytes) {
+    BlockInfo block = cluster.catalog.getResult(jobId).decodeManifest().blocks().getFirst().block();
+    return new BlockFileSample(
+        jobId,
+        new BlockInfo(
+            block.blockId(), block.recordCount(), block.byteCount() + extraBytes, block.capped()),
+        cluster.catalog.getJob(jobId).outcome().time().wallMillis() + timeOffsetMillis);
   }
 
   private Message registerFiles(
