@@ -108,10 +108,17 @@ public sealed interface BlockMessage extends Message {
       implements BlockMessage {}
 
   /**
-   * Sent by a reader that received a corrupt page. The worker verifies its replica; if it is absent
-   * or corrupt, the worker deletes it and answers {@code BLOCK_UNAVAILABLE}.
+   * Makes the worker verify its replica, and answer {@link BlockVerified}. If it is absent or
+   * corrupt, the worker deletes it and answers {@code BLOCK_UNAVAILABLE}.
    */
   record VerifyBlock(long jobId, long blockId) implements BlockMessage {}
+
+  /**
+   * The reply to {@link VerifyBlock}.
+   *
+   * @param checksum covers all pages, so it is equal for the replicas of one block
+   */
+  record BlockVerified(long checksum) implements BlockMessage {}
 
   /**
    * Makes the worker cache a broadcast block, which it gets from the first responsive one of {@code

@@ -106,10 +106,9 @@ final class BlockRequestHandler {
             ? new Ack()
             : keptBlocks;
       }
-      case VerifyBlock(long jobId, long blockId) -> {
-        verifier.verifyBlock(store.getBlock(new BlockKey(jobId, blockId)));
-        yield new Ack();
-      }
+      case VerifyBlock(long jobId, long blockId) ->
+          new BlockMessage.BlockVerified(
+              verifier.computeChecksum(store.getBlock(new BlockKey(jobId, blockId))));
       case BlockMessage.VerifyReplicas request ->
           verifier.verifyReplicas(request, VERIFICATION_DURATION);
       case RelayBlock request -> {

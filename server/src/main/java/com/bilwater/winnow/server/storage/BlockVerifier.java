@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,16 +62,29 @@ final class BlockVerifier implements AutoCloseable {
 
   /** Throws {@link MissingBlockException}, and deletes the block, if it is corrupt. */
   void verifyBlock(StoredBlock block) throws IOException {
+    verifyBlock(block, (_, _) -> {});
+  }
+
+  private void verifyBlock(StoredBlock block, PageStreams.PageConsumer consumer)
+      throws IOException {
     try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
       store.readBlock(
           block,
           (file, trailer) -> {
             BodyReader pages = new FileRangeReader(file, 0, trailer.getPageBytes());
-            PageStreams.verifyPages(block.getKey(), 0, pages, buffer.segment());
+            PageStreams.transferPages(block.getKey(), 0, pages, buffer.segment(), consumer);
             return trailer;
           });
     }
     block.markVerified();
+  }
+
+  /** Verifies {@code block} like {@link #verifyBlock}, and returns a checksum of all its pages. */
+  long computeChecksum(StoredBlock block) throws IOException {
+    // Each page contains its own CRC32C, so an independent checksum needs another polynomial.
+    CRC32 checksum = new CRC32();
+    verifyBlock(block, (_, pages) -> checksum.update(pages.asByteBuffer()));
+    return checksum.getValue();
   }
 
   /** Verifies at least one replica, and starts no further one after {@code duration}. */

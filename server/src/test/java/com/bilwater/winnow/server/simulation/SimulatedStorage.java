@@ -81,7 +81,10 @@ final class SimulatedStorage {
       }
       case BlockMessage.VerifyBlock verify -> {
         SimulatedBlock block = cluster.getJob(verify.jobId()).blocks.get(verify.blockId());
-        onReply.accept(verifyReplica(block) ? new Message.Ack() : createUnavailableFailure(block));
+        onReply.accept(
+            verifyReplica(block)
+                ? new BlockMessage.BlockVerified(0)
+                : createUnavailableFailure(block));
       }
       case BlockMessage.VerifyReplicas verify -> onReply.accept(verifyReplicas(verify));
       default -> throw new AssertionError("The model does not handle " + request);

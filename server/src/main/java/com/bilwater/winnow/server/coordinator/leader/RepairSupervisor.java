@@ -397,14 +397,15 @@ final class RepairSupervisor {
       endRepair(lease.jobId(), state);
       return;
     }
+    Reason loss = describeLoss(outcome);
     appender.appendRecord(
         new CatalogRecord.FinishRepair(
             lease,
             outcome.blocks().equals(manifest.blocks()) ? null : outcome.blocks(),
-            unavailableBlock == null ? null : describeLoss(unavailableBlock),
+            loss,
             true),
         rejection -> {
-          if (rejection == null && unavailableBlock == null) {
+          if (rejection == null && loss == null) {
             state.otherHolderIds.clear();
           }
           if (rejection == null) {
@@ -425,7 +426,18 @@ final class RepairSupervisor {
   }
 
   /** A manifest omits a holder after a read error, so a silent worker may have any block. */
-  private static Reason describeLoss(ResultManifest.Replicas block) {
+  private static @Nullable Reason describeLoss(ResultRepair.Outcome outcome) {
+    ResultRepair.Conflict conflict = outcome.conflict();
+    if (conflict != null) {
+      return new Reason(
+          ErrorCode.RESULT_LOST,
+          "The contents of result block %x differ between the groups of workers %s, so some run on the data directory of another catalog; check their mounts, and restart those on their own data or on an empty directory"
+              .formatted(conflict.blockId(), conflict.workerIdGroups()));
+    }
+    ResultManifest.Replicas block = outcome.unavailableBlock();
+    if (block == null) {
+      return null;
+    }
     return new Reason(
         ErrorCode.RESULT_LOST,
         block.workerIds().isEmpty()

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The possible holders list their replicas first. A block whose holders differ from the manifest
  * or are too few then has its replicas read and verified, the missing ones copied, and only after
  * that the surplus ones deleted. A worker that fails a request takes no further part.
+ *
+ * <p>Intact replicas differ if a worker runs on the directory of another catalog from before
+ * release 3.0.0. Even a majority may be foreign, so none of them is listed, copied or deleted.
  */
 final class ResultRepair {
   private static final int MAX_CONCURRENT_BLOCKS = 8;
@@ -63,16 +67,21 @@ final class ResultRepair {
    *     holders that did not answer
    * @param unavailableBlock a block that no worker confirmed, if possible one without any holder.
    *     Its holders include those that cannot read it
+   * @param conflict a block whose intact replicas differ. It has no holder in {@code blocks}
    * @param damagedReplicaCount the replicas of the previous manifest that were absent or corrupt
    * @param drainingProcesses the draining workers that answered every request, and have no
-   *     unreadable file of an unavailable block
+   *     unreadable file of an unavailable block, and no replica that differs from another
    */
   record Outcome(
       List<Replicas> blocks,
       @Nullable Replicas unavailableBlock,
+      @Nullable Conflict conflict,
       long verifiedReplicaCount,
       long damagedReplicaCount,
       Set<WorkerProcess> drainingProcesses) {}
+
+  /** The holders of a block, grouped by the contents of their replicas. */
+  record Conflict(long blockId, List<List<String>> workerIdGroups) {}
 
   /** A worker process that was asked for its replicas. */
   private static final class Holder {
@@ -90,6 +99,7 @@ final class ResultRepair {
     boolean failed;
     boolean rejectingCopies;
     boolean lastReplicaUnreadable;
+    boolean conflicting;
 
     Holder(WorkerInfo info) {
       this.info = info;
@@ -108,6 +118,7 @@ final class ResultRepair {
   private final Map<String, Holder> holdersById = new LinkedHashMap<>();
   private final List<Replicas> repairedBlocks;
   private @Nullable Replicas unavailableBlock;
+  private @Nullable Conflict conflict;
   private int nextBlockIndex;
   private int activeBlockCount;
   private long activeByteCount;
@@ -180,6 +191,7 @@ final class ResultRepair {
           new Outcome(
               repairedBlocks,
               unavailableBlock,
+              conflict,
               verifiedReplicaCount,
               damagedReplicaCount,
               drainingProcesses));
@@ -246,7 +258,7 @@ final class ResultRepair {
       finishRepair(
           holdersById.values().stream()
               .filter(holder -> isAnswering(holder) && targets.isDraining(holder.info.id()))
-              .filter(holder -> !holder.lastReplicaUnreadable)
+              .filter(holder -> !holder.lastReplicaUnreadable && !holder.conflicting)
               .map(holder -> new WorkerProcess(holder.info.id(), holder.info.incarnation()))
               .collect(Collectors.toSet()));
     }
@@ -324,6 +336,7 @@ final class ResultRepair {
     private final BlockInfo block;
     private final List<String> previousIds;
     private final Set<Holder> verifiedHolders = new HashSet<>();
+    private final Map<String, Long> checksumsByWorkerId = new TreeMap<>();
     private final Set<Holder> suspectHolders = new HashSet<>();
     private final List<Holder> keptHolders = new ArrayList<>();
     private final List<Holder> deletedHolders = new ArrayList<>();
@@ -406,11 +419,15 @@ final class ResultRepair {
         return;
       }
       for (Holder holder : sources) {
-        if (!verifiedHolders.contains(holder)
-            && (mode == Mode.AUDIT || isRetaining(holder) || suspectHolders.contains(holder))) {
+        if (!verifiedHolders.contains(holder) && requiresVerification(holder, sources.size())) {
           verifyReplica(holder);
           return;
         }
+      }
+      if (Set.copyOf(checksumsByWorkerId.values()).size() > 1) {
+        recordConflict(sources);
+        finishBlock(List.of());
+        return;
       }
       for (Holder holder : sources) {
         if (isRetaining(holder) && canKeep(holder.info)) {
@@ -447,13 +464,37 @@ final class ResultRepair {
       finishBlock(listFinalHolderIds(sources));
     }
 
+    private boolean requiresVerification(Holder holder, int sourceCount) {
+      if (mode == Mode.AUDIT || isRetaining(holder) || suspectHolders.contains(holder)) {
+        return true;
+      }
+      // Other holders may be slow. They are read only after a possible conflict, or if a drain
+      // would otherwise copy a replica without any comparison.
+      return sourceCount > 1
+          && (previousIds.isEmpty()
+              || (targets.isDraining(holder.info.id()) && checksumsByWorkerId.size() < 2));
+    }
+
+    private void recordConflict(List<Holder> sources) {
+      sources.forEach(holder -> holder.conflicting = true);
+      Map<Long, List<String>> workerIdsByChecksum = new LinkedHashMap<>();
+      checksumsByWorkerId.forEach(
+          (workerId, checksum) ->
+              workerIdsByChecksum.computeIfAbsent(checksum, _ -> new ArrayList<>()).add(workerId));
+      // Repeated repairs report the same block, whatever the order of the replies.
+      if (conflict == null || block.blockId() < conflict.blockId()) {
+        conflict = new Conflict(block.blockId(), List.copyOf(workerIdsByChecksum.values()));
+      }
+    }
+
     private void verifyReplica(Holder holder) {
       callHolder(
           holder,
           new BlockMessage.VerifyBlock(lease.jobId(), block.blockId()),
           reply -> {
             verifiedHolders.add(holder);
-            if (reply instanceof Message.Ack) {
+            if (reply instanceof BlockMessage.BlockVerified(long checksum)) {
+              checksumsByWorkerId.put(holder.info.id(), checksum);
               verifiedReplicaCount++;
             } else if (reply instanceof Message.Failure(Reason reason)
                 && reason.code() == ErrorCode.BLOCK_UNAVAILABLE) {

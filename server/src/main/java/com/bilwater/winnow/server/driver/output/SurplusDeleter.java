@@ -2,7 +2,6 @@ package com.bilwater.winnow.server.driver.output;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import java.util.Iterator;
 import java.util.List;
@@ -67,7 +66,7 @@ final class SurplusDeleter {
         new BlockMessage.VerifyBlock(context.lease.jobId(), block.getId()),
         VERIFICATION_TIMEOUT_MILLIS,
         reply -> {
-          if (reply instanceof Message.Ack) {
+          if (reply instanceof BlockMessage.BlockVerified) {
             verifyReplicas(block, replicas, onResult);
             return;
           }

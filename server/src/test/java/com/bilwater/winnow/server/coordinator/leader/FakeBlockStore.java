@@ -26,6 +26,9 @@ final class FakeBlockStore {
 
   final Map<Long, BlockInfo> unreadableByJobId = new TreeMap<>();
 
+  /** Differs from 0 if the blocks are those of another catalog with equal ids and sizes. */
+  long checksum;
+
   Message handleRequest(BlockMessage request, Function<String, FakeBlockStore> storesByAddress) {
     return switch (request) {
       case BlockMessage.ListBlocks(JobLease lease) ->
@@ -40,7 +43,7 @@ final class FakeBlockStore {
       case BlockMessage.VerifyBlock verify ->
           readBlock(verify.jobId()) == null
               ? new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, "absent"))
-              : new Message.Ack();
+              : new BlockMessage.BlockVerified(checksum);
       case BlockMessage.VerifyReplicas _ -> new BlockMessage.ReplicasVerified(0, 0, 0, 0);
       case BlockMessage.StoreBlock store -> {
         long jobId = store.lease().jobId();

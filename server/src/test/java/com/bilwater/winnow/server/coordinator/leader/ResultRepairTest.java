@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultRepairTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
@@ -402,6 +403,74 @@ class ResultRepairTest {
     getStore("d").blocksByJobId.put(laterId, getStore("a").blocksByJobId.get(jobId));
     cluster.advanceTime(100);
     assertEquals("DRAINING", cluster.getWorkerStates().getLast());
+  }
+
+  @Test
+  void checkReportsDifferentReplicasUntilTheForeignOneIsGone() throws IOException {
+    getStore("a").checksum = 1;
+    cluster.leader.getAudit().startCheck();
+    cluster.advanceTime(100);
+    assertEquals(
+        List.of(Long.toString(jobId)), cluster.leader.getAudit().getProgress().lostJobIds());
+    assertConflict("[[a], [b, c]]", "a", "b", "c");
+
+    cluster.failOver();
+    cluster.advanceTime(60_000);
+    assertConflict("[[a], [b, c]]", "a", "b", "c");
+
+    getStore("a").checksum = 0;
+    getStore("a").blocksByJobId.clear();
+    cluster.startWorker("a");
+    cluster.advanceTime(2_000);
+    assertNull(cluster.getStatus(jobId).reason());
+    assertReplicaCount(3);
+  }
+
+  @Test
+  void copiesNoReplicaThatAnotherHolderContradicts() {
+    getStore("a").checksum = 1;
+    killWorkers("b");
+
+    assertConflict("[[a], [c]]", "a", "b", "c");
+  }
+
+  @Test
+  void drainWaitsIfTheRemainingReplicaDiffers() {
+    getStore("a").checksum = 1;
+    cluster.commitRecord(
+        new CatalogRecord.SetWorkerMode(List.of("b", "c"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(60_000);
+
+    assertConflict("[[a], [b, c]]", "a", "b", "c");
+    assertEquals(List.of("UP", "DRAINING", "DRAINING", "UP"), cluster.getWorkerStates());
+  }
+
+  @Test
+  void keepsAReturningReplicaThatDiffersFromAllListedOnes() {
+    killWorkers("a");
+    List.of("b", "c", "d").forEach(workerId -> getStore(workerId).checksum = 1);
+    cluster.startWorker("a");
+    cluster.advanceTime(60_000);
+
+    assertConflict("[[a], [b, c, d]]", "a", "b", "c", "d");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The catalog has no checksum of a block, so only another replica can contradict one",
+      withExceptions = AssertionError.class)
+  void copiesNoForeignReplicaWhileAllOtherHoldersAreDown() {
+    getStore("a").checksum = 1;
+    killWorkers("b", "c");
+
+    assertFalse(getStore("d").hasIntactReplica(jobId));
+  }
+
+  private void assertConflict(String expectedGroups, String... expectedHolderIds) {
+    assertEquals(List.of(expectedHolderIds), listIntactHolders());
+    assertEquals(List.of(), cluster.catalog.getResult(jobId).holderIds());
+    String message = cluster.getStatus(jobId).reason().message();
+    assertTrue(message.contains(expectedGroups), message);
   }
 
   private void killWorkers(String... workerIds) {
