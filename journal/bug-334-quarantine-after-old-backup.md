@@ -9,4 +9,4 @@
 **Why it is open.** A worker gets the same messages from a recovered foreign catalog, and deleting the files then lost results in
 [bug 164](bug-164-upgraded-catalogs.md). `BlockQuarantineTest.deletesANewFileOnlyForTheUpgradedCatalogThatWroteIt` requires that they stay. No change was tried.
 
-**Test.** `BlockQuarantineTest.releasesTheFilesOfAnUpgradeThatARestoreHasLost` is expected to fail. The tester's case was not rerun.
+**Test.** `BlockQuarantineTest.releasesTheFilesOfAnUpgradeThatARestoreHasLost` is expected to fail. The tester's script still shows the bug: 24 files stay in quarantine.
