@@ -29,6 +29,8 @@ pandas.DataFrame({"x": [1.0], "y": [2.0], "région": [7]}).set_index("région").
 # Only `patient` ascends across the row groups.
 visits = {"height": [170, 180, 190] * 4, "patient": range(100, 136, 3), "dose": [0.5] * 12}
 parquet.write_table(table(visits), "small-row-groups.parquet", row_group_size=3)
+for part in range(2):
+    parquet.write_table(table(visits).slice(6 * part, 6), f"short-part-{part}.parquet", row_group_size=3)
 # Each page decompresses to 10 MB, and only `patient` ascends in the sample.
 for name, modulus in [("patient", 1000), ("height", 100)]:
     values = numpy.arange(1_300_000).clip(max=300) * 3 % modulus

@@ -346,6 +346,12 @@ class ParquetInputTest {
   }
 
   @Test
+  void refusesAscendingIdsInShortPartsWithSeveralRowGroups() throws Exception {
+    new MemoryInput(InputShape.POINTS, readResource("short-part-0"), readResource("short-part-1"))
+        .assertRefused(ErrorCode.INPUT_AMBIGUOUS, "column \"patient\"");
+  }
+
+  @Test
   void acceptsAFooterOfExactlyTheMaxSize() throws Exception {
     byte[] bytes = exportQuery("SELECT 1 a, 2 b", "");
     int dataBytes =

@@ -12,6 +12,7 @@ import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,12 +42,20 @@ record ColumnSampler(
     return values.stream().distinct().count() == values.size();
   }
 
-  /** Returns the values of {@code field} if the file is one row group of under ten rows. */
+  /** Returns the values of {@code field} if the file has under ten rows, or else none. */
   List<String> listShortPartValues(int field) {
-    return firstGroup.rowCount() < RoleChecks.MIN_NUMBERED_ROWS
-            && footer.streamRowGroups().limit(2).count() == 1
-        ? readValues(firstGroup, field, (int) firstGroup.rowCount())
-        : List.of();
+    if (firstGroup.rowCount() >= RoleChecks.MIN_NUMBERED_ROWS) {
+      return List.of();
+    }
+    List<String> values = new ArrayList<>();
+    for (var groups = footer.streamRowGroups().iterator(); groups.hasNext(); ) {
+      ParquetFooter.RowGroupMetadata group = groups.next();
+      if (group.firstRow() + group.rowCount() >= RoleChecks.MIN_NUMBERED_ROWS) {
+        return List.of();
+      }
+      values.addAll(readValues(group, field, (int) group.rowCount()));
+    }
+    return values;
   }
 
   /**
