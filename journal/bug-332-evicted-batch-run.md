@@ -10,4 +10,4 @@
 
 **Tests.** `BatchStatusTest.cancellationStopsARunWhoseIdWasEvicted` failed first. The tester's script exits with 0.
 
-**Cost.** None. A cancellation is forgotten once 32 later runs have declared the batch again.
+**Cost.** None. The opposite order remained as bug 341.

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class BatchTable {
   /** Bounds each list of names in an entry; the counts of a larger batch saturate. */
   public static final int MAX_NAME_COUNT = 10_000;
 
+  /** Bounds each of an entry's cancelled runs, other runs and cancellations. */
   private static final int MAX_RUN_COUNT = 32;
 
   private final Map<String, BatchEntry> entriesById = new TreeMap<>();
@@ -54,16 +56,19 @@ public final class BatchTable {
             .filter(name -> !retainedNames.contains(name))
             .map(BatchTable::hashName)
             .collect(Collectors.toSet());
-    int droppedRunCount = entry.runIds().size() == MAX_RUN_COUNT ? 1 : 0;
+    List<String> runIds = new ArrayList<>(entry.runIds());
+    if (countUncancelledRuns(entry) == MAX_RUN_COUNT) {
+      runIds.remove(entry.cancelledRunCount());
+    }
+    runIds.add(run.runId());
     putEntry(
         new BatchEntry(
             entry.id(),
             time,
             addNames(entry.unsubmittedNames(), absentNames),
             removeNames(entry.removedNames(), absentNames::contains),
-            Stream.concat(entry.runIds().stream().skip(droppedRunCount), Stream.of(run.runId()))
-                .toList(),
-            Math.max(0, entry.cancelledRunCount() - droppedRunCount),
+            List.copyOf(runIds),
+            entry.cancelledRunCount(),
             entry.cancellationIds()));
   }
 
@@ -73,14 +78,16 @@ public final class BatchTable {
     if (entry.cancellationIds().contains(cancellationId)) {
       return false;
     }
+    List<String> runIds =
+        entry.runIds().stream().skip(Math.max(0, entry.runIds().size() - MAX_RUN_COUNT)).toList();
     putEntry(
         new BatchEntry(
             batchId,
             time,
             entry.unsubmittedNames(),
             entry.removedNames(),
-            entry.runIds(),
-            entry.runIds().size(),
+            runIds,
+            runIds.size(),
             Stream.concat(Stream.of(cancellationId), entry.cancellationIds().stream())
                 .limit(MAX_RUN_COUNT)
                 .toList()));
@@ -107,11 +114,16 @@ public final class BatchTable {
             removeNames(entry.removedNames(), name::equals)));
   }
 
-  /** A run that a full list lacks was evicted, so it precedes all listed ones. */
+  /** An unknown run is cancelled if only a cancelled one can have been evicted. */
   private static boolean isRunCancelled(BatchEntry entry, String runId) {
     int index = entry.runIds().indexOf(runId);
-    return (index >= 0 || entry.runIds().size() == MAX_RUN_COUNT)
-        && Math.max(index, 0) < entry.cancelledRunCount();
+    return index >= 0
+        ? index < entry.cancelledRunCount()
+        : entry.cancelledRunCount() == MAX_RUN_COUNT && countUncancelledRuns(entry) < MAX_RUN_COUNT;
+  }
+
+  private static int countUncancelledRuns(BatchEntry entry) {
+    return entry.runIds().size() - entry.cancelledRunCount();
   }
 
   /** Records that {@code job} no longer belongs to its batch, if it had one. */

@@ -172,6 +172,17 @@ class BatchStatusTest {
   }
 
   @Test
+  void laterRunsEvictNoCancelledRun() {
+    startRun("night", "cancelled", "x");
+    cluster.commitRecord(new CatalogRecord.CancelBatch("night", 1));
+    IntStream.range(0, 40).forEach(run -> startRun("night", "run" + run, "x"));
+    assertThat(cluster.catalog.getBatches().findEntry("night").runIds()).doesNotContain("run0");
+
+    assertThat(submitJob("night", "cancelled", "x")).returns(ErrorCode.CANCELLED, Reason::code);
+    assertThat(submitJob("night", "run0", "x")).isNull();
+  }
+
+  @Test
   void cancellationStopsTheRunsThatHaveStartedAndNoLaterOne() throws IOException {
     startRun("night", "first", "x", "y");
     startRun("night", "second", "x", "y");
