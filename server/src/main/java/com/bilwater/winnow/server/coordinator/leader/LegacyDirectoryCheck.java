@@ -33,8 +33,7 @@ final class LegacyDirectoryCheck {
         || catalog.getVersions().isAssigned(registration.catalogVersion())
         // A recovery can lose a version, but only this catalog has given a directory its upgrade
         // id.
-        || (registration.upgradeId() != 0 && registration.upgradeId() == catalog.getUpgradeId())
-        || files.stream().anyMatch(file -> isOriginalReplica(catalog, file))) {
+        || (registration.upgradeId() != 0 && registration.upgradeId() == catalog.getUpgradeId())) {
       return;
     }
     WorkerEntry previous = catalog.getWorkers().findWorker(registration.worker().id());
@@ -50,6 +49,9 @@ final class LegacyDirectoryCheck {
           ErrorCode.CLUSTER_UNAVAILABLE,
           "Data directory %s of worker %s is of another upgrade to release 3.0.0 than the catalog, with which the worker has used another directory. Start the worker on its own data, or on an empty directory. If this is its own data, stop the worker and delete the file catalog-id in that directory"
               .formatted(registration.dataDirectory(), registration.worker().id()));
+    }
+    if (files.stream().anyMatch(file -> isOriginalReplica(catalog, file))) {
+      return;
     }
     Optional<String> conflict =
         secondDirectory && !files.isEmpty()

@@ -112,6 +112,15 @@ class LegacyDirectoryCheckTest {
   }
 
   @Test
+  void rejectsASecondDirectoryOfAnotherUpgradeWhoseJobRanAtTheSameTime() {
+    long upgradeId = upgradeAndRecoverCatalog();
+
+    assertThat(registerFiles("a", 2, upgradeId + 1_000, List.of(createSample(0, 0)), upgradeId + 1))
+        .asString()
+        .contains("another upgrade");
+  }
+
+  @Test
   void acceptsADiskThatWasReplacedAfterTheBackup() {
     assertThat(registerWithoutSample(2, upgradeAndRecoverCatalog()))
         .isInstanceOf(Message.Ack.class);
