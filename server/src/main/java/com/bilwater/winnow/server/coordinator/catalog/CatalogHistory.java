@@ -77,7 +77,7 @@ public record CatalogHistory(
   }
 
   /** Returns a membership or catalog version above those that lost entries may have assigned. */
-  public long getMinVersion() {
+  long getMinVersion() {
     return resumedMillis * VERSIONS_PER_MILLI;
   }
 

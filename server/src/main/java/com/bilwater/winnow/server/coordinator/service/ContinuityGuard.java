@@ -141,7 +141,7 @@ final class ContinuityGuard {
 
   /**
    * Returns whether a possible rollback is so recent at {@code wallMillis} that a running worker
-   * may still show a loss. A restarted catalog without workers may have lost their registrations.
+   * may still show a loss. A catalog without workers may have lost their registrations.
    */
   boolean isAwaitingWorkers(long wallMillis) {
     CatalogHistory history = catalog.getHistory();
@@ -149,9 +149,7 @@ final class ContinuityGuard {
         || isLossDetected()) {
       return false;
     }
-    boolean restarted = history.getMinVersion() > catalog.getVersions().firstVersion();
-    return !getPendingWorkerIds().isEmpty()
-        || (restarted && catalog.getWorkers().getEntries().isEmpty());
+    return !getPendingWorkerIds().isEmpty() || catalog.getWorkers().getEntries().isEmpty();
   }
 
   /** Returns the known workers that have not registered since the latest possible rollback. */

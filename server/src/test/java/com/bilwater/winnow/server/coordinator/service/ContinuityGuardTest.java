@@ -37,6 +37,18 @@ class ContinuityGuardTest {
   }
 
   @Test
+  void newCatalogAwaitsItsFirstWorker() {
+    resumeCatalog(1, 0);
+    ContinuityGuard guard = createGuard(1, 0);
+    long startMillis = catalog.getHistory().resumedMillis();
+
+    assertThat(guard.isAwaitingWorkers(startMillis)).isTrue();
+    assertThat(
+            guard.isAwaitingWorkers(startMillis + ContinuityGuard.REGISTRATION_TIMEOUT.toMillis()))
+        .isFalse();
+  }
+
+  @Test
   void forgetsALossThatAWorkerShowsAgainWhileItsRecoveryCommits() {
     resumeCatalog(1, 0);
     ContinuityGuard guard = createGuard(1, 0);
@@ -113,11 +125,13 @@ class ContinuityGuardTest {
   @Test
   void awaitsEveryKnownWorkerAfterARestartUntilTheTimeout() {
     resumeCatalog(1, 0);
-    assertThat(createGuard(1, 0).isAwaitingWorkers(1_000)).isFalse();
+    ContinuityGuard firstGuard = createGuard(1, 0);
+    assertThat(firstGuard.isAwaitingWorkers(1_000)).isTrue();
     var first = CoordinatorFixtures.createRegistration("a", 1, "a:1");
     var second = CoordinatorFixtures.createRegistration("b", 1, "b:1");
     catalog.applyRecord(
         new CatalogRecord.AddWorkers(List.of(first, second)), new LogTime(1_000, 1_000));
+    assertThat(firstGuard.isAwaitingWorkers(1_000)).isFalse();
     resumeCatalog(2, 0);
     ContinuityGuard guard = createGuard(2, 0);
 
