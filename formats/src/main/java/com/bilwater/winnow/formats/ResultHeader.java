@@ -7,7 +7,6 @@ import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.text.ResultText;
-import com.bilwater.winnow.formats.text.TextDialect;
 import com.bilwater.winnow.formats.text.TextFile;
 import com.bilwater.winnow.formats.text.TextLayout;
 import java.util.List;
@@ -22,14 +21,12 @@ import org.jspecify.annotations.Nullable;
 public record ResultHeader(List<String> names, @Nullable TextLayout text, FileSignature signature) {
   static ResultHeader readHeader(TextFile textFile, boolean hasStrings) {
     OpenFile file = textFile.file();
-    if (file.signature() == FileSignature.PARQUET) {
-      return new ResultHeader(new ParquetReader(file).readColumnNames(), null, file.signature());
-    }
-    TextDialect dialect = ResultText.detectDialect(textFile, hasStrings);
-    return new ResultHeader(
-        ResultText.readNames(textFile, dialect),
-        ResultText.createLayout(textFile, dialect, hasStrings),
-        file.signature());
+    return file.signature() == FileSignature.PARQUET
+        ? new ResultHeader(new ParquetReader(file).readColumnNames(), null, file.signature())
+        : new ResultHeader(
+            ResultText.readNames(textFile),
+            ResultText.createLayout(textFile, hasStrings),
+            file.signature());
   }
 
   /** Returns the layout that reads the 0-based {@code fieldIndexes} as {@code columns}. */

@@ -2,6 +2,7 @@ package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.util.ArrayList;
@@ -25,7 +26,21 @@ record CenterTable(
   /** Throws {@link InvalidResultException} unless the columns are those of {@code inputSchema}. */
   static CenterTable readTable(
       InputStore store, String location, InputSchema inputSchema, boolean requiresDistances) {
-    ResultFile file = new ResultFile(store, location, ColumnType.FLOAT64);
+    try {
+      return readTable(
+          new ResultFile(store, location, ColumnType.FLOAT64), inputSchema, requiresDistances);
+    } catch (InvalidResultException | WinnowException failure) {
+      // A spreadsheet may have saved the table in another dialect.
+      try {
+        return readTable(ResultFile.detectDialect(store, location), inputSchema, requiresDistances);
+      } catch (InvalidResultException | WinnowException _) {
+        throw failure;
+      }
+    }
+  }
+
+  private static CenterTable readTable(
+      ResultFile file, InputSchema inputSchema, boolean requiresDistances) {
     int columnCount = file.getNames().size();
     int dimensionCount = inputSchema.getCoordinateCount();
     List<String> names = new ArrayList<>(List.of("center"));

@@ -5,11 +5,14 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.ResultHeader;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** A result table, whose columns are selected by index. */
 final class ResultFile {
@@ -19,14 +22,48 @@ final class ResultFile {
   private final ResultHeader header;
 
   ResultFile(InputStore store, String location, ColumnType idType) {
+    this(
+        store,
+        location,
+        (reader, files) ->
+            reader.inspectResult(
+                files.stream()
+                    .max(Comparator.comparingLong(InputFile::sizeBytes))
+                    .orElseThrow(() -> new InvalidResultException(location + " has no file")),
+                idType == ColumnType.STRING));
+  }
+
+  private ResultFile(
+      InputStore store,
+      String location,
+      BiFunction<InputReader, List<InputFile>, ResultHeader> inspector) {
     this.location = location;
     reader = new InputReader(store).withResultChecks();
     files = store.listFiles(location);
-    InputFile largestFile =
-        files.stream()
-            .max(Comparator.comparingLong(InputFile::sizeBytes))
-            .orElseThrow(() -> new InvalidResultException(location + " has no file"));
-    header = reader.inspectResult(largestFile, idType == ColumnType.STRING);
+    header = inspector.apply(reader, files);
+  }
+
+  /** Opens a numeric table in the dialect that an input with its content would get. */
+  static ResultFile detectDialect(InputStore store, String location) {
+    return new ResultFile(
+        store,
+        location,
+        (reader, files) -> {
+          int columnCount = detectLayout(reader, files, 1).selection().fieldNames().size();
+          InputLayout layout = detectLayout(reader, files, columnCount);
+          return new ResultHeader(
+              layout.selection().fieldNames(), layout.text(), layout.signature());
+        });
+  }
+
+  private static InputLayout detectLayout(
+      InputReader reader, List<InputFile> files, int columnCount) {
+    List<String> columns =
+        IntStream.rangeClosed(1, columnCount).mapToObj(Integer::toString).toList();
+    return reader.inspectInput(
+        files,
+        InputShape.POINTS,
+        InputOptions.builder().header(true).metric("euclidean").columns(columns).build());
   }
 
   List<String> getNames() {

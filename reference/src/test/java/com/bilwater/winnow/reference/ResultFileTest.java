@@ -119,6 +119,8 @@ class ResultFileTest {
       strings = {
         "center;x;point_count\r\n0;5;9\r\n1;6,5;9\r\n",
         "\"center\";\"x\";\"point_count\"\n0;5;9\n1;6.5;9\n",
+        "center,x,point_count\n0,5,9\n1,\"6,5\",9\n",
+        "sep=;\ncenter;x;point_count\n0;5;9\n1;6,5;9\n",
         "center\tx\tpoint_count\n0\t5\t9\n1\t6.5\t9\n"
       })
   void readsCentersThatASpreadsheetSaved(String text) throws IOException {
