@@ -108,6 +108,14 @@ final class OmissionTracker {
       if (peerState.isAwaiting(local.memberIndex(), state)) {
         acknowledgeOmission(Objects.requireNonNull(peerState.pending()), local.lastEntry());
       }
+      // A new disk repeats the acknowledgements of its predecessor before it receives any entry.
+      Omission recorded = peerState.latestRecorded();
+      if (recorded != null
+          && recorded.memberIndex() == local.memberIndex()
+          && peerState.acknowledgedIds().contains(recorded.id())
+          && !state.acknowledgedIds().contains(recorded.id())) {
+        storeAcknowledgement(state.pending(), recorded.id());
+      }
       // A holder behind a cut link is acknowledged before the others send this member new entries.
       for (MemberReport.Summary holder : peer.peers()) {
         Omission omission = holder.omissions().pending();

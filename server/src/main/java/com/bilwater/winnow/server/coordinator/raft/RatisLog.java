@@ -146,12 +146,15 @@ public final class RatisLog implements ReplicatedLog {
     }
     directoryWatcher = guard.startWatcher(DIRECTORY_CHECK_INTERVAL, this::reportFailure);
     monitor.start();
+    // A new process applies nothing beyond its snapshot until it has a leader.
+    LogPosition storedAppliedEntry = directory.readAppliedEntry();
     diskMonitor =
         new DiskMonitor(
             configuration.directory(),
             () -> {
-              directory.writeProbeFile(
-                  LogPosition.fromEntry(ratisStateMachine.getLastAppliedTermIndex()));
+              LogPosition appliedEntry =
+                  LogPosition.fromEntry(ratisStateMachine.getLastAppliedTermIndex());
+              directory.writeProbeFile(Collections.max(List.of(storedAppliedEntry, appliedEntry)));
               if (loss == SupersededLog.Loss.POSSIBLE) {
                 SupersededLog.reassessArchives(configuration, monitor.getReplies());
               }

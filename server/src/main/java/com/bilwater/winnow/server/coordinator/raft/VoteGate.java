@@ -142,6 +142,8 @@ final class VoteGate {
           omissions.recordOmission(local, peers);
         }
         hasFloor = true;
+      } else if (relayed.isEmpty() && abandonsEntryFloor(local.lastEntry(), latestEntry)) {
+        omissions.recordOmission(local, peers);
       }
       // Every sufficient set gives a valid floor, so the lowest is kept. An earlier one may name an
       // entry that was never flushed, and later ones would recede while the leader appends.
@@ -156,6 +158,16 @@ final class VoteGate {
           termFloor,
           local.lastEntry());
     }
+  }
+
+  /**
+   * Returns whether this member stops waiting for an entry that only a missing peer may have. An
+   * empty member leaves the omission to the others, because they may still need that peer.
+   */
+  private boolean abandonsEntryFloor(LogPosition localEntry, LogPosition latestPeerEntry) {
+    return !localEntry.equals(LogPosition.EMPTY)
+        && localEntry.compareTo(entryFloor) < 0
+        && latestPeerEntry.compareTo(entryFloor) < 0;
   }
 
   /**

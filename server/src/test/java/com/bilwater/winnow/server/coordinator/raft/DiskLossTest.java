@@ -422,6 +422,27 @@ class DiskLossTest {
     }
   }
 
+  @Test
+  void keepsTheStoredAppliedEntryWhileARestartedMemberHasAppliedNothing() throws Exception {
+    try (var cluster = startCluster(1_000)) {
+      var logDirectory =
+          new LogDirectory(new RaftConfiguration(0, 3, cluster.getDirectory(0), 1_000));
+      RaftCluster.waitUntil(
+          "member 0 has stored its applied entry",
+          () -> logDirectory.readAppliedEntry().index() >= 20);
+      cluster.stopMembers(0, 1, 2);
+      LogPosition appliedEntry = logDirectory.readAppliedEntry();
+      cluster.startMembers(0);
+      var probeFile =
+          cluster.getDirectory(0).resolve(RatisLog.GROUP_ID.getUuid() + "/probe").toFile();
+      assertThat(probeFile.setLastModified(0)).isTrue();
+
+      RaftCluster.waitUntil("the probe file is rewritten", () -> probeFile.lastModified() > 0);
+
+      assertThat(logDirectory.readAppliedEntry()).isGreaterThanOrEqualTo(appliedEntry);
+    }
+  }
+
   private static void restartWithoutCommitsOfMember2(RaftCluster cluster, boolean commitStored)
       throws Exception {
     cluster.commitValues(0, 20);

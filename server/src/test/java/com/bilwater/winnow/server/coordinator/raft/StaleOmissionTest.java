@@ -40,6 +40,39 @@ class StaleOmissionTest {
   }
 
   @Test
+  void reportsNoLossIfAnEarlierDiskAcknowledgedTheOmission() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      cluster.stopMembers(0, 1, 2, 3, 4);
+      cluster.startMembers(0, 1, 2, 3);
+      waitForOmission(cluster, 0, 1, 2, 3);
+      cluster.stopMembers(3);
+      cluster.startMembers(4);
+      RaftCluster.waitUntil(
+          "the running members have the acknowledgement",
+          () ->
+              IntStream.range(0, 3)
+                  .allMatch(
+                      index -> cluster.getReport(index).gate().omissions().pending() == null));
+      cluster.replaceMembers(4);
+      cluster.commitValues(20, 21);
+      cluster.waitForValueCount(21);
+      waitForStoredAppliedEntry(cluster, 4);
+      cluster.stopMembers(4, 0, 1, 2);
+      assertThat(OmissionTracker.readFile(cluster.getDirectory(3)).pending()).isNotNull();
+      cluster.startMembers(3);
+
+      cluster.startMembers(4);
+
+      assertThat(cluster.getReport(4).loss()).isEqualTo(SupersededLog.Loss.NONE);
+      cluster.startMembers(0, 1, 2);
+      cluster.commitValues(21, 22);
+      cluster.waitForValueCount(22);
+    }
+  }
+
+  @Test
   void provesNoLossIfOnlyAStoppedMemberKnewOfAnEarlierOmission() throws Exception {
     try (var cluster = new RaftCluster(directory, 5, 1_000)) {
       restartWithOneStaleOmission(cluster);

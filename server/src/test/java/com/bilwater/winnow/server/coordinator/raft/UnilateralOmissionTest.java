@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Five members disagree about which of them is missing. The {@link IllegalStateException} of {@link
@@ -122,6 +124,86 @@ class UnilateralOmissionTest {
         createChannel(4, (_, request, _) -> holderChannel.handleMessage(request, _ -> report)));
 
     assertThat(directory).isDirectoryContaining("glob:**member-4.superseded-*");
+  }
+
+  @Test
+  void omitsAMemberThatStopsAfterTheOthersTookItsEntryAsTheirFloor() throws IOException {
+    takeFloorsFromMember4(RESTART_ENTRY);
+
+    for (int index = 0; index < 4; index++) {
+      probePeers(index, 0, 1, 2, 3);
+      assertThat(gates[index].allowsCandidate(2, RESTART_ENTRY)).isTrue();
+      assertThat(gates[index].getStatus().omissions().pending()).isNotNull();
+    }
+
+    assertThatThrownBy(() -> probePeers(4, 0, 1, 2, 3))
+        .hasMessageContaining("restarted without the entries");
+  }
+
+  @Test
+  void readmitsAMemberIfOnlyAnEmptyMemberLoweredItsFloor() throws IOException {
+    takeFloorsFromMember4(LogPosition.EMPTY);
+
+    for (int index = 0; index < 4; index++) {
+      probePeers(index, 0, 1, 2, 3);
+      assertThat(gates[index].allowsCandidate(2, RESTART_ENTRY)).isEqualTo(index == 3);
+    }
+
+    assertAllMembersSupportCandidate(UNCOMMITTED_ENTRY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The leader's new entries count as entries that the others lacked",
+      withExceptions = IllegalStateException.class)
+  void keepsAFollowerThatReceivesEntriesBeforeItLearnsOfItsOmission() throws IOException {
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      startMember(index, RESTART_ENTRY);
+    }
+    IntStream.of(0, 1, 4).forEach(index -> probePeers(index, 0, 1, 2, 3, 4));
+    IntStream.range(0, 4).forEach(index -> probePeers(index, 0, 1, 2, 3));
+    assertThat(gates[2].getStatus().omissions().pending()).isNotNull();
+    gates[0].requireNotOmitted(4);
+    Arrays.fill(lastEntries, NEW_LEADER_ENTRY);
+
+    assertAllMembersSupportCandidate(NEW_LEADER_ENTRY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Two members keep the entry of a member without floors as their floor",
+      withExceptions = AssertionError.class)
+  void supportsACandidateIfTheFormerLeaderHasTwoCutLinks() throws IOException {
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      startMember(index, index == 4 ? UNCOMMITTED_ENTRY : RESTART_ENTRY);
+    }
+    for (int round = 0; round < 3; round++) {
+      probePeers(0, 1, 2, 3, 4);
+      probePeers(1, 0, 2, 3, 4);
+      probePeers(4, 0, 1);
+      probePeers(2, 0, 1, 3);
+      probePeers(3, 0, 1, 2);
+    }
+
+    LogPosition candidateEntry =
+        gates[4].getStatus().hasFloor() ? UNCOMMITTED_ENTRY : RESTART_ENTRY;
+    assertThat(gates)
+        .filteredOn(gate -> gate.allowsCandidate(2, candidateEntry))
+        .hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  /** Member 4 reports the most recent log, and then becomes unreachable. */
+  private void takeFloorsFromMember4(LogPosition entryOfMember3) throws IOException {
+    for (int index = 0; index < 3; index++) {
+      startMember(index, RESTART_ENTRY);
+    }
+    startMember(3, entryOfMember3);
+    startMember(4, UNCOMMITTED_ENTRY);
+    assertAllMembersSupportCandidate(UNCOMMITTED_ENTRY);
+    for (int index = 0; index < 4; index++) {
+      assertThat(gates[index].getStatus().entryFloor()).isEqualTo(UNCOMMITTED_ENTRY);
+      peerIndexesByMember[index] = new int[0];
+    }
   }
 
   private RaftConfiguration createConfiguration(int index) {
