@@ -6,7 +6,7 @@
 
 **Cause.** The client kept another manifest only if one of its own objects had been replaced, and only until its first write.
 
-**Fix.** Before every write it reads the manifest, verifies its own objects, compares the two by their content, and writes with `If-Match` or `If-None-Match`. Job ids cannot order the batches, which may come from two clusters. It also deletes no object of another format that the other manifest lists, which has no test.
+**Fix.** Before every write it reads the manifest, verifies its own objects, compares the two by their content, and writes with `If-Match` or `If-None-Match`. Job ids cannot order the batches, which may come from two clusters.
 
 **Tests.** Both cases of `S3ReplacementIT.earlierBatchThatEndsLastKeepsTheLaterManifest` failed before the fix. `batchReplacesAManifestThatLacksItsResult` covers the opposite order. Both variants of the tester's script, and that of bug 106, exit with 0.
 

@@ -6,8 +6,8 @@
 
 **Cause.** It deleted the other format before it had checked that its own objects still exist.
 
-**Fix.** It checks first.
+**Fix.** Checking first was not enough (bugs 270, 350 and 351), so the deletion was [undone](bug-350-format-change-deletes-table.md).
 
-**Tests.** `S3ReplacementIT.batchDeletesItsEarlierResultInAnotherFormat` failed first with its new step. The tester's script exits with 0.
+**Tests.** A step that is now `S3ReplacementIT.repeatedBatchKeepsALaterResultInAnotherFormat` failed first. The tester's script exits with 0.
 
-**Cost.** One more HEAD request per table.
+**Cost.** That of bug 350.

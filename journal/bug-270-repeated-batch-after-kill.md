@@ -6,12 +6,8 @@
 
 **Cause.** The batch took any manifest for an earlier one.
 
-**Fix.** Only a job that ends after the batch has read the manifest deletes another format.
+**Fix.** At first, only a job that ended after the batch had read the manifest deleted another format. The deletion was later [undone](bug-350-format-change-deletes-table.md).
 
-The [fix of bug 237](bug-237-other-format-after-failure.md) keeps the list of the CSV tables through the kill.
+**Tests.** `S3ReplacementIT.repeatedBatchKeepsALaterResultInAnotherFormat` failed first. The tester's script loses no table, but exits with 1 because the old tables stay.
 
-**Open sibling.** The tables stay if the killed batch still had the old format. Recording the list in every batch was rejected by reading: an overlapping batch in another format would delete the equal tables that a running batch has just written. `S3ReplacementIT.batchDeletesAResultInAnotherFormatAfterAKilledBatchRemovedTheManifest` is expected to fail.
-
-**Tests.** `S3ReplacementIT.repeatedBatchKeepsALaterResultInAnotherFormat` and `batchRecordsAResultInAnotherFormatBeforeItDeletesTheManifest` failed first. The tester's script exits with 0.
-
-**Cost.** That of bug 237.
+**Cost.** The old tables stay, which is [bug 237](bug-237-other-format-after-failure.md).

@@ -6,6 +6,6 @@
 
 **Cause.** A job that ended before its batch started deletes nothing, because it may be the older one.
 
-**Fix.** With the [fix of bug 237](bug-237-other-format-after-failure.md), the list outlives both attempts. The repeated batch still deletes nothing, and the next one deletes the old tables.
+**Open.** `_OBSOLETE.json` let the next batch delete them, but the deletion lost data and was [undone](bug-350-format-change-deletes-table.md). See [bug 237](bug-237-other-format-after-failure.md).
 
-**Tests.** Those of bug 237. The tester's script exits with 0.
+**Tests.** `S3ReplacementIT.batchDeletesItsEarlierResultInAnotherFormat` is expected to fail.

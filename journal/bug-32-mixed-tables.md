@@ -15,3 +15,5 @@ Always deleting the old primary object was rejected: MinIO 2025-01-20 answers a 
 **Cost.** A few small requests per table, `s3:DeleteObject` for the workers, the metadata `winnow-primary-digest`, and two new task operations. An export that fails between its completions can leave no primary object; `winnow result` still has the new one.
 
 After the later fixes, `concurrent_exports_mix_tables` exited with 2 in two of four runs, because job 1 ended despite the delayed request. The other two runs exited with 0.
+
+**Open.** In S3, the deletion of a batch's tables in another format lost data and was [undone](bug-350-format-change-deletes-table.md).

@@ -35,7 +35,6 @@ class S3ReplacementIT {
   private static final String PRIMARY = "forest.csv";
   private static final String COMPONENTS = "forest.components.csv";
   private static final String MANIFEST = "_MANIFEST.json";
-  private static final String OBSOLETE_RESULTS = "_OBSOLETE.json";
   private static final AtomicInteger TEST_COUNT = new AtomicInteger();
 
   @TempDir static Path directory;
@@ -247,38 +246,24 @@ class S3ReplacementIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A batch cannot distinguish the old table from an equal table of a later result",
+      withExceptions = AssertionError.class)
   void batchDeletesItsEarlierResultInAnotherFormat() throws Exception {
     runBatch(0, "first", "csv", Map.of());
     runBatch(0, "second", "parquet", Map.of());
 
-    assertThat(readObject("forest.parquet")).isNotEmpty();
     assertThat(readObject(PRIMARY)).isEmpty();
-
-    assertThat(runBatch(1, "first", "csv", Map.of())).contains("OUTPUT_CHANGED");
-    assertThat(readObject("forest.parquet")).isNotEmpty();
   }
 
   @Test
   void repeatedBatchKeepsALaterResultInAnotherFormat() throws Exception {
     runBatch(0, "first", "csv", Map.of());
-    writeObject(MANIFEST, "");
     runBatch(0, "second", "parquet", Map.of());
     assertThat(readObject(PRIMARY)).isNotEmpty();
 
     runBatch(0, "first", "csv", Map.of());
     assertThat(readObject("forest.parquet")).isNotEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only the manifest shows that a batch wrote the object",
-      withExceptions = AssertionError.class)
-  void batchDeletesAResultInAnotherFormatAfterAKilledBatchRemovedTheManifest() throws Exception {
-    runBatch(0, "first", "csv", Map.of());
-    server.deleteObject(prefix + "/" + MANIFEST);
-    runBatch(0, "second", "parquet", Map.of());
-
-    assertThat(readObject(PRIMARY)).isEmpty();
   }
 
   @Test
@@ -291,70 +276,39 @@ class S3ReplacementIT {
   }
 
   @Test
-  void batchDeletesAResultInAnotherFormatThatAFailedBatchLeft() throws Exception {
-    runBatch(0, "first", "csv", Map.of());
-    runBatch(3, "absent", "parquet", Map.of());
-    assertThat(readObject(PRIMARY)).isNotEmpty();
-
-    runBatch(0, "second", "parquet", Map.of());
-    assertThat(readObject(PRIMARY)).isEmpty();
-    assertThat(readObject(OBSOLETE_RESULTS)).isEmpty();
-  }
-
-  @Test
-  void batchRecordsAResultInAnotherFormatBeforeItDeletesTheManifest() throws Exception {
-    runBatch(0, "first", "csv", Map.of());
-    List<String> recordedTexts = new CopyOnWriteArrayList<>();
-    server.setFaultSelector(
-        exchange -> {
-          if (exchange.getRequestMethod().equals("DELETE")
-              && exchange.getRequestURI().getPath().endsWith(prefix + "/" + MANIFEST)) {
-            recordedTexts.add(readObject(OBSOLETE_RESULTS));
-          }
-          return Fault.NONE;
-        });
-
-    runBatch(3, "absent", "parquet", Map.of());
-
-    assertThat(recordedTexts).singleElement().asString().contains(PRIMARY);
-  }
-
-  @Test
-  void batchKeepsAResultThatWasWrittenAfterAFailedChangeOfFormat() throws Exception {
+  void changeOfFormatKeepsTheExtraTableOfALaterResult() throws Exception {
     runJob(0, "first --list-components");
     // Release 2.0.0 lists no digest of an extra table.
     writeObject(
         MANIFEST,
         "{'jobs': [{'name': 'forest', 'type': 'msf', 'digest': 'old', 'file': 'forest.csv'}]}"
             .replace('\'', '"'));
-    runBatch(3, "absent", "parquet", Map.of());
-    assertThat(readObject(OBSOLETE_RESULTS)).contains(PRIMARY);
-    runJob(0, "second --list-components");
 
     runBatch(0, "second", "parquet", Map.of());
 
-    assertThat(readObject(PRIMARY)).contains("second");
-    assertThat(readObject(COMPONENTS)).contains("second");
-    assertThat(readObject(OBSOLETE_RESULTS)).isEmpty();
+    assertThat(readObject(PRIMARY)).contains("first");
+    assertThat(readObject(COMPONENTS)).contains("first");
   }
 
   @Test
-  void batchChangesItsFormatWithoutAccessToTheListOfObsoleteResults() throws Exception {
+  void changeOfFormatDeletesOnlyTheManifest() throws Exception {
     runBatch(0, "first", "csv", Map.of());
-    List<String> deniedMethods = new CopyOnWriteArrayList<>();
+    List<String> deletedPaths = new CopyOnWriteArrayList<>();
     server.setFaultSelector(
         exchange -> {
-          if (!exchange.getRequestURI().getPath().endsWith(OBSOLETE_RESULTS)) {
+          if (!exchange.getRequestMethod().equals("DELETE")
+              || !MockS3Server.getAccessKey(exchange).equals("client")) {
             return Fault.NONE;
           }
-          deniedMethods.add(exchange.getRequestMethod());
-          return Fault.ACCESS_DENIED;
+          String path = exchange.getRequestURI().getPath();
+          deletedPaths.add(path);
+          return path.endsWith(MANIFEST) ? Fault.NONE : Fault.ACCESS_DENIED;
         });
 
-    runBatch(0, "second", "parquet", Map.of());
+    runBatch(0, "second", "parquet", Map.of("AWS_ACCESS_KEY_ID", "client"));
 
-    assertThat(deniedMethods).contains("GET", "PUT");
-    assertThat(readObject(PRIMARY)).isEmpty();
+    assertThat(deletedPaths).isNotEmpty().allMatch(path -> path.endsWith(MANIFEST));
+    assertThat(readObject(MANIFEST)).contains("forest.parquet").doesNotContain(PRIMARY);
   }
 
   @Test

@@ -2,7 +2,6 @@ package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
@@ -14,8 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The S3 prefix of a batch. The workers write the results. The client writes {@code _MANIFEST.json}
@@ -25,13 +22,9 @@ final class BatchPrefix implements BatchOutput {
   private static final String CONTENT_TYPE = "application/json";
 
   private final String prefix;
-  private final ResultFormat format;
   private final List<JobSpec> jobs;
-  private final JobInputs inputs;
   private final ExportedObjects objects;
   private final S3ObjectWriter manifestWriter;
-  private final ObsoleteResults obsoleteResults;
-  private List<OutputManifest.Entry> obsoleteEntries = List.of();
 
   /** Whether the client has shown its access by deleting an earlier manifest. */
   private boolean manifestWritable;
@@ -39,12 +32,10 @@ final class BatchPrefix implements BatchOutput {
   /** Throws if two jobs would write one object, or if a job would replace an input. */
   BatchPrefix(String prefix, ResultFormat format, List<JobSpec> specs, ExportedObjects objects) {
     this.prefix = prefix;
-    this.format = format;
     this.objects = objects;
     manifestWriter = objects.openObject(prefix + OutputManifest.FILE_NAME);
-    obsoleteResults = new ObsoleteResults(prefix, objects);
     jobs = specs.stream().map(job -> assignOutput(job, prefix, format)).toList();
-    inputs = new JobInputs(jobs, InputMatcher::createUnresolved);
+    JobInputs inputs = new JobInputs(jobs, InputMatcher::createUnresolved);
     ResultFiles.requireSeparateLocations(jobs, inputs, BatchPrefix::getLocation);
   }
 
@@ -72,15 +63,13 @@ final class BatchPrefix implements BatchOutput {
 
   @Override
   public void startBatch() {
-    Optional<String> earlierText = findManifestText().map(StoredText::text);
-    obsoleteEntries = findObsoleteEntries(OutputManifest.parseManifest(earlierText.orElse("")));
-    obsoleteResults.writeEntries(obsoleteEntries);
+    boolean manifestVisible = findManifestText().isPresent();
     try {
       manifestWriter.deleteObject();
       manifestWritable = true;
     } catch (WinnowException e) {
       requireDeniedAccess(e);
-      if (earlierText.isPresent()) {
+      if (manifestVisible) {
         throw new WinnowException(
             e.getCode(),
             "%s%s of an earlier batch would stay beside the new results; delete it, allow s3:DeleteObject, or choose another --output: %s"
@@ -93,31 +82,6 @@ final class BatchPrefix implements BatchOutput {
     }
   }
 
-  /** Retains the recorded entries of jobs that only another batch has. */
-  private List<OutputManifest.Entry> findObsoleteEntries(OutputManifest earlierManifest) {
-    Map<String, JobSpec> jobsByName =
-        jobs.stream().collect(Collectors.toMap(JobSpec::name, job -> job));
-    List<OutputManifest.Entry> recordedEntries = obsoleteResults.readUnchangedEntries();
-    return Stream.concat(recordedEntries.stream(), earlierManifest.jobs().stream())
-        .filter(
-            entry -> {
-              JobSpec job = jobsByName.get(entry.name());
-              return job == null
-                  ? recordedEntries.contains(entry)
-                  : !listObsoleteTables(entry, job).isEmpty();
-            })
-        .distinct()
-        .toList();
-  }
-
-  private List<OutputManifest.Table> listObsoleteTables(OutputManifest.Entry entry, JobSpec job) {
-    List<String> fileNames = BatchOutput.listPossibleFileNames(job);
-    return entry.listTables().stream()
-        .filter(table -> ResultFormat.fromLocation(table.file()) != format)
-        .filter(table -> fileNames.contains(table.file()) && !isUsed(prefix + table.file()))
-        .toList();
-  }
-
   private Optional<StoredText> findManifestText() {
     try {
       return manifestWriter.findText();
@@ -128,7 +92,7 @@ final class BatchPrefix implements BatchOutput {
   }
 
   /** Rethrows throttling and network failures, which say nothing about the client's access. */
-  static void requireDeniedAccess(WinnowException failure) {
+  private static void requireDeniedAccess(WinnowException failure) {
     if (failure.getCode() != ErrorCode.OUTPUT_NOT_ALLOWED) {
       throw failure;
     }
@@ -139,21 +103,7 @@ final class BatchPrefix implements BatchOutput {
     if (!manifestWritable) {
       return jobOutcomes;
     }
-    Set<String> otherBatchFiles =
-        OutputManifest.parseManifest(findManifestText().map(StoredText::text).orElse(""))
-            .getDigestsByFile()
-            .keySet();
-    List<JobOutcome> outcomes =
-        verifyOutcomes(jobOutcomes).stream()
-            .map(outcome -> deleteOtherFormat(outcome, otherBatchFiles))
-            .toList();
-    Set<String> replacedNames =
-        outcomes.stream()
-            .filter(BatchPrefix::hasNewResult)
-            .map(outcome -> outcome.spec().name())
-            .collect(Collectors.toSet());
-    obsoleteResults.writeEntries(
-        obsoleteEntries.stream().filter(entry -> !replacedNames.contains(entry.name())).toList());
+    List<JobOutcome> outcomes = jobOutcomes;
     Set<String> sentTexts = new HashSet<>();
     String writtenText = "";
     // An object can change while a request for the manifest is under way. Errors only accumulate.
@@ -199,51 +149,6 @@ final class BatchPrefix implements BatchOutput {
   private String formatManifest(String requestId, List<JobOutcome> outcomes) {
     return OutputManifest.formatManifest(
         requestId, outcomes, this::formatRelativeLocation, Map.of());
-  }
-
-  /** A job that had ended before this batch started may be older than the manifest. */
-  private static boolean hasNewResult(JobOutcome outcome) {
-    return outcome.findDeliveredResult() != null && !outcome.endedEarlier();
-  }
-
-  /** Deletes the objects that an earlier batch wrote for a succeeded job in another format. */
-  private JobOutcome deleteOtherFormat(JobOutcome outcome, Set<String> otherBatchFiles) {
-    if (!hasNewResult(outcome)) {
-      return outcome;
-    }
-    try {
-      obsoleteEntries.stream()
-          .filter(entry -> entry.name().equals(outcome.spec().name()))
-          .flatMap(entry -> listObsoleteTables(entry, outcome.spec()).stream())
-          .filter(table -> !otherBatchFiles.contains(table.file()))
-          .forEach(this::deleteTable);
-      return outcome;
-    } catch (WinnowException e) {
-      return outcome.withError(
-          new Reason(
-              e.getCode(),
-              "The job's earlier result in another format remains; delete it: "
-                  + e.getReason().message()));
-    }
-  }
-
-  private boolean isUsed(String location) {
-    return inputs.containsLocation(location)
-        || jobs.stream()
-            .anyMatch(
-                job -> ResultFiles.listLocations(job.type(), getLocation(job)).contains(location));
-  }
-
-  private void deleteTable(OutputManifest.Table table) {
-    S3ObjectWriter writer = objects.openObject(prefix + table.file());
-    writer
-        .findObject()
-        .filter(
-            object ->
-                table.digest() == null
-                    ? !object.digest().isEmpty()
-                    : object.digest().equals(table.digest()))
-        .ifPresent(object -> writer.deleteObject(object.entityTag()));
   }
 
   private String formatRelativeLocation(JobSpec job) {
