@@ -78,17 +78,19 @@ final class SupersededLog {
     }
     long logId = LogIdentity.readFile(directory).orElse(LogIdentity.LEGACY).id();
     OmissionTracker.State state = OmissionTracker.readFile(directory);
-    List<OmissionTracker.Omission> omissions =
+    List<MemberReport> peers =
         IntStream.range(0, configuration.memberCount())
             .filter(index -> index != configuration.memberIndex())
-            .mapToObj(
-                index -> findOmission(channel, index, configuration.memberIndex(), logId, state))
+            .mapToObj(index -> probePeer(channel, index))
             .flatMap(Optional::stream)
             .toList();
-    if (omissions.isEmpty()) {
-      return;
-    }
-    Loss loss = assessLoss(configuration, omissions);
+    List<OmissionTracker.Omission> omissions =
+        peers.stream()
+            .flatMap(peer -> findOmission(peer, configuration.memberIndex(), logId, state).stream())
+            .toList();
+    // A start on an empty directory, as before a mount, leaves no omission pending.
+    Loss loss =
+        isLossRecorded(configuration, peers) ? Loss.PROVEN : assessLoss(configuration, omissions);
     if (loss == Loss.NONE) {
       // An empty log would count as a lost disk. The OmissionTracker readmits this member.
       return;
@@ -109,6 +111,9 @@ final class SupersededLog {
   /** {@code omissions} has one element for each peer that awaits this member. */
   private static Loss assessLoss(
       RaftConfiguration configuration, List<OmissionTracker.Omission> omissions) {
+    if (omissions.isEmpty()) {
+      return Loss.NONE;
+    }
     var directory = new LogDirectory(configuration);
     if (isLossProven(configuration, omissions)) {
       return Loss.PROVEN;
@@ -144,24 +149,13 @@ final class SupersededLog {
     int memberIndex = configuration.memberIndex();
     for (Path archive : listArchives(configuration.directory())) {
       try {
-        long logId = LogIdentity.readFile(archive).orElse(LogIdentity.LEGACY).id();
-        List<Long> acknowledgedIds = OmissionTracker.readFile(archive).acknowledgedIds();
-        List<OmissionTracker.Omission> omissions =
-            peers.stream()
-                .filter(peer -> peer.gate().identity().id() == logId)
-                .flatMap(peer -> Stream.ofNullable(peer.gate().omissions().latestRecorded()))
-                .filter(omission -> omission.memberIndex() == memberIndex)
-                .filter(omission -> !acknowledgedIds.contains(omission.id()))
-                .toList();
         var archived =
             new RaftConfiguration(
                 memberIndex,
                 configuration.memberCount(),
                 archive,
                 configuration.snapshotIntervalEntries());
-        // With different ids, an earlier disk of this member may have acknowledged some of them.
-        if (omissions.stream().map(OmissionTracker.Omission::id).distinct().count() == 1
-            && isLossProven(archived, omissions)) {
+        if (isLossRecorded(archived, peers)) {
           Files.write(Loss.PROVEN.resolveMarker(archive), new byte[0]);
           DurableFiles.syncPath(archive);
           Files.deleteIfExists(Loss.POSSIBLE.resolveMarker(archive));
@@ -172,6 +166,24 @@ final class SupersededLog {
         LOG.warn("Cannot assess the log in {}: {}", archive, exception.toString());
       }
     }
+  }
+
+  /** Returns whether the latest omissions of {@code peers}, pending or not, prove a loss. */
+  private static boolean isLossRecorded(RaftConfiguration configuration, List<MemberReport> peers)
+      throws IOException {
+    long logId = LogIdentity.readFile(configuration.directory()).orElse(LogIdentity.LEGACY).id();
+    List<Long> acknowledgedIds =
+        OmissionTracker.readFile(configuration.directory()).acknowledgedIds();
+    List<OmissionTracker.Omission> omissions =
+        peers.stream()
+            .filter(peer -> peer.gate().identity().id() == logId)
+            .flatMap(peer -> Stream.ofNullable(peer.gate().omissions().latestRecorded()))
+            .filter(omission -> omission.memberIndex() == configuration.memberIndex())
+            .filter(omission -> !acknowledgedIds.contains(omission.id()))
+            .toList();
+    // With different ids, an earlier disk of this member may have acknowledged some of them.
+    return omissions.stream().map(OmissionTracker.Omission::id).distinct().count() == 1
+        && isLossProven(configuration, omissions);
   }
 
   /**
@@ -194,21 +206,20 @@ final class SupersededLog {
   }
 
   private static Optional<OmissionTracker.Omission> findOmission(
-      PeerChannel channel,
-      int peerIndex,
-      int memberIndex,
-      long logId,
-      OmissionTracker.State state) {
+      MemberReport peer, int memberIndex, long logId, OmissionTracker.State state) {
+    MemberReport.GateStatus gate = peer.gate();
+    // The VoteGate stops this member for the omission of any peer that is not foreign.
+    boolean foreign = gate.identity().id() != logId && peer.isIdentityFixed();
+    return !foreign && gate.omissions().isAwaiting(memberIndex, state)
+        ? Optional.ofNullable(gate.omissions().pending())
+        : Optional.empty();
+  }
+
+  private static Optional<MemberReport> probePeer(PeerChannel channel, int peerIndex) {
     try {
       byte[] reply =
           channel.callMember(peerIndex, RaftEnvelope.Kind.PROBE, new byte[0], PROBE_TIMEOUT);
-      MemberReport report = RecordCodec.decode(MemberReport.class, reply);
-      MemberReport.GateStatus gate = report.gate();
-      // The VoteGate stops this member for the omission of any peer that is not foreign.
-      boolean foreign = gate.identity().id() != logId && report.isIdentityFixed();
-      return !foreign && gate.omissions().isAwaiting(memberIndex, state)
-          ? Optional.ofNullable(gate.omissions().pending())
-          : Optional.empty();
+      return Optional.of(RecordCodec.decode(MemberReport.class, reply));
     } catch (IOException | RuntimeException _) {
       // The VoteGate checks the peers that become reachable later.
       return Optional.empty();

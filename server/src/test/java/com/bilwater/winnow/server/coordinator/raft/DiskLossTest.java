@@ -443,6 +443,38 @@ class DiskLossTest {
     }
   }
 
+  @Test
+  void provesALossAfterAStartOnAnEmptyDirectory() throws Exception {
+    assertThat(assessLossAfterLateMount(true)).isEqualTo(SupersededLog.Loss.PROVEN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The empty directory has acknowledged the omission",
+      withExceptions = AssertionError.class)
+  void reportsAPossibleLossAfterAStartOnAnEmptyDirectory() throws Exception {
+    assertThat(assessLossAfterLateMount(false)).isEqualTo(SupersededLog.Loss.POSSIBLE);
+  }
+
+  private SupersededLog.Loss assessLossAfterLateMount(boolean commitStored) throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      restartWithoutCommitsOfMember2(cluster, commitStored);
+      cluster.backUpDisk(2);
+      FileUtils.deleteFully(cluster.getDirectory(2));
+      cluster.startMembers(2);
+      RaftCluster.waitUntil(
+          "no omission is pending",
+          () ->
+              Stream.of(0, 1, 3, 4)
+                  .allMatch(
+                      index -> cluster.getReport(index).gate().omissions().pending() == null));
+      cluster.stopMembers(2);
+      cluster.replaceDisk(2);
+      cluster.startMembers(2);
+      return cluster.getReport(2).loss();
+    }
+  }
+
   private static void restartWithoutCommitsOfMember2(RaftCluster cluster, boolean commitStored)
       throws Exception {
     cluster.commitValues(0, 20);

@@ -1,0 +1,19 @@
+# Bug 353: a late mount of the fifth coordinator makes a lost commit silent
+
+**Found by** a model tester, in the check of the fix of bug 320. It is a remainder of [bug 15](bug-15-old-minority-disks.md), and **partly open**.
+
+**Symptom.** Four coordinators, two of them on old disks, restart without a commit that only the fifth has. The fifth starts on an empty
+directory, and then on its real one. All five are `UP`, and the commit is overwritten without a report.
+
+**Cause.** The empty member acknowledges the omission, and `SupersededLog.archiveIfOmitted` considered only pending ones.
+
+**Fix.** A start also applies the proof of [bug 320](bug-320-loss-assessed-once.md), which counts omissions that this directory has not
+acknowledged. That relies on the fix of [bug 343](bug-343-new-disk-lacks-acknowledgement.md): a directory that has received entries since has the acknowledgement.
+
+**Test.** `DiskLossTest.provesALossAfterAStartOnAnEmptyDirectory` failed without the fix.
+
+**Script.** It exits with 0: the archive has `loss-proven`, and submissions get 503.
+
+**Open.** The log is still overwritten if the loss cannot be proven at that start: one of the four does not answer, they last recorded
+different restarts, or the fifth had not stored the entry as applied. `reportsAPossibleLossAfterAStartOnAnEmptyDirectory` is expected to fail.
+Archiving for any one acknowledged record was rejected by reading, because a member with a replaced disk would report a loss that did not happen.
