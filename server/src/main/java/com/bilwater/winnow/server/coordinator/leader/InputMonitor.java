@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.WorkerPartMode;
-import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -113,9 +112,6 @@ final class InputMonitor {
   /** A driver with a higher epoch has started its listing after the job's deadline. */
   private final Map<Long, Integer> deadlineEpochsByJobId = new HashMap<>();
 
-  /** The workers that were down when a driver last loaded the job after its deadline. */
-  private final Map<Long, Set<String>> awaitedWorkerIdsByJobId = new HashMap<>();
-
   InputMonitor(Catalog catalog, LeaderEnvironment environment, RecordAppender appender) {
     this.catalog = catalog;
     this.environment = environment;
@@ -130,12 +126,9 @@ final class InputMonitor {
         checkInput(job);
       } else if (job.isFinished()) {
         deadlineEpochsByJobId.remove(job.id());
-        awaitedWorkerIdsByJobId.remove(job.id());
       } else if (inputTime != null && isExpired(job, inputTime.clusterMillis())) {
         // An earlier leader may have released the job.
         deadlineEpochsByJobId.putIfAbsent(job.id(), 0);
-      } else if (job.getState() == JobState.LOADING && isOnEveryWorker(job) && isExpired(job)) {
-        awaitedWorkerIdsByJobId.put(job.id(), getDownWorkerIds());
       }
     }
   }
@@ -257,12 +250,6 @@ final class InputMonitor {
         .toList();
   }
 
-  private Set<String> getDownWorkerIds() {
-    return listWorkers(WorkerInfo.State.DOWN).stream()
-        .map(WorkerInfo::id)
-        .collect(Collectors.toSet());
-  }
-
   private void finishProbes(JobEntry job, MarkerState state) {
     Map<String, WorkerMarker> markers = state.markersByWorkerId;
     Set<Content> contents =
@@ -318,7 +305,7 @@ final class InputMonitor {
       awaitSilentWorkers(job, state);
     } else if (!state.missing) {
       List<WorkerInfo> downWorkers = listWorkers(WorkerInfo.State.DOWN);
-      if (downWorkers.isEmpty() || !(awaitsDownWorkers(job) || areAwaitedWorkersDown(job))) {
+      if (downWorkers.isEmpty() || !awaitsDownWorkers(job)) {
         releaseJob(job, state, "the workers");
       } else {
         state.subject =
@@ -327,7 +314,7 @@ final class InputMonitor {
                     SuccessMarker.NAME,
                     job.submission().spec().input(),
                     downWorkers.getFirst().id());
-        if ((hasParts && !hasData) || job.submission().spec().minRecords() > 0) {
+        if (hasParts && !hasData) {
           awaitSilentWorkers(job, state);
         } else {
           state.missing = job.driver().epoch() > 0 && isExpired(job);
@@ -352,12 +339,6 @@ final class InputMonitor {
     // A returned job may already have spent that timeout in a listing.
     return job.submission().spec().minRecords() == 0
         && (!isExpired(job) || job.driver().epoch() > 0);
-  }
-
-  /** If so, another listing would spend a second {@code wait-timeout} on the same workers. */
-  private boolean areAwaitedWorkersDown(JobEntry job) {
-    Set<String> workerIds = awaitedWorkerIdsByJobId.getOrDefault(job.id(), Set.of());
-    return !workerIds.isEmpty() && getDownWorkerIds().containsAll(workerIds);
   }
 
   private boolean isExpired(JobEntry job) {

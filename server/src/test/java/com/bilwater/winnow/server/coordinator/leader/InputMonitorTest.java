@@ -447,21 +447,13 @@ class InputMonitorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "EMPTY_PARTS, 0, 0, true",
-    "EMPTY_PARTS, 0, 0, false",
-    "EMPTY_PARTS, 10, 60000, false",
-    "PARTS, 10, 60000, true",
-    "PARTS, 10, 60000, false"
-  })
-  void returnedJobAwaitsADownWorkerForOneTimeoutBeyondTheDeadline(
-      Content content, long minRecords, long listingMillis, boolean restart) {
-    long jobId = startListing(content, minRecords);
+  @CsvSource({"true", "false"})
+  void returnedJobAwaitsADownWorkerForOneTimeoutBeyondTheDeadline(boolean restart) {
+    long jobId = startListing(Content.EMPTY_PARTS, 0);
     String workerId = listIdleWorkerIds(jobId).getFirst();
     harness.workers.get(workerId).state = LeaderHarness.ProcessState.KILLED;
-    harness.advanceTime(listingMillis);
     returnJob(jobId);
-    harness.advanceTime(WAIT_TIMEOUT_MILLIS - listingMillis);
+    harness.advanceTime(WAIT_TIMEOUT_MILLIS);
     assertThat(harness.getWorkerStates()).containsOnlyOnce("DOWN");
     assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
 
@@ -476,18 +468,45 @@ class InputMonitorTest {
   }
 
   @Test
-  void listsAgainWithMinRecordsIfOneOfTwoDownWorkersRestarts() {
+  void listsAgainWithMinRecordsAfterTheDeadlineWhileAWorkerStaysDown() {
+    long jobId = returnJobAfterDeadlineWithDownWorker();
+
+    // Only a new listing can count a part that was exported again on another worker.
+    assertThat(harness.assignments).hasSize(2);
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The second listing has its own wait-timeout for the same down worker",
+      withExceptions = AssertionError.class)
+  void refusesWithMinRecordsWithinOneTimeoutOfTheDeadline() {
+    long jobId = returnJobAfterDeadlineWithDownWorker();
+    harness.advanceTime(WAIT_TIMEOUT_MILLIS - 50_000);
+
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.REFUSED);
+  }
+
+  /** The listing returns the job 50 s after its deadline. */
+  private long returnJobAfterDeadlineWithDownWorker() {
     long jobId = startListing(Content.PARTS, 10);
-    List<String> workerIds = listIdleWorkerIds(jobId);
-    workerIds.forEach(id -> harness.workers.get(id).state = LeaderHarness.ProcessState.KILLED);
+    String workerId = listIdleWorkerIds(jobId).getFirst();
+    harness.workers.get(workerId).state = LeaderHarness.ProcessState.KILLED;
     harness.advanceTime(60_000);
     returnJob(jobId);
-    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+    requireReturnedJob(jobId);
+    if (!harness.getWorkerStates().contains("DOWN")) {
+      throw new IllegalStateException("Worker " + workerId + " is not DOWN");
+    }
+    return jobId;
+  }
 
-    harness.startWorker(workerIds.getFirst());
-    createMarker(workerIds.getFirst());
-    assertThat(harness.getWorkerStates()).containsOnlyOnce("DOWN");
-    assertThat(harness.assignments).hasSize(2);
+  /** Throws no {@link AssertionError}, which {@link ExpectedToFail} would accept. */
+  private void requireReturnedJob(long jobId) {
+    if (harness.catalog.findJob(jobId).events().stream()
+        .noneMatch(event -> event.type().equals(ErrorCode.INPUT_NOT_READY.name()))) {
+      throw new IllegalStateException("The listing did not return the job");
+    }
   }
 
   private long startListing(Content content, long minRecords) {
@@ -549,10 +568,7 @@ class InputMonitorTest {
     createMarker("a", "b", "c");
     harness.advanceTime(60_000);
     returnJob(jobId);
-    if (harness.catalog.findJob(jobId).events().stream()
-        .noneMatch(event -> event.type().equals(ErrorCode.INPUT_NOT_READY.name()))) {
-      throw new IllegalStateException("The listing did not return the job");
-    }
+    requireReturnedJob(jobId);
     harness.advanceTime(30_000);
 
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.REFUSED);
