@@ -208,6 +208,14 @@ class LayoutAmbiguityTest {
   }
 
   @Test
+  void matchesTheColumnsOfShortPartsByName() {
+    createPoints(
+            "patient,dose\n1,0.5\n2,0.5\n3,0.5\n4,0.5\n5,0.5\n",
+            "dose,Patient\n0.5,6\n0.5,7\n0.5,8\n0.5,9\n0.5,10\n")
+        .assertRefused(INPUT_AMBIGUOUS, "--columns patient,dose or --columns dose");
+  }
+
+  @Test
   void readsShortPartsWhoseConcatenationIsRead() {
     assertThat(createSingleRowParts(IntStream.range(0, 9)).readRows()).hasSize(9);
     assertThat(createSingleRowParts(IntStream.range(0, 30).map(row -> row % 24)).readRows())

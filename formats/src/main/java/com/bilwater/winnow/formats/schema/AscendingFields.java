@@ -3,16 +3,16 @@ package com.bilwater.winnow.formats.schema;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * The coordinates that may be row numbers, in parts that are each too short to show it.
  *
- * @param values by field, its ascending integers
+ * @param values by the name of a field, its ascending integers
  * @param refusal throws the refusal for a field
  */
-public record AscendingFields(SortedMap<Integer, List<String>> values, IntConsumer refusal) {
+public record AscendingFields(SortedMap<String, List<String>> values, Consumer<String> refusal) {
   public static final AscendingFields NONE = new AscendingFields(new TreeMap<>(), _ -> {});
 
   /** Returns whether the next part belongs to the sample and can change the verdict. */
@@ -22,7 +22,7 @@ public record AscendingFields(SortedMap<Integer, List<String>> values, IntConsum
 
   /** Returns the fields that still ascend with the values of the {@code next} part. */
   public AscendingFields appendPart(AscendingFields next) {
-    SortedMap<Integer, List<String>> runs = new TreeMap<>(values);
+    SortedMap<String, List<String>> runs = new TreeMap<>(values);
     runs.keySet().retainAll(next.values.keySet());
     runs.replaceAll(
         (field, run) ->

@@ -1,7 +1,11 @@
 package com.bilwater.winnow.formats.schema;
 
 import java.math.BigInteger;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -113,12 +117,18 @@ public final class RoleChecks {
                 "a coordinate or, as it has consecutive or ascending integers, an identifier or a"
                     + " time");
     sample.findRowNumbers(candidates).ifPresent(refusal::accept);
-    SortedMap<Integer, List<String>> runs = new TreeMap<>();
+    Map<String, Integer> fieldsByName = new HashMap<>();
     candidates.stream()
         .limit(MAX_SHORT_PART_FIELDS)
-        .forEach(field -> runs.put(field, sample.listShortPartValues(field)));
+        .forEach(
+            field ->
+                fieldsByName.putIfAbsent(
+                    table.describeField(field).toLowerCase(Locale.ROOT), field));
+    SortedMap<String, List<String>> runs = new TreeMap<>();
+    fieldsByName.forEach((name, field) -> runs.put(name, sample.listShortPartValues(field)));
     runs.values().removeIf(run -> run.isEmpty() || !isAscending(run));
-    return new AscendingFields(runs, refusal);
+    return new AscendingFields(
+        runs, name -> refusal.accept(Objects.requireNonNull(fieldsByName.get(name))));
   }
 
   /** Refuses {@code fields}, with the options that keep and omit {@code field}. */
