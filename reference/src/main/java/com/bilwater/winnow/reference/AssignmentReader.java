@@ -30,11 +30,16 @@ final class AssignmentReader {
     ColumnType idType = idColumn == null ? ColumnType.INT64 : idColumn.type();
     String idName =
         idColumn == null ? "row" : idColumn.name().replaceFirst("(?i)^(center|distance)$", "id");
-    ResultFile file = new ResultFile(store, location, idType);
-    file.requireNames(List.of(idName, "center", "distance"));
     table =
-        file.selectColumns(
-            List.of(ColumnType.FLOAT64, ColumnType.FLOAT64, idType), List.of(1, 2, 0));
+        ResultFile.readTable(
+            store,
+            location,
+            idType,
+            file -> {
+              file.requireNames(List.of(idName, "center", "distance"));
+              return file.selectColumns(
+                  List.of(ColumnType.FLOAT64, ColumnType.FLOAT64, idType), List.of(1, 2, 0));
+            });
   }
 
   /** Returns the assignment of the next input row, which is {@code row} of {@code points}. */

@@ -2,7 +2,6 @@ package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.util.ArrayList;
@@ -26,17 +25,11 @@ record CenterTable(
   /** Throws {@link InvalidResultException} unless the columns are those of {@code inputSchema}. */
   static CenterTable readTable(
       InputStore store, String location, InputSchema inputSchema, boolean requiresDistances) {
-    try {
-      return readTable(
-          new ResultFile(store, location, ColumnType.FLOAT64), inputSchema, requiresDistances);
-    } catch (InvalidResultException | WinnowException failure) {
-      // A spreadsheet may have saved the table in another dialect.
-      try {
-        return readTable(ResultFile.detectDialect(store, location), inputSchema, requiresDistances);
-      } catch (InvalidResultException | WinnowException _) {
-        throw failure;
-      }
-    }
+    return ResultFile.readTable(
+        store,
+        location,
+        ColumnType.FLOAT64,
+        file -> readTable(file, inputSchema, requiresDistances));
   }
 
   private static CenterTable readTable(

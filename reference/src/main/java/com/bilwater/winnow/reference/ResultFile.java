@@ -2,6 +2,7 @@ package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
@@ -12,6 +13,7 @@ import com.bilwater.winnow.formats.source.InputStore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A result table, whose columns are selected by index. */
@@ -43,23 +45,36 @@ final class ResultFile {
     header = inspector.apply(reader, files);
   }
 
-  /** Opens a numeric table in the dialect that an input with its content would get. */
-  static ResultFile detectDialect(InputStore store, String location) {
-    return new ResultFile(
-        store,
-        location,
-        (reader, files) -> {
-          int columnCount = detectLayout(reader, files, 1).selection().fieldNames().size();
-          InputLayout layout = detectLayout(reader, files, columnCount);
-          return new ResultHeader(
-              layout.selection().fieldNames(), layout.text(), layout.signature());
-        });
+  /**
+   * Applies {@code parser} to a table whose columns after the first are numeric. If that fails, it
+   * detects the dialect like that of an input, because a spreadsheet may have saved the table.
+   */
+  static <T> T readTable(
+      InputStore store, String location, ColumnType idType, Function<ResultFile, T> parser) {
+    try {
+      return parser.apply(new ResultFile(store, location, idType));
+    } catch (InvalidResultException | WinnowException failure) {
+      try {
+        return parser.apply(new ResultFile(store, location, ResultFile::detectHeader));
+      } catch (InvalidResultException | WinnowException detectedFailure) {
+        // A header that does not split at commas has another delimiter.
+        throw new ResultFile(store, location, idType).getNames().size() == 1
+            ? detectedFailure
+            : failure;
+      }
+    }
+  }
+
+  private static ResultHeader detectHeader(InputReader reader, List<InputFile> files) {
+    int columnCount = detectLayout(reader, files, 2).selection().fieldNames().size();
+    InputLayout layout = detectLayout(reader, files, columnCount);
+    return new ResultHeader(layout.selection().fieldNames(), layout.text(), layout.signature());
   }
 
   private static InputLayout detectLayout(
       InputReader reader, List<InputFile> files, int columnCount) {
     List<String> columns =
-        IntStream.rangeClosed(1, columnCount).mapToObj(Integer::toString).toList();
+        IntStream.rangeClosed(2, columnCount).mapToObj(Integer::toString).toList();
     return reader.inspectInput(
         files,
         InputShape.POINTS,

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,5 +131,30 @@ class ResultFileTest {
 
     assertThat(CenterTable.readTable(store, file.toString(), schema, false).coordinates())
         .isDeepEqualTo(new double[][] {{5, 6.5}});
+  }
+
+  @Test
+  void reportsTheUnreadableValueOfSavedCenters() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("result.csv"), "center;x;point_count\n0;1,125;9\n");
+    InputSchema schema =
+        new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
+
+    assertThatThrownBy(() -> CenterTable.readTable(store, file.toString(), schema, false))
+        .hasMessageContaining("1,125");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"row;center;distance\n0;3;6,5\n", "row\tcenter\tdistance\n0\t3\t6.5\n"})
+  void readsAssignmentsThatASpreadsheetSaved(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("result.assignments.csv"), text);
+    InputSchema schema =
+        new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
+
+    var assignment =
+        new AssignmentReader(store, file.toString(), schema)
+            .readAssignment(new RecordBatch(schema.getTypes(), 1), 0);
+
+    assertThat(assignment.distance()).isEqualTo(6.5);
   }
 }
