@@ -2,6 +2,7 @@ package com.bilwater.winnow.reference;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.data.Column;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every table that {@link CsvWriter} writes is read back unchanged. */
 class ResultFileTest {
@@ -131,6 +133,20 @@ class ResultFileTest {
 
     assertThat(CenterTable.readTable(store, file.toString(), schema, false).coordinates())
         .isDeepEqualTo(new double[][] {{5, 6.5}});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The detection of inputs takes that comma for a possible thousands separator",
+      withExceptions = AssertionError.class)
+  void readsSavedCentersWithThreeDecimalsAfterAComma() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("result.csv"), "center;x;point_count\n0;1,125;9\n");
+    InputSchema schema =
+        new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
+
+    assertThatCode(() -> CenterTable.readTable(store, file.toString(), schema, false))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The totals and the cancellation of a batch cover the jobs that the catalog does not retain. */
 class BatchStatusTest {
@@ -180,6 +181,18 @@ class BatchStatusTest {
 
     assertThat(submitJob("night", "cancelled", "x")).returns(ErrorCode.CANCELLED, Reason::code);
     assertThat(submitJob("night", "run0", "x")).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An evicted run may belong to either full list",
+      withExceptions = AssertionError.class)
+  void cancellationStopsAnEvictedRunAfterManyLaterRuns() {
+    IntStream.range(0, 40).forEach(run -> startRun("night", "earlier" + run, "x"));
+    cluster.commitRecord(new CatalogRecord.CancelBatch("night", 1));
+    IntStream.range(0, 40).forEach(run -> startRun("night", "later" + run, "x"));
+
+    assertThat(submitJob("night", "earlier0", "x")).isNotNull();
   }
 
   @Test

@@ -41,6 +41,16 @@ class LegacyDirectoryCheckTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A matching file time outranks the change of the directory",
+      withExceptions = AssertionError.class)
+  void rejectsASecondLegacyDirectoryWhoseJobRanAtTheSameTime() {
+    assertThat(registerDirectory(1, 0, 0)).isInstanceOf(Message.Ack.class);
+
+    assertThat(registerDirectory(2, 0, 0)).isInstanceOf(Message.Failure.class);
+  }
+
+  @Test
   void rejectsAFileThatIsOlderThanItsJob() {
     assertThat(registerDirectory(1, -DAY_MILLIS, 0)).asString().contains("older than that job");
     assertThat(registerDirectory(1, -60_000, 0)).isInstanceOf(Message.Ack.class);

@@ -446,6 +446,18 @@ class ResultRepairTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A draining replica is not read if two others agree",
+      withExceptions = AssertionError.class)
+  void drainWaitsIfBothRemainingReplicasDiffer() {
+    List.of("a", "b").forEach(workerId -> getStore(workerId).checksum = 1);
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("c"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(60_000);
+
+    assertEquals(List.of("UP", "UP", "DRAINING", "UP"), cluster.getWorkerStates());
+  }
+
+  @Test
   void keepsAReturningReplicaThatDiffersFromAllListedOnes() {
     killWorkers("a");
     List.of("b", "c", "d").forEach(workerId -> getStore(workerId).checksum = 1);
