@@ -164,6 +164,9 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | stress leads | The Parquet footer of a wide result takes about 200 bytes per column and row group | shown and fixed as bug 49 | scripts of 49 and 50, run |
 | answers 8 | Forests have the same problem of splits as matchings | covered by the fix of bug 51; not tried before it | copy of the script with msf passes, run |
 | stress 7 | Only drivers hold per-column state | refuted: queued attempts hold as much; fixed with bug 52 | heap dump, run |
+| K7 | A worker of 256 MiB exceeds its budget in an hour with TLS | not shown | run at d512d964: 55 minutes of bug 46's load, 13,336 jobs succeeded, peak 249,640 of 262,144 KiB |
+| tester of the requests | Late duplicates of `cluster configure`, a drain or a submission act like bug 328 | not tried | |
+| tester of the core | The output `e 1.csv` is refused beside the input `e [1].csv` | seen once; not analyzed | |
 | K7 | S3 on a large fleet exceeds a worker's budget | not tried | |
 | K18 | Driver hosts of 256 MiB have little heap at 1,000 workers | not tried | |
 | bug 52 | The separate heap budgets (downloads, drivers, attempts, listings, tasks) can add up to more than 36 MiB if all are full at once | shown and fixed with bug 52 for wide jobs beside downloads; other combinations not tried | HeapLimitsIT and heap dumps, run |
