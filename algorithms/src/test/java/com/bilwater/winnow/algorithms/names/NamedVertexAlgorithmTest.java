@@ -11,7 +11,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
-import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.LoadedInput;
@@ -24,11 +23,19 @@ import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.OmittedRows;
+import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
+import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.ReplannableProgram;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -421,19 +428,76 @@ class NamedVertexAlgorithmTest {
   @ExpectedToFail(
       value = "A graph job that is planned again repeats its committed rounds",
       withExceptions = AssertionError.class)
-  void graphProgramsKeepTheirRoundsUnderNewLimits() {
-    InputStatistics statistics = createInput(100, 10).computeStatistics();
-    for (Algorithm algorithm : List.of(new MsfAlgorithm(), new MatchingAlgorithm())) {
-      assertInstanceOf(
-          ReplannableProgram.class,
-          new NamedVertexAlgorithm(algorithm)
-              .createProgram(
-                  JobFixtures.createSpec(algorithm.getType(), 0, Map.of()),
-                  statistics,
-                  JobFixtures.createLimits(4, JobFixtures.WORKER_TASK_BYTES, 1),
-                  List.of(),
-                  List.of()));
+  void forestKeepsItsFirstRoundUnderNewLimits() {
+    assertJobContinuesUnderNewLimits(FOREST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A graph job that is planned again repeats its committed rounds",
+      withExceptions = AssertionError.class)
+  void matchingKeepsItsFirstRoundUnderNewLimits() {
+    assertJobContinuesUnderNewLimits(MATCHING);
+  }
+
+  private static void assertJobContinuesUnderNewLimits(JobSpec spec) {
+    JobInput input = createInput(100_000, 2000);
+    ClusterLimits newLimits = createLimits(16, 2500 << 10, 0.75);
+    Algorithm algorithm =
+        new DelegatingAlgorithm(createAlgorithm(spec, NameHash.BIT_COUNT)) {
+          @Override
+          public JobProgram createProgram(
+              JobSpec jobSpec,
+              InputStatistics statistics,
+              ClusterLimits limits,
+              List<Run> runs,
+              List<Run> sideRuns) {
+            return replanAfterEachRound(
+                super.createProgram(jobSpec, statistics, limits, runs, sideRuns), newLimits);
+          }
+        };
+    LoadedInput loaded = LoadedInput.encodeStringIds(input, spec.seed(), NameHash.BIT_COUNT, 3);
+    JobOutcome expected = runEncoded(spec, NameHash.BIT_COUNT, input);
+    if (expected.rounds().getLast().taskMemoryBytes() <= newLimits.taskMemoryBytes()) {
+      throw new IllegalStateException("The original plan fits newLimits");
     }
+    // The bounds of a plan do not apply to a job that changes it.
+    long recordCount = Integer.MAX_VALUE;
+    var bound =
+        new RoundBound("any", EVERYDAY.taskMemoryBytes(), recordCount, recordCount, recordCount);
+    var plan = new JobPlan(Collections.nCopies(spec.maxRounds(), bound), recordCount, 0, 0);
+
+    JobOutcome outcome = InProcessEngine.runPlan(algorithm, spec, loaded, plan, EVERYDAY, 1);
+
+    assertEquals(expected.tables(), outcome.tables());
+    assertTrue(
+        outcome.rounds().stream()
+            .skip(1)
+            .allMatch(round -> round.taskMemoryBytes() <= newLimits.taskMemoryBytes()),
+        outcome.rounds().toString());
+  }
+
+  private static JobProgram replanAfterEachRound(JobProgram program, ClusterLimits limits) {
+    return new JobProgram() {
+      @Override
+      public Step planFirstStep() {
+        return program.planFirstStep();
+      }
+
+      @Override
+      public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+        return program.planReduceTasks(mapOutput);
+      }
+
+      @Override
+      public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+        Step step = program.planNextStep(mapOutput, reduceOutput);
+        // A driver discards the rounds of any other program.
+        return step instanceof Step.Round
+            ? assertInstanceOf(ReplannableProgram.class, program).replanRounds(limits)
+            : step;
+      }
+    };
   }
 
   /** Returns the one of 5,000 long names that labels their component. */

@@ -235,6 +235,18 @@ class CatalogHistoryTest {
   @CsvSource({"false", "true"})
   void aRestartedCoordinatorDelaysASubmissionUntilTheWorkerShowsALoss(boolean workerKnown)
       throws Exception {
+    // An overloaded machine can delay the registration beyond the leader's timeout.
+    String body = "";
+    for (int attempt = 0; attempt < 5 && !body.contains("have lost data"); attempt++) {
+      body = submitBeforeRegistration(Files.createTempDirectory(directory, "cluster"), workerKnown);
+    }
+
+    assertThat(body).contains("have lost data");
+  }
+
+  /** Returns the response, and asserts that it reports the loss or follows the timeout of 3 s. */
+  private static String submitBeforeRegistration(Path directory, boolean workerKnown)
+      throws Exception {
     try (var cluster = new CoordinatorCluster(directory, 1, false);
         var executor = Executors.newSingleThreadScheduledExecutor()) {
       if (workerKnown) {
@@ -256,11 +268,13 @@ class CatalogHistoryTest {
               CoordinatorFixtures.createSubmissionJson("late", ""),
               cluster.credentials.getClientToken());
 
-      // An overloaded machine can delay the registration beyond the leader's timeout.
-      if (System.currentTimeMillis() - restartMillis < 3_000) {
-        assertThat(response.body()).contains("have lost data");
-      }
+      long elapsedMillis = System.currentTimeMillis() - restartMillis;
+      assertThat(response.body())
+          .satisfiesAnyOf(
+              body -> assertThat(body).contains("have lost data"),
+              _ -> assertThat(elapsedMillis).isGreaterThanOrEqualTo(3_000));
       assertThat(reply.get()).isInstanceOf(Message.Failure.class);
+      return response.body();
     }
   }
 
@@ -281,6 +295,26 @@ class CatalogHistoryTest {
 
       assertThat(cluster.callApi("GET", "/metrics", "", 200).body())
           .contains("\nwinnow_catalog_loss_detected 1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The leader waits at most 3 s for the worker that can show the loss",
+      withExceptions = AssertionError.class)
+  void anOlderCopyConfirmsNoSubmissionBeforeItsWorkerRegisters() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      cluster.sendAcknowledged(createRegistration(cluster, 0));
+      cluster.stopNodes();
+      cluster.saveDisk(0);
+      cluster.startNode(0, SETTINGS, null);
+      cluster.sendAcknowledged(createRegistration(cluster, 0));
+      cluster.sendAcknowledged(createRegistration(cluster, submitJob(cluster)));
+      cluster.stopNodes();
+      cluster.startWithSavedDisk(0);
+
+      cluster.callApi(
+          "POST", "/v1/jobs", CoordinatorFixtures.createSubmissionJson("late", ""), 503);
     }
   }
 

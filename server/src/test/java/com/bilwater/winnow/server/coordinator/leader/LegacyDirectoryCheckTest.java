@@ -9,9 +9,15 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
+import com.bilwater.winnow.server.node.DataDirectory;
+import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Worker a registers with a file of an earlier release that has the ids of a result's block. */
@@ -155,6 +161,27 @@ class LegacyDirectoryCheckTest {
     long foreignUpgradeId = cluster.catalog.getUpgradeId() - 2 * DAY_MILLIS;
 
     assertThat(registerWithoutSample(2, foreignUpgradeId)).isInstanceOf(Message.Failure.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A confirmation names no catalog, so it exempts the directory in every catalog",
+      withExceptions = AssertionError.class)
+  void rejectsAForeignConfirmedDirectoryWithoutACatalogId(@TempDir Path directory)
+      throws IOException {
+    List<BlockFileSample> files = List.of(createSample(-DAY_MILLIS, 1));
+    if (!(registerDirectory(1, 0, 0) instanceof Message.Ack)
+        || !(registerFiles("a", 2, 0, files, 0) instanceof Message.Failure)) {
+      throw new IllegalStateException("Without a confirmation, only directory 1 must be accepted");
+    }
+    Files.createFile(directory.resolve(DataDirectory.CONFIRMATION_FILE_NAME));
+
+    try (var position = new CatalogPositionFile(directory)) {
+      List<BlockFileSample> sample = position.requiresLegacyCheck() ? files : List.of();
+
+      assertThat(registerFiles("a", 2, position.getVersion(), sample, position.getUpgradeId()))
+          .isInstanceOf(Message.Failure.class);
+    }
   }
 
   private Message registerWithoutSample(long directoryId, long upgradeId) {

@@ -185,11 +185,62 @@ class UnilateralOmissionTest {
       probePeers(3, 0, 1, 2);
     }
 
+    assertMajoritySupportsCandidate();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither end of the cut link has three peers with a log",
+      withExceptions = AssertionError.class)
+  void supportsACandidateIfTheFormerLeaderHasOneCutLinkAndADiskIsEmpty() throws IOException {
+    startFollowersWithOneEmptyLog();
+    startMember(4, UNCOMMITTED_ENTRY);
+    for (int round = 0; round < 3; round++) {
+      IntStream.of(1, 2, 3).forEach(index -> probePeers(index, 0, 1, 2, 3, 4));
+      IntStream.of(0, 4).forEach(index -> probePeers(index, 1, 2, 3));
+    }
+
+    assertMajoritySupportsCandidate();
+  }
+
+  private void assertMajoritySupportsCandidate() {
     LogPosition candidateEntry =
         gates[4].getStatus().hasFloor() ? UNCOMMITTED_ENTRY : RESTART_ENTRY;
     assertThat(gates)
         .filteredOn(gate -> gate.allowsCandidate(2, candidateEntry))
         .hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void supportsACandidateIfTheFormerLeaderReturnsAfterAllOthersOmittedIt() throws IOException {
+    archiveLogOfMember4(/* omittingMemberCount= */ 4);
+
+    assertAllMembersSupportCandidate(RESTART_ENTRY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Three members keep an entry as their floor that only the archive has",
+      withExceptions = AssertionError.class)
+  void supportsACandidateIfTheFormerLeaderReturnsAfterOneMemberOmittedIt() throws IOException {
+    archiveLogOfMember4(/* omittingMemberCount= */ 1);
+
+    assertThat(gates)
+        .filteredOn(gate -> gate.allowsCandidate(2, RESTART_ENTRY))
+        .hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  /** Member 4 returns after the timeout of the first members, exits, and restarts empty. */
+  private void archiveLogOfMember4(int omittingMemberCount) throws IOException {
+    takeFloorsFromMember4(RESTART_ENTRY);
+    IntStream.range(0, omittingMemberCount).forEach(index -> probePeers(index, 0, 1, 2, 3));
+    assertThatThrownBy(() -> probePeers(4, 0, 1, 2, 3))
+        .hasMessageContaining("restarted without the entries");
+    Files.move(createConfiguration(4).directory(), directory.resolve("archive"));
+    startMember(4, LogPosition.EMPTY);
+    for (int round = 0; round < 3; round++) {
+      IntStream.of(4, 0, 1, 2, 3).forEach(index -> probePeers(index, 0, 1, 2, 3, 4));
+    }
   }
 
   /** Member 4 reports the most recent log, and then becomes unreachable. */
