@@ -20,4 +20,4 @@ or the job waits for workers again although its plan fits them.
 
 **Still open** for forests and matchings, for which nothing was implemented. Their rounds depend on the task memory: a forest's stages divide the edges for it, and it sets a matching's windows.
 Admission bounds the rounds and the stored records of a plan that starts from the input. No such bound exists for a plan that continues another, so it could exceed `--max-rounds` or the cap.
-`NamedVertexAlgorithmTest.graphProgramsKeepTheirRoundsUnderNewLimits` is expected to fail.
+In `NamedVertexAlgorithmTest`, `forestKeepsItsFirstRoundUnderNewLimits` and `matchingKeepsItsFirstRoundUnderNewLimits` are expected to fail.

@@ -153,6 +153,33 @@ The third review's changes:
 A fifth model that wrote none of the changes read those of this range, and the earlier ones of `DiskFaultLibrary`, `disk_faults.c`, `NodeNetwork` and `NodeProcess`.
 It found them as strict, including `DiskLossTest` and `ExportReplicaTest`. It ran nothing.
 
+## From 43b07246 to d67dde8b
+
+A sixth model that wrote none of the changes read every changed or added test, mock and harness in this range. Its own changes have had no second review.
+
+| Test | Verdict | Basis |
+|---|---|---|
+| `S3ReplacementIT` | **Weaker, and not restored,** because [the deletion of tables in another format was undone](bug-350-format-change-deletes-table.md). `batchDeletesItsEarlierResultInAnotherFormat` is now expected to fail, and replaces the expected failures after a killed and a failed batch. It lost its check of `OUTPUT_CHANGED`, which needs that deletion. `repeatedBatchKeepsALaterResultInAnotherFormat` requires that the Parquet table stays | Run |
+| `DiskLossTest.provesALossOnceTheLastPeerAnswers` | It now waits for the proof, which is periodic, instead of requiring it at once. It also asserts its trigger. The faults are unchanged | Reading |
+| `UnilateralOmissionTest` | As strict in its outcomes. One assertion of a trigger is gone, because that state was the bug. `restartWithTwoCutLinks` now assumes a probe before the timeout; `acknowledgesAnOmissionWhoseOnlyHolderIsBehindACutLink` has no such probe, but only one cut link | Run |
+| `InvariantChecker`, `LeaderHarness`, `LegacyDirectoryCheckTest`, `CatalogPositionFileTest` | Stricter. Kept rounds keep their manifests, a call with a timeout of 0 fails, and more values are asserted | Reading |
+| `ExportOwnershipTest`, `InputMonitorTest`, `MergedListingTest` | Stricter. Five former expected failures keep their faults, times and assertions | Reading |
+| `FakeBlockStore`, `SimulatedStorage`, `WorkEvaluator`, `SyntheticAlgorithm`, `SyntheticProgram` | As strict. They follow new messages, and their new options are off by default | Reading |
+| All other existing tests | Only signatures, fixtures and added cases | Reading |
+| `CatalogHistoryTest.aRestartedCoordinatorDelaysASubmissionUntilTheWorkerShowsALoss` (new) | **Skipped its assertion after a slow start; tightened.** Only such an attempt is repeated, and one of five must show the loss. Both cases fail without the leader's wait | Run, mutation |
+| `NamedVertexAlgorithmTest.graphProgramsKeepTheirRoundsUnderNewLimits` (new) | **Checked only an interface; replaced** by two expected failures that run a job. They still fail at that interface, but also require an equal result and smaller tasks. They fail if the new limits are ignored, and pass if the job has them from its start | Run, mutation of the test |
+
+**Expected failures.** Each was run, and failed at the assertion or with the error of its known issue. Each has an item in the README, and each item has one. Four cases had none, and now have:
+
+- `UnilateralOmissionTest.supportsACandidateIfTheFormerLeaderReturnsAfterOneMemberOmittedIt`, with a passing control
+- `UnilateralOmissionTest.supportsACandidateIfTheFormerLeaderHasOneCutLinkAndADiskIsEmpty`
+- `LegacyDirectoryCheckTest.rejectsAForeignConfirmedDirectoryWithoutACatalogId`
+- `CatalogHistoryTest.anOlderCopyConfirmsNoSubmissionBeforeItsWorkerRegisters`
+
+Two cases still have none: a result with many small blocks that fails at its end, and an empty upload after a duplicated task or a crash.
+
+**Guarantees.** No promise is weaker than in 2.0.0. Those on third replicas and on the cap are stronger, and the limits that were added since are now known issues.
+
 ## The promise that did not hold
 
 This section describes d278e1b4. [Bug 172](bug-172-degraded-publication.md) has since restored the promise and its check.
