@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +51,7 @@ final class RaftCluster implements AutoCloseable {
   private final Set<Integer> isolatedMembers = ConcurrentHashMap.newKeySet();
   private final Set<Integer> unreplicatedMembers = ConcurrentHashMap.newKeySet();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final Map<Thread, RatisLog> logsByHandler = new ConcurrentHashMap<>();
   private final ExecutorService handlerExecutor = Executors.newCachedThreadPool();
   private final Set<Integer> corruptReplyMembers = ConcurrentHashMap.newKeySet();
   private volatile LongSupplier latencyMillis = () -> 0;
@@ -130,7 +132,7 @@ final class RaftCluster implements AutoCloseable {
     try {
       Thread.sleep(latencyMillis.getAsLong());
       return handlerExecutor
-          .submit(() -> log.handleMessage(request))
+          .submit(() -> handleRequest(log, request))
           .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -140,8 +142,34 @@ final class RaftCluster implements AutoCloseable {
     }
   }
 
+  private byte[] handleRequest(RatisLog log, byte[] request) throws IOException {
+    synchronized (logsByHandler) {
+      logsByHandler.put(Thread.currentThread(), log);
+    }
+    try {
+      return log.handleMessage(request);
+    } finally {
+      synchronized (logsByHandler) {
+        logsByHandler.remove(Thread.currentThread());
+      }
+    }
+  }
+
+  /** Also ends their running requests, as the exit of a process does, so that none writes later. */
   void stopMembers(int... indexes) {
-    Arrays.stream(indexes).mapToObj(logs::remove).toList().forEach(RatisLog::close);
+    List<RatisLog> stoppedLogs = Arrays.stream(indexes).mapToObj(logs::remove).toList();
+    stoppedLogs.forEach(RatisLog::close);
+    synchronized (logsByHandler) {
+      logsByHandler.entrySet().stream()
+          .filter(entry -> stoppedLogs.contains(entry.getValue()))
+          .forEach(entry -> entry.getKey().interrupt());
+    }
+    try {
+      waitUntil(
+          "their handlers end", () -> Collections.disjoint(logsByHandler.values(), stoppedLogs));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   void isolateMember(int index) {
