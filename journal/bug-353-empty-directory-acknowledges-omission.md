@@ -17,6 +17,7 @@ acknowledged. That relies on the fix of [bug 343](bug-343-new-disk-lacks-acknowl
 **Open.** The log is still overwritten if the loss cannot be proven at that start: one of the four does not answer, they last recorded
 different restarts, or the fifth had not stored the entry as applied. `reportsAPossibleLossAfterAStartOnAnEmptyDirectory` is expected to fail.
 Archiving for any one acknowledged record was rejected by reading, because a member with a replaced disk would report a loss that did not happen.
+If the four reuse the term of the lost commits, the log is continued instead, which is worse: [bug 362](bug-362-divergent-log-after-late-mount.md).
 
 **Harness.** The test failed once under load: a request to a stopped member still wrote `log-identity` while `replaceDisk` deleted the directory.
 A real process would have exited. `RaftCluster.stopMembers` now interrupts such handlers and waits for them.
