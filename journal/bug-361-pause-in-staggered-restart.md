@@ -10,3 +10,5 @@ four coordinators had lost their logs. It showed in 2 of 2 runs. One run without
 when the leader's report expires. The other three keep the entry as their floor. The leader archives its only copy, `findLostMembers` counts four, and the floors are never lowered.
 
 **Open.** No fix was tried. The README's remedy, a restart of all five, follows from reading (floors are not stored) and was not run.
+
+**Test.** `UnilateralOmissionTest.supportsACandidateIfTheFormerLeaderPausesInAStaggeredRestart` is expected to fail: only one of five gates supports the most recent log.

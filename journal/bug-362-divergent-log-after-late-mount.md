@@ -12,3 +12,6 @@ three succeeded jobs vanished and submissions got 503. It showed in both runs in
 Equal terms and indexes pass Raft's log matching, so nothing is truncated.
 
 **Open.** No fix was tried. The README's remedy after such a start, to move the real `raft` directory away, follows from reading and was not run.
+
+**Test.** `UnilateralOmissionTest.stopsAnOmittedMemberWithADivergentLogAfterALateMount` is expected to fail: the gate does not stop the fifth member.
+Its control without the empty directory, `stopsAnOmittedMemberWithADivergentLog`, passes.

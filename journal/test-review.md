@@ -155,7 +155,7 @@ It found them as strict, including `DiskLossTest` and `ExportReplicaTest`. It ra
 
 ## From 43b07246 to d67dde8b
 
-A sixth model that wrote none of the changes read every changed or added test, mock and harness in this range. Its own changes have had no second review.
+A sixth model that wrote none of the changes read every changed or added test, mock and harness in this range. The next section reviews its own changes.
 
 | Test | Verdict | Basis |
 |---|---|---|
@@ -179,6 +179,11 @@ A sixth model that wrote none of the changes read every changed or added test, m
 Two cases still have none: a result with many small blocks that fails at its end, and an empty upload after a duplicated task or a crash.
 
 **Guarantees.** No promise is weaker than in 2.0.0. Those on third replicas and on the cap are stronger, and the limits that were added since are now known issues.
+
+## From d67dde8b to c12932a1
+
+A seventh model that wrote none of the changes read f88ff5e5 and c12932a1 (5dfdf310 changes no test), and ran the changed tests and one of `DiskLossTest` once. They are as strict or stricter, and their waits are bounded. The delayed submission can fail under load only if five attempts in a row exceed 3 s.
+Any transient 503 would have made the expected failure `anOlderCopyConfirmsNoSubmissionBeforeItsWorkerRegisters` pass, so it now also requires the text of the loss. That addition has had no second review.
 
 ## The promise that did not hold
 

@@ -312,9 +312,10 @@ class CatalogHistoryTest {
       cluster.sendAcknowledged(createRegistration(cluster, submitJob(cluster)));
       cluster.stopNodes();
       cluster.startWithSavedDisk(0);
+      String submission = CoordinatorFixtures.createSubmissionJson("late", "");
 
-      cluster.callApi(
-          "POST", "/v1/jobs", CoordinatorFixtures.createSubmissionJson("late", ""), 503);
+      assertThat(cluster.callApi("POST", "/v1/jobs", submission, 503).body())
+          .contains("have lost data");
     }
   }
 

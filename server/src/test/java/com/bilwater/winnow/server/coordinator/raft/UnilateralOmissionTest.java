@@ -7,7 +7,9 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -230,6 +232,72 @@ class UnilateralOmissionTest {
         .hasSizeGreaterThanOrEqualTo(3);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only the early member omits the leader, and three keep its entry as their floor",
+      withExceptions = AssertionError.class)
+  void supportsACandidateIfTheFormerLeaderPausesInAStaggeredRestart() throws IOException {
+    takeFloorsFromMember4(RESTART_ENTRY);
+    probePeers(0, 1, 2, 3);
+    IntStream.of(1, 2, 3)
+        .forEach(index -> probePeersAtUptime(Duration.ofSeconds(3), index, 0, 1, 2, 3));
+    try {
+      probePeers(4, 0, 1, 2, 3);
+    } catch (IllegalStateException _) {
+      Files.move(createConfiguration(4).directory(), directory.resolve("archive"));
+      startMember(4, LogPosition.EMPTY);
+    }
+    exchangeAllReports();
+
+    LogPosition candidateEntry = Collections.max(List.of(lastEntries));
+    assertThat(gates)
+        .filteredOn(gate -> gate.allowsCandidate(2, candidateEntry))
+        .hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void stopsAnOmittedMemberWithADivergentLog() throws IOException {
+    appendEntriesWithoutMember4();
+
+    assertDivergentMemberStopsAfterRestart();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The real directory copies the acknowledgement of the empty one",
+      withExceptions = AssertionError.class)
+  void stopsAnOmittedMemberWithADivergentLogAfterALateMount() throws IOException {
+    appendEntriesWithoutMember4();
+    startMember(4, LogPosition.EMPTY);
+    exchangeAllReports();
+    for (int index = 0; index < 4; index++) {
+      // Without the acknowledgement this throws IOException, which is not the expected failure.
+      gates[index].requireNotOmitted(4);
+    }
+    Files.move(createConfiguration(4).directory(), directory.resolve("mount-point"));
+
+    assertDivergentMemberStopsAfterRestart();
+  }
+
+  private void appendEntriesWithoutMember4() throws IOException {
+    for (int index = 0; index < 4; index++) {
+      startMember(index, RESTART_ENTRY);
+    }
+    IntStream.range(0, 4).forEach(index -> probePeers(index, 0, 1, 2, 3));
+    Arrays.fill(lastEntries, 0, 4, new LogPosition(NEW_LEADER_ENTRY.term(), 108));
+  }
+
+  /** Restarts all members, member 4 with an entry whose term and index the others have reused. */
+  private void assertDivergentMemberStopsAfterRestart() throws IOException {
+    Arrays.fill(peerIndexesByMember, new int[0]);
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      startMember(index, index == 4 ? NEW_LEADER_ENTRY : lastEntries[index]);
+    }
+
+    assertThatThrownBy(this::exchangeAllReports)
+        .hasMessageContaining("restarted without the entries");
+  }
+
   /** Member 4 returns after the timeout of the first members, exits, and restarts empty. */
   private void archiveLogOfMember4(int omittingMemberCount) throws IOException {
     takeFloorsFromMember4(RESTART_ENTRY);
@@ -238,6 +306,10 @@ class UnilateralOmissionTest {
         .hasMessageContaining("restarted without the entries");
     Files.move(createConfiguration(4).directory(), directory.resolve("archive"));
     startMember(4, LogPosition.EMPTY);
+    exchangeAllReports();
+  }
+
+  private void exchangeAllReports() {
     for (int round = 0; round < 3; round++) {
       IntStream.of(4, 0, 1, 2, 3).forEach(index -> probePeers(index, 0, 1, 2, 3, 4));
     }
@@ -325,19 +397,23 @@ class UnilateralOmissionTest {
 
   private void startMember(int index, LogPosition lastEntry) throws IOException {
     RaftConfiguration configuration = createConfiguration(index);
-    Files.createDirectory(configuration.directory());
+    Files.createDirectories(configuration.directory());
     gates[index] = new VoteGate(configuration);
     gates[index].loadIdentity(lastEntry);
     lastEntries[index] = lastEntry;
   }
 
   private void probePeers(int index, int... reachableIndexes) {
+    probePeersAtUptime(VoteGate.MISSING_PEER_TIMEOUT, index, reachableIndexes);
+  }
+
+  private void probePeersAtUptime(Duration uptime, int index, int... reachableIndexes) {
     peerIndexesByMember[index] =
         IntStream.of(reachableIndexes).filter(peerIndex -> peerIndex != index).toArray();
     gates[index].updateFloors(
         createReport(index),
         IntStream.of(peerIndexesByMember[index]).mapToObj(this::createReport).toList(),
-        VoteGate.MISSING_PEER_TIMEOUT);
+        uptime);
   }
 
   private MemberReport createReport(int index) {
