@@ -167,6 +167,9 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | K7 | A worker of 256 MiB exceeds its budget in an hour with TLS | not shown | run at d512d964: 55 minutes of bug 46's load, 13,336 jobs succeeded, peak 249,640 of 262,144 KiB |
 | tester of the requests | Late duplicates of `cluster configure`, a drain or a submission act like bug 328 | not tried | |
 | tester of the core | The output `e 1.csv` is refused beside the input `e [1].csv` | seen once; not analyzed | |
+| last check of the promises | `cluster check` exits with 0 while three blocks have two replicas | seen once in 12 checks; not confirmed | the harness omits files that it has corrupted, and a power loss may have undone that corruption |
+| last check of the promises | 29 uploads stay open after S3 faults; 18 block files stay after all jobs are deleted | seen; not analyzed | the files may be on a removed worker |
+| tester of bug 357 | `verify` rejects saved assignments with quoted decimal commas, or with tabs and an id that starts with `#` | seen; unchanged | run: 2.0.0 rejects them too |
 | K7 | S3 on a large fleet exceeds a worker's budget | not tried | |
 | K18 | Driver hosts of 256 MiB have little heap at 1,000 workers | not tried | |
 | bug 52 | The separate heap budgets (downloads, drivers, attempts, listings, tasks) can add up to more than 36 MiB if all are full at once | shown and fixed with bug 52 for wide jobs beside downloads; other combinations not tried | HeapLimitsIT and heap dumps, run |

@@ -458,6 +458,21 @@ class ResultRepairTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The only other replica is compared with the draining one",
+      withExceptions = AssertionError.class)
+  void copiesAHealthyReplicaWithoutWaitingForADrainingHolder() {
+    // The first read removes this entry.
+    getStore("c").failingJobIds.add(jobId);
+    cluster.workers.get("b").state = ProcessState.KILLED;
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("c"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(60_000);
+
+    assertTrue(getStore("d").hasIntactReplica(jobId));
+    assertTrue(getStore("c").failingJobIds.contains(jobId), "The draining holder was read");
+  }
+
+  @Test
   void keepsAReturningReplicaThatDiffersFromAllListedOnes() {
     killWorkers("a");
     List.of("b", "c", "d").forEach(workerId -> getStore(workerId).checksum = 1);
