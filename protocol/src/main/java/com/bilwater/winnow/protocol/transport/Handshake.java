@@ -18,7 +18,7 @@ import java.util.List;
  * a TLS 1.3 handshake follows, so a peer without the key costs no public-key operation.
  */
 final class Handshake {
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
   static final int MAGIC_NUMBER = 0x57494E57;
   static final int GREETING_BYTES = 25;
   static final int PROOF_BYTES = 32;
