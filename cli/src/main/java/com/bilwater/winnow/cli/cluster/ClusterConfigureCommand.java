@@ -48,6 +48,14 @@ final class ClusterConfigureCommand implements Callable<Integer> {
       description = "The time without a heartbeat after which a worker is down.")
   private @Nullable Duration workerTimeout;
 
+  @Option(
+      names = "--strict-input",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "BOOLEAN",
+      description = "Whether every job needs --input-version, --columns and, for text, --header.")
+  private @Nullable Boolean inputStrict;
+
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
@@ -58,7 +66,8 @@ final class ClusterConfigureCommand implements Callable<Integer> {
             maxInputFraction,
             retention == null ? null : retention.toMillis(),
             maxRetainedJobs,
-            workerTimeout == null ? null : workerTimeout.toMillis());
+            workerTimeout == null ? null : workerTimeout.toMillis(),
+            inputStrict);
     try {
       var _ = overrides.applyTo(ReplicatedSettings.DEFAULT);
     } catch (WinnowException e) {

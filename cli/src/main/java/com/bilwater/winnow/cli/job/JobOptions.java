@@ -66,6 +66,22 @@ final class JobOptions {
   private @Nullable Duration inputTimeout;
 
   @Option(
+      names = "--reuse-input",
+      description = "Let an export that a job of this name consumed in another batch end the wait.")
+  private boolean inputReused;
+
+  @Option(
+      names = "--input-version",
+      paramLabel = "TOKEN",
+      description = "Require the parts that 'winnow seal' recorded with this token.")
+  private @Nullable String inputVersion;
+
+  @Option(
+      names = "--strict-input",
+      description = "Require --input-version, --columns and, for text, --header.")
+  private boolean inputStrict;
+
+  @Option(
       names = "--initial-centers",
       paramLabel = "PATH",
       description = "k-means: start from these k centers, such as an earlier result.")
@@ -93,6 +109,9 @@ final class JobOptions {
         .priority(priority)
         .timeout(timeout)
         .waitForInput(inputTimeout)
+        .reuseInput(inputReused)
+        .inputVersion(inputVersion)
+        .strictInput(inputStrict)
         .parameters(parameters.collectParameters())
         .build();
   }

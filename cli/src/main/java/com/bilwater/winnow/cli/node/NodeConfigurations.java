@@ -42,7 +42,11 @@ final class NodeConfigurations {
             findInputFraction(settings),
             findMillis(settings, NodeOption.RETENTION),
             settings.findValue(NodeOption.MAX_RETAINED_JOBS, Integer::valueOf).orElse(null),
-            findMillis(settings, NodeOption.WORKER_TIMEOUT)),
+            findMillis(settings, NodeOption.WORKER_TIMEOUT),
+            settings
+                .findValue(
+                    NodeOption.STRICT_INPUT, _ -> settings.isEnabled(NodeOption.STRICT_INPUT))
+                .orElse(null)),
         settings.findValue(NodeOption.RESTORE, Path::of).orElse(null));
   }
 

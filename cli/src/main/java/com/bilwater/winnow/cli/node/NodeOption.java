@@ -52,6 +52,12 @@ public enum NodeOption {
       null,
       "The time without a heartbeat after which a worker is down. Default: the cluster's, initially"
           + " 10s."),
+  STRICT_INPUT(
+      NodeRole.COORDINATOR,
+      "BOOLEAN",
+      null,
+      "Whether every job needs --input-version, --columns and, for text, --header. Default: the"
+          + " cluster's, initially false."),
   RESTORE(
       NodeRole.COORDINATOR,
       "FILE",

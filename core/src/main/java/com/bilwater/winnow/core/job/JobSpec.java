@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param waitForInputSeconds how long to wait for the {@link SuccessMarker} of the input; null to
  *     require none
  * @param output {@code s3://BUCKET/KEY} to which the workers write the result, or null
+ * @param inputVersion the token that the input's seal must have; null to require no seal
+ * @param strictInput whether the input's version, columns and header must be declared
+ * @param reuseInput whether a wait for input accepts an export that another batch has consumed
  */
 public record JobSpec(
     String name,
@@ -33,7 +36,10 @@ public record JobSpec(
     @Nullable Long timeoutSeconds,
     Map<String, String> parameters,
     @Nullable Long waitForInputSeconds,
-    @Nullable String output) {
+    @Nullable String output,
+    @Nullable String inputVersion,
+    boolean strictInput,
+    boolean reuseInput) {
   public static final int DEFAULT_MAX_ROUNDS = 6;
 
   /** Returns a builder of a job that is named after its type and has the default options. */

@@ -24,6 +24,9 @@ public final class JobSpecBuilder {
   private @Nullable Long timeoutSeconds;
   private @Nullable Long waitForInputSeconds;
   private @Nullable String output;
+  private @Nullable String inputVersion;
+  private boolean strictInput;
+  private boolean reuseInput;
 
   JobSpecBuilder(String type, String input) {
     this.type = type;
@@ -46,6 +49,9 @@ public final class JobSpecBuilder {
     parameters.putAll(spec.parameters());
     waitForInputSeconds = spec.waitForInputSeconds();
     output = spec.output();
+    inputVersion = spec.inputVersion();
+    strictInput = spec.strictInput();
+    reuseInput = spec.reuseInput();
   }
 
   /** Sets the name in lists and logs. Default: the type. */
@@ -114,6 +120,24 @@ public final class JobSpecBuilder {
     return this;
   }
 
+  /** Requires the seal that {@code winnow seal} wrote with this token. Default: none required. */
+  public JobSpecBuilder inputVersion(@Nullable String inputVersion) {
+    this.inputVersion = inputVersion;
+    return this;
+  }
+
+  /** Requires {@link #inputVersion}, the columns and, for text, whether there is a header. */
+  public JobSpecBuilder strictInput(boolean strictInput) {
+    this.strictInput = strictInput;
+    return this;
+  }
+
+  /** Lets an export that a job of this name consumed in another batch end the wait for input. */
+  public JobSpecBuilder reuseInput(boolean reuseInput) {
+    this.reuseInput = reuseInput;
+    return this;
+  }
+
   /**
    * Has the workers write the result to {@code s3://BUCKET/KEY}: as Parquet if the key ends in
    * {@code .parquet}, else as CSV. Default: the result is only downloaded.
@@ -152,7 +176,10 @@ public final class JobSpecBuilder {
         timeoutSeconds,
         Collections.unmodifiableMap(new TreeMap<>(parameters)),
         waitForInputSeconds,
-        output);
+        output,
+        inputVersion,
+        strictInput,
+        reuseInput);
   }
 
   private static @Nullable Long roundUpToSeconds(@Nullable Duration duration) {

@@ -14,9 +14,14 @@ import java.util.concurrent.TimeUnit;
  * @param retentionMillis how long a finished job and its result are kept
  * @param maxRetainedJobs beyond this count, finished jobs are deleted early, oldest first
  * @param workerTimeoutMillis how long a worker may be silent before it is declared down
+ * @param strictInput whether every job is treated as if it had {@code --strict-input}
  */
 public record ReplicatedSettings(
-    double maxInputFraction, long retentionMillis, int maxRetainedJobs, long workerTimeoutMillis) {
+    double maxInputFraction,
+    long retentionMillis,
+    int maxRetainedJobs,
+    long workerTimeoutMillis,
+    boolean strictInput) {
   /** What a new cluster uses where its first leader has no value. */
   public static final ReplicatedSettings DEFAULT =
       new ReplicatedSettings(1, 7 * 86_400_000L, 1_000, 10_000);
@@ -39,6 +44,15 @@ public record ReplicatedSettings(
         "from 1 to " + MAX_WORKER_TIMEOUT_MILLIS + " ms");
   }
 
+  /** Creates settings without {@code strictInput}. */
+  public ReplicatedSettings(
+      double maxInputFraction,
+      long retentionMillis,
+      int maxRetainedJobs,
+      long workerTimeoutMillis) {
+    this(maxInputFraction, retentionMillis, maxRetainedJobs, workerTimeoutMillis, false);
+  }
+
   /** Returns the values by option name, in the syntax of the command line. */
   public Map<String, String> formatOptions() {
     Map<String, String> options = new LinkedHashMap<>();
@@ -46,6 +60,7 @@ public record ReplicatedSettings(
     options.put("retention", formatDuration(retentionMillis));
     options.put("max-retained-jobs", Integer.toString(maxRetainedJobs));
     options.put("worker-timeout", formatDuration(workerTimeoutMillis));
+    options.put("strict-input", Boolean.toString(strictInput));
     return options;
   }
 

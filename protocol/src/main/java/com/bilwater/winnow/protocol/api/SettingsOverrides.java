@@ -12,8 +12,18 @@ public record SettingsOverrides(
     @Nullable Double maxInputFraction,
     @Nullable Long retentionMillis,
     @Nullable Integer maxRetainedJobs,
-    @Nullable Long workerTimeoutMillis) {
+    @Nullable Long workerTimeoutMillis,
+    @Nullable Boolean strictInput) {
   public static final SettingsOverrides NONE = new SettingsOverrides(null, null, null, null);
+
+  /** Creates overrides that keep {@code strictInput}. */
+  public SettingsOverrides(
+      @Nullable Double maxInputFraction,
+      @Nullable Long retentionMillis,
+      @Nullable Integer maxRetainedJobs,
+      @Nullable Long workerTimeoutMillis) {
+    this(maxInputFraction, retentionMillis, maxRetainedJobs, workerTimeoutMillis, null);
+  }
 
   /** Returns {@code base} with these values, or throws if one is invalid. */
   public ReplicatedSettings applyTo(ReplicatedSettings base) {
@@ -21,6 +31,7 @@ public record SettingsOverrides(
         requireNonNullElse(maxInputFraction, base.maxInputFraction()),
         requireNonNullElse(retentionMillis, base.retentionMillis()),
         requireNonNullElse(maxRetainedJobs, base.maxRetainedJobs()),
-        requireNonNullElse(workerTimeoutMillis, base.workerTimeoutMillis()));
+        requireNonNullElse(workerTimeoutMillis, base.workerTimeoutMillis()),
+        requireNonNullElse(strictInput, base.strictInput()));
   }
 }
