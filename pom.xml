@@ -11,6 +11,7 @@
   <description>Spanning forests, maximal matchings and k-means in a fixed number of rounds</description>
 
   <modules>
+    <module>runtime</module>
     <module>core</module>
     <module>algorithms</module>
     <module>formats</module>
@@ -34,6 +35,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>com.bilwater.winnow</groupId>
+        <artifactId>winnow-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
       <dependency>
         <groupId>com.bilwater.winnow</groupId>
         <artifactId>winnow-core</artifactId>

@@ -12,4 +12,11 @@
 
   <artifactId>winnow-core</artifactId>
   <description>Record batches, pages, memory accounting and the interfaces of rounds and tasks</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.bilwater.winnow</groupId>
+      <artifactId>winnow-runtime</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,10 +1,12 @@
 package com.bilwater.winnow.core.io;
 
+import com.bilwater.winnow.runtime.NodeLocal;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Allows one system call that may block on a disk. Such a call occupies the carrier of a virtual
@@ -14,29 +16,33 @@ import java.util.concurrent.TimeUnit;
 public final class DiskPermit implements AutoCloseable {
   private static final int FREE_CARRIER_COUNT = 2;
   private static final long TIMEOUT_SECONDS = 10;
-  private static final Semaphore PERMITS =
-      new Semaphore(
-          Math.max(
-              1,
-              Integer.getInteger(
-                      "jdk.virtualThreadScheduler.parallelism",
-                      Runtime.getRuntime().availableProcessors())
-                  - FREE_CARRIER_COUNT),
-          true);
-  private static final Set<DiskPermit> HELD_PERMITS = ConcurrentHashMap.newKeySet();
+  private static final NodeLocal<Semaphore> PERMITS =
+      new NodeLocal<>(
+          () ->
+              new Semaphore(
+                  Math.max(
+                      1,
+                      Integer.getInteger(
+                              "jdk.virtualThreadScheduler.parallelism",
+                              Runtime.getRuntime().availableProcessors())
+                          - FREE_CARRIER_COUNT),
+                  true));
+  private static final NodeLocal<Set<DiskPermit>> HELD_PERMITS =
+      new NodeLocal<>(ConcurrentHashMap::newKeySet);
 
   private DiskPermit() {}
 
   /** Waits a bounded time for a permit, which the same thread must close. */
   public static DiskPermit acquirePermit() throws InterruptedIOException {
     try {
-      if (Thread.currentThread().isVirtual()
-          && !PERMITS.tryAcquire(TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      if (NodeRuntime.getCurrent().isVirtualThread()
+          && !NodeRuntime.getCurrent()
+              .tryAcquire(PERMITS.getValue(), 1, Duration.ofSeconds(TIMEOUT_SECONDS))) {
         throw new InterruptedIOException(
             "Earlier disk accesses have been blocked for " + TIMEOUT_SECONDS + " s");
       }
       DiskPermit permit = new DiskPermit();
-      HELD_PERMITS.add(permit);
+      HELD_PERMITS.getValue().add(permit);
       return permit;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -47,22 +53,22 @@ public final class DiskPermit implements AutoCloseable {
   /** Acquires a permit for a call in which a platform thread may also wait for a socket. */
   public static DiskPermit acquireTransferPermit() throws InterruptedIOException {
     DiskPermit permit = acquirePermit();
-    if (!Thread.currentThread().isVirtual()) {
-      HELD_PERMITS.remove(permit);
+    if (!NodeRuntime.getCurrent().isVirtualThread()) {
+      HELD_PERMITS.getValue().remove(permit);
     }
     return permit;
   }
 
   /** Returns the permits of the calls in progress that wait for nothing but a disk. */
   public static Set<DiskPermit> listHeldPermits() {
-    return Set.copyOf(HELD_PERMITS);
+    return Set.copyOf(HELD_PERMITS.getValue());
   }
 
   @Override
   public void close() {
-    HELD_PERMITS.remove(this);
-    if (Thread.currentThread().isVirtual()) {
-      PERMITS.release();
+    HELD_PERMITS.getValue().remove(this);
+    if (NodeRuntime.getCurrent().isVirtualThread()) {
+      PERMITS.getValue().release();
     }
   }
 }

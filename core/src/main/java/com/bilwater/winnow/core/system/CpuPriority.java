@@ -2,12 +2,13 @@ package com.bilwater.winnow.core.system;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import com.bilwater.winnow.runtime.NodeLocal;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -22,22 +23,22 @@ public final class CpuPriority {
   static final int NICE_INCREMENT = 8;
 
   private static final ScopedValue<Boolean> LOW_PRIORITY = ScopedValue.newInstance();
-  private static final Executor NORMAL_THREAD =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().daemon().name("thread-starter").factory());
+  private static final NodeLocal<Executor> NORMAL_THREAD =
+      new NodeLocal<>(() -> NodeRuntime.getCurrent().startEventLoop("thread-starter"));
 
   private CpuPriority() {}
 
   /** Returns a factory of low-priority daemon threads. Call it at normal priority. */
   public static ThreadFactory createLowPriorityFactory(String namePrefix) {
     // Starts the thread while it still inherits the normal priority.
-    NORMAL_THREAD.execute(() -> {});
+    var _ = NORMAL_THREAD.getValue();
     int niceValue = NativeFunctions.LINUX ? addNiceValue(0) + NICE_INCREMENT : 0;
-    ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
+    ThreadFactory factory = NodeRuntime.getCurrent().createThreadFactory(namePrefix);
     return action ->
         factory.newThread(
             () -> {
-              if (NativeFunctions.LINUX) {
+              // A simulated thread is virtual, and must not change the priority of its carrier.
+              if (NativeFunctions.LINUX && !Thread.currentThread().isVirtual()) {
                 var _ = addNiceValue(niceValue - addNiceValue(0));
               }
               ScopedValue.where(LOW_PRIORITY, true).run(action);
@@ -53,7 +54,7 @@ public final class CpuPriority {
       return;
     }
     try {
-      CompletableFuture.runAsync(action, NORMAL_THREAD).join();
+      CompletableFuture.runAsync(action, NORMAL_THREAD.getValue()).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -9,12 +9,14 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * Access to the Linux page cache, for which the JDK has no API. Elsewhere it has no effect.
+ * Access to the Linux page cache, for which the JDK has no API. On other systems, and for a
+ * simulated file, it has no effect.
  *
  * <p>In a virtual machine, a page that the cache takes for the first time costs about 10 times the
  * CPU of one that it has just freed. See journal/page-cache.md.
@@ -45,7 +47,7 @@ public final class PageCache {
   }
 
   private static boolean testFile(Path file, IntPredicate test) {
-    if (!LINUX) {
+    if (!LINUX || !file.getFileSystem().equals(FileSystems.getDefault())) {
       return false;
     }
     try (Arena arena = Arena.ofConfined()) {

@@ -8,9 +8,15 @@ public final class Addresses {
 
   /** Parses {@code address} and resolves its host; an unknown host gives an unresolved address. */
   public static InetSocketAddress parseAddress(String address) {
+    InetSocketAddress parsed = parseUnresolvedAddress(address);
+    return new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+  }
+
+  /** Parses {@code address} without a name lookup. */
+  static InetSocketAddress parseUnresolvedAddress(String address) {
     int colonIndex = address.lastIndexOf(':');
     try {
-      return new InetSocketAddress(
+      return InetSocketAddress.createUnresolved(
           address.substring(0, colonIndex), Integer.parseInt(address.substring(colonIndex + 1)));
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new IllegalArgumentException(

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -174,7 +175,7 @@ final class Connection implements BodyReader, BodyWriter {
 
   private void extendDeadline() {
     if (stallTimeoutNanos > 0) {
-      socket.setDeadline(DeadlineWatchdog.getTimeNanos() + stallTimeoutNanos);
+      socket.setDeadline(NodeRuntime.getCurrent().getTimeNanos() + stallTimeoutNanos);
     }
   }
 

@@ -1,10 +1,9 @@
 package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.core.system.CpuPriority;
-import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import java.time.Duration;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -12,26 +11,20 @@ import java.util.concurrent.atomic.AtomicInteger;
  * platform thread directly, and it may block on the disk; a virtual thread costs only a few KiB.
  */
 public final class ElasticExecutor {
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final AtomicInteger activeThreadCount = new AtomicInteger();
-  private final SynchronousQueue<Runnable> idleThreadQueue = new SynchronousQueue<>();
-  private final Executor platformThreads;
+  private final ThreadPoolExecutor platformThreads;
 
   /** Creates a pool whose threads start on demand and end when idle. */
   public ElasticExecutor(String threadName) {
     platformThreads =
-        new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
-            10,
-            TimeUnit.SECONDS,
-            idleThreadQueue,
-            Thread.ofPlatform().daemon().name(threadName).factory());
+        runtime.createCachedPool(runtime.createThreadFactory(threadName), Duration.ofSeconds(10));
   }
 
   /** Runs {@code action}, on a virtual thread if {@code maxThreadCount} are already active. */
   public void executeAction(Runnable action, int maxThreadCount) {
     if (!tryExecute(action, maxThreadCount)) {
-      Thread.startVirtualThread(action);
+      runtime.startVirtualThread(action);
     }
   }
 
@@ -49,7 +42,7 @@ public final class ElasticExecutor {
             activeThreadCount.decrementAndGet();
           }
         };
-    if (!idleThreadQueue.offer(countedAction)) {
+    if (!platformThreads.getQueue().offer(countedAction)) {
       CpuPriority.runAtNormalPriority(() -> platformThreads.execute(countedAction));
     }
     return true;

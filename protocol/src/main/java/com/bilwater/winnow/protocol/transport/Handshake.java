@@ -3,10 +3,10 @@ package com.bilwater.winnow.protocol.transport;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.security.NodeKey;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,7 +25,6 @@ final class Handshake {
   static final int SERVER_PROOF_COUNT = 2;
   private static final byte SERVER_ROLE = 'S';
   private static final byte CLIENT_ROLE = 'C';
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final ClusterCredentials credentials;
   private final boolean tlsEnabled;
@@ -86,7 +85,7 @@ final class Handshake {
 
   private byte[] createGreeting() {
     byte[] greeting = new byte[GREETING_BYTES];
-    RANDOM.nextBytes(greeting);
+    NodeRuntime.getCurrent().getSecureRandom().nextBytes(greeting);
     ByteBuffer.wrap(greeting)
         .putInt(MAGIC_NUMBER)
         .putInt(PROTOCOL_VERSION)

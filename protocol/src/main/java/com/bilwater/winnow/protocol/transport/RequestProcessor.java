@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,8 +68,9 @@ final class RequestProcessor<M> {
       return connection.readMessage();
     }
     try {
-      long timeoutNanos = options.stallTimeout().toNanos();
-      if (!receiveBudgetBytes.tryAcquire(messageLength, timeoutNanos, TimeUnit.NANOSECONDS)) {
+
+      if (!NodeRuntime.getCurrent()
+          .tryAcquire(receiveBudgetBytes, messageLength, options.stallTimeout())) {
         throw new TransportException(
             Kind.TIMEOUT, "No memory became free for a message of " + messageLength + " bytes");
       }

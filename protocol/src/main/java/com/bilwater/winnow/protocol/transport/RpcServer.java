@@ -2,15 +2,14 @@ package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.StreamListener;
+import com.bilwater.winnow.runtime.StreamSocket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
 import java.nio.channels.UnresolvedAddressException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +30,7 @@ public final class RpcServer<M> implements AutoCloseable {
   private static final int MAX_PLATFORM_THREADS = 64;
   private static final int LINGER_MILLIS = 2000;
   private static final int IDLE_TIMEOUT_MILLIS = 600_000;
-  private static final int ACCEPT_BACKLOG = 4096;
+
   private static final long ACCEPT_RETRY_NANOS = 5_000_000;
   private static final long MIN_WARNING_INTERVAL_NANOS = 10_000_000_000L;
   private static final long NOT_EVICTABLE = Long.MAX_VALUE;
@@ -39,7 +38,8 @@ public final class RpcServer<M> implements AutoCloseable {
   /** How long a connection may take to authenticate before a newer one may replace it. */
   private static final long HANDSHAKE_GRACE_NANOS = 5_000_000_000L;
 
-  private final ServerSocketChannel listener;
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
+  private final StreamListener listener;
   private final int port;
   private final TransportOptions options;
   private final Class<M> messageType;
@@ -50,12 +50,12 @@ public final class RpcServer<M> implements AutoCloseable {
   private volatile @Nullable Thread acceptorThread;
 
   private RpcServer(
-      ServerSocketChannel listener,
+      StreamListener listener,
       Class<M> messageType,
       Handshake handshake,
       TransportOptions options) {
     this.listener = listener;
-    this.port = listener.socket().getLocalPort();
+    this.port = listener.getPort();
     this.messageType = messageType;
     this.handshake = handshake;
     this.options = options;
@@ -69,13 +69,11 @@ public final class RpcServer<M> implements AutoCloseable {
       TransportOptions options)
       throws IOException {
     Handshake handshake = new Handshake(credentials, options.tlsEnabled());
-    InetSocketAddress socketAddress = Addresses.parseAddress(address);
-    ServerSocketChannel listener = ServerSocketChannel.open();
+    InetSocketAddress socketAddress = Addresses.parseUnresolvedAddress(address);
+    StreamListener listener;
     try {
-      listener.setOption(StandardSocketOptions.SO_REUSEADDR, true);
-      listener.bind(socketAddress, ACCEPT_BACKLOG);
+      listener = NodeRuntime.getCurrent().openListener(socketAddress);
     } catch (IOException | UnresolvedAddressException e) {
-      listener.close();
       throw new IOException("Cannot listen on " + address + ": " + e, e);
     }
     return new RpcServer<>(listener, messageType, handshake, options);
@@ -84,8 +82,7 @@ public final class RpcServer<M> implements AutoCloseable {
   /** Starts serving requests with {@code handler}. */
   public void start(RequestHandler<M> handler) {
     RequestProcessor<M> processor = new RequestProcessor<>(messageType, handler, options);
-    acceptorThread =
-        Thread.ofPlatform().daemon().name("rpc-acceptor").start(() -> acceptConnections(processor));
+    acceptorThread = runtime.startThread("rpc-acceptor", () -> acceptConnections(processor));
   }
 
   public int getPort() {
@@ -105,7 +102,7 @@ public final class RpcServer<M> implements AutoCloseable {
       Thread thread = acceptorThread;
       if (thread != null) {
         // The kernel frees the port only when the blocked accept call has returned.
-        thread.join(options.stallTimeout());
+        var _ = runtime.joinThread(thread, options.stallTimeout());
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot close port {}", port, e);
@@ -118,7 +115,7 @@ public final class RpcServer<M> implements AutoCloseable {
   private void acceptConnections(RequestProcessor<M> processor) {
     while (listener.isOpen()) {
       try {
-        SocketChannel channel = listener.accept();
+        StreamSocket channel = listener.acceptSocket();
         while (sessions.size() >= options.maxServerConnections() && listener.isOpen()) {
           evictIdleSession();
         }
@@ -132,7 +129,7 @@ public final class RpcServer<M> implements AutoCloseable {
       } catch (IOException e) {
         if (listener.isOpen()) {
           logWarning("Cannot accept a connection on port " + port + ": " + e);
-          LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+          runtime.parkNanos(ACCEPT_RETRY_NANOS);
         }
       }
     }
@@ -141,7 +138,7 @@ public final class RpcServer<M> implements AutoCloseable {
   /** Closes the longest-idle connection or, if all are active, waits briefly. */
   private void evictIdleSession() {
     Session oldestSession = null;
-    long oldestNanos = DeadlineWatchdog.getTimeNanos();
+    long oldestNanos = runtime.getTimeNanos();
     for (Session session : sessions) {
       long evictableSinceNanos = session.evictableSinceNanos;
       if (evictableSinceNanos < oldestNanos) {
@@ -150,7 +147,7 @@ public final class RpcServer<M> implements AutoCloseable {
       }
     }
     if (oldestSession == null) {
-      LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+      runtime.parkNanos(ACCEPT_RETRY_NANOS);
     } else {
       oldestSession.close();
     }
@@ -158,7 +155,7 @@ public final class RpcServer<M> implements AutoCloseable {
 
   /** Logs at a limited rate, because unauthenticated peers can cause these warnings. */
   private void logWarning(String message) {
-    long nowNanos = DeadlineWatchdog.getTimeNanos();
+    long nowNanos = runtime.getTimeNanos();
     if (nowNanos >= nextWarningNanos) {
       nextWarningNanos = nowNanos + MIN_WARNING_INTERVAL_NANOS;
       LOGGER.warn("{}", message);
@@ -167,15 +164,14 @@ public final class RpcServer<M> implements AutoCloseable {
 
   /** One accepted connection. It runs on one thread at a time, and moves between threads. */
   private final class Session implements Runnable {
-    private final SocketChannel channel;
+    private final StreamSocket channel;
     private final SocketStream socket;
     private final RequestProcessor<M> processor;
     private @Nullable Connection connection;
     private boolean headerRead;
-    private volatile long evictableSinceNanos =
-        DeadlineWatchdog.getTimeNanos() + HANDSHAKE_GRACE_NANOS;
+    private volatile long evictableSinceNanos = runtime.getTimeNanos() + HANDSHAKE_GRACE_NANOS;
 
-    Session(SocketChannel channel, RequestProcessor<M> processor) {
+    Session(StreamSocket channel, RequestProcessor<M> processor) {
       this.channel = channel;
       this.socket = new SocketStream(channel);
       this.processor = processor;
@@ -186,8 +182,8 @@ public final class RpcServer<M> implements AutoCloseable {
       boolean movedToOtherThread = false;
       try {
         if (connection == null) {
-          socket.disableNagleAlgorithm();
-          socket.setDeadline(DeadlineWatchdog.getTimeNanos() + options.stallTimeout().toNanos());
+
+          socket.setDeadline(runtime.getTimeNanos() + options.stallTimeout().toNanos());
           connection = handshake.authenticateClient(socket);
           connection.setStallTimeout(options.stallTimeout().toNanos());
         }
@@ -195,8 +191,7 @@ public final class RpcServer<M> implements AutoCloseable {
         movedToOtherThread = true;
       } catch (TransportException e) {
         logWarning(
-            "Rejected a connection from %s: %s"
-                .formatted(channel.socket().getRemoteSocketAddress(), e.getMessage()));
+            "Rejected a connection from %s: %s".formatted(channel.describePeer(), e.getMessage()));
       } catch (IOException e) {
         LOGGER.debug("Connection on port {} ended", port, e);
       } finally {
@@ -208,7 +203,7 @@ public final class RpcServer<M> implements AutoCloseable {
 
     /** Returns normally only after another thread has taken over the session. */
     private void serveRequests(Connection connection) throws IOException {
-      boolean virtualThread = Thread.currentThread().isVirtual();
+      boolean virtualThread = runtime.isVirtualThread();
       while (true) {
         if (!headerRead) {
           socket.clearDeadline();
@@ -218,7 +213,7 @@ public final class RpcServer<M> implements AutoCloseable {
             }
           } else if (executor.getActiveThreadCount() > MAX_LINGERING_THREADS
               || !connection.awaitFrame(LINGER_MILLIS)) {
-            Thread.startVirtualThread(this);
+            runtime.startVirtualThread(this);
             return;
           }
           connection.checkKey();
@@ -233,10 +228,10 @@ public final class RpcServer<M> implements AutoCloseable {
         }
         headerRead = false;
         processor.processRequest(connection);
-        evictableSinceNanos = DeadlineWatchdog.getTimeNanos();
+        evictableSinceNanos = runtime.getTimeNanos();
         if (virtualThread) {
           // A parked virtual thread retains its deepest stack, so a new one does the waiting.
-          Thread.startVirtualThread(this);
+          runtime.startVirtualThread(this);
           return;
         }
       }

@@ -7,10 +7,10 @@ import com.bilwater.winnow.core.codec.MalformedRecordException;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class SocketRpcClient<M> implements RpcClient<M> {
   private static final int MAX_PLATFORM_THREADS = 16;
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Class<M> messageType;
   private final TransportOptions options;
   private final Handshake handshake;
@@ -115,7 +116,7 @@ final class SocketRpcClient<M> implements RpcClient<M> {
       this.address = address;
       this.request = request;
       this.timeout = timeout;
-      this.deadlineNanos = DeadlineWatchdog.getTimeNanos() + timeout.toNanos();
+      this.deadlineNanos = runtime.getTimeNanos() + timeout.toNanos();
     }
 
     M executeWithoutBodies() throws TransportException {
@@ -203,11 +204,11 @@ final class SocketRpcClient<M> implements RpcClient<M> {
     }
 
     private Connection openConnection() throws IOException {
-      InetSocketAddress socketAddress = Addresses.parseAddress(address);
+      InetSocketAddress socketAddress = Addresses.parseUnresolvedAddress(address);
       connecting = true;
-      SocketStream newSocket = new SocketStream(SocketChannel.open());
+      SocketStream newSocket = new SocketStream(runtime.openSocket(socketAddress));
       attachSocket(newSocket);
-      newSocket.connect(socketAddress);
+      newSocket.connect();
       connecting = false;
       return handshake.authenticateServer(newSocket);
     }

@@ -2,15 +2,11 @@ package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.StreamSocket;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.SocketTimeoutException;
-import java.net.StandardSocketOptions;
-import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.SocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking socket with a deadline, usable from platform and virtual threads. */
@@ -21,65 +17,45 @@ final class SocketStream implements ByteStream {
   /** The JDK copies heap buffers through a per-thread direct buffer of the size of one call. */
   private static final int MAX_HEAP_TRANSFER_BYTES = 66 << 10;
 
-  private final SocketChannel channel;
+  private final StreamSocket channel;
   private final ByteBuffer lookahead = ByteBuffer.allocate(LOOKAHEAD_BYTES).limit(0);
-  private volatile long deadlineNanos = DeadlineWatchdog.NO_DEADLINE;
+
   private volatile @Nullable Kind abortReason;
 
-  SocketStream(SocketChannel channel) {
+  SocketStream(StreamSocket channel) {
     this.channel = channel;
   }
 
-  void disableNagleAlgorithm() throws IOException {
-    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+  void connect() throws IOException {
+    channel.connect();
   }
 
-  void connect(InetSocketAddress address) throws IOException {
-    if (address.isUnresolved()) {
-      throw new UnknownHostException("Unknown host " + address.getHostString());
-    }
-    disableNagleAlgorithm();
-    channel.connect(address);
-  }
-
-  /** Aborts the socket at {@code deadlineNanos}, on the clock of {@link DeadlineWatchdog}. */
+  /** Aborts the socket at {@code deadlineNanos}, on the runtime's monotonic clock. */
   void setDeadline(long deadlineNanos) {
-    this.deadlineNanos = deadlineNanos;
-    DeadlineWatchdog.INSTANCE.watchStream(this, deadlineNanos);
+    channel.setDeadline(deadlineNanos);
   }
 
   void clearDeadline() {
-    deadlineNanos = DeadlineWatchdog.NO_DEADLINE;
-    DeadlineWatchdog.INSTANCE.unwatchStream(this);
-  }
-
-  long getDeadlineNanos() {
-    return deadlineNanos;
+    channel.setDeadline(StreamSocket.NO_DEADLINE);
   }
 
   @Nullable Kind getAbortReason() {
-    return abortReason;
+    Kind reason = abortReason;
+    return reason == null && channel.isTimedOut() ? Kind.TIMEOUT : reason;
   }
 
   /** Waits for input, without a limit if {@code timeoutMillis} is 0; returns whether any came. */
   boolean awaitInput(int timeoutMillis) throws IOException {
-    if (lookahead.hasRemaining()) {
-      return true;
+    if (!lookahead.hasRemaining()) {
+      lookahead.clear();
+      try {
+        requireNotEnded(
+            timeoutMillis == 0 ? channel.read(lookahead) : channel.read(lookahead, timeoutMillis));
+      } finally {
+        lookahead.flip();
+      }
     }
-    if (timeoutMillis == 0) {
-      requireNotEnded(channel.read(lookahead.clear()));
-      lookahead.flip();
-      return true;
-    }
-    try {
-      channel.socket().setSoTimeout(timeoutMillis);
-      int byteCount = channel.socket().getInputStream().read(lookahead.array());
-      requireNotEnded(byteCount);
-      lookahead.clear().limit(byteCount);
-      return true;
-    } catch (SocketTimeoutException e) {
-      return false;
-    }
+    return lookahead.hasRemaining();
   }
 
   /** Reads at least 1 byte. */
@@ -118,11 +94,10 @@ final class SocketStream implements ByteStream {
     while (offset < endOffset) {
       long sentBytes;
       try (DiskPermit _ = DiskPermit.acquireTransferPermit()) {
-        sentBytes = file.transferTo(offset, endOffset - offset, channel);
+        sentBytes = channel.transferFrom(file, offset, endOffset - offset);
       }
       if (sentBytes == 0) {
-        // The JDK makes the descriptor non-blocking for virtual threads and timed reads, and
-        // transferTo does not wait for buffer space. An ordinary write does.
+        // Unlike the transfer, an ordinary write waits for buffer space.
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(endOffset - offset, 512));
         readFileRange(file, offset, buffer);
         write(buffer.flip());
@@ -142,15 +117,10 @@ final class SocketStream implements ByteStream {
 
   /** Fails the current and all later operations; callable from any thread. */
   synchronized void abort(Kind reason) {
-    if (abortReason == null) {
+    if (getAbortReason() == null) {
       abortReason = reason;
     }
-    clearDeadline();
-    try {
-      channel.close();
-    } catch (IOException _) {
-      // The socket has already failed, which its owner finds on the next operation.
-    }
+    channel.close();
   }
 
   void close() {

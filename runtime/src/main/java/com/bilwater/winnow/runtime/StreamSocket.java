@@ -1,0 +1,49 @@
+package com.bilwater.winnow.runtime;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ByteChannel;
+import java.nio.channels.FileChannel;
+
+/**
+ * A blocking TCP connection without Nagle's algorithm. One thread may read while another writes. As
+ * with a {@code SocketChannel}, an interrupt during an operation closes it.
+ */
+public interface StreamSocket extends ByteChannel {
+  long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** Connects a socket that {@link NodeRuntime#openSocket} has returned. */
+  void connect() throws IOException;
+
+  /**
+   * Reads into a heap buffer that has space.
+   *
+   * @return the byte count, -1 at the end of the stream, or 0 after {@code timeoutMillis}, in which
+   *     case the socket stays open
+   */
+  int read(ByteBuffer destination, int timeoutMillis) throws IOException;
+
+  /**
+   * Sends a prefix of a range of {@code file} with {@code sendfile}.
+   *
+   * @return the byte count, which is 0 if the file has ended and may be 0 if the send buffer is
+   *     full
+   */
+  long transferFrom(FileChannel file, long position, long byteCount) throws IOException;
+
+  /**
+   * Closes the socket when {@link NodeRuntime#getTimeNanos} reaches {@code deadlineNanos}, unless
+   * another deadline or {@link #NO_DEADLINE} is set before.
+   */
+  void setDeadline(long deadlineNanos);
+
+  /** Returns whether a deadline has closed the socket. */
+  boolean isTimedOut();
+
+  /** Returns the peer's address, for log messages. */
+  String describePeer();
+
+  /** Fails the current and all later operations. Any thread may call it, and it does not block. */
+  @Override
+  void close();
+}

@@ -1,0 +1,121 @@
+package com.bilwater.winnow.runtime;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
+
+/** A socket of the operating system. */
+final class TcpSocket implements StreamSocket {
+  private final SocketChannel channel;
+  private final InetSocketAddress peerAddress;
+  private volatile long deadlineNanos = NO_DEADLINE;
+  private volatile boolean timedOut;
+
+  private TcpSocket(SocketChannel channel, InetSocketAddress peerAddress) {
+    this.channel = channel;
+    this.peerAddress = peerAddress;
+  }
+
+  /** Takes ownership of {@code channel}, also if it fails. */
+  static TcpSocket wrapChannel(SocketChannel channel, InetSocketAddress peerAddress)
+      throws IOException {
+    try {
+      return new TcpSocket(channel.setOption(StandardSocketOptions.TCP_NODELAY, true), peerAddress);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void connect() throws IOException {
+    if (peerAddress.isUnresolved()) {
+      throw new UnknownHostException("Unknown host " + peerAddress.getHostString());
+    }
+    channel.connect(peerAddress);
+  }
+
+  @Override
+  public int read(ByteBuffer destination) throws IOException {
+    return channel.read(destination);
+  }
+
+  @Override
+  @SuppressWarnings("ByteBufferBackingArray")
+  public int read(ByteBuffer destination, int timeoutMillis) throws IOException {
+    try {
+      channel.socket().setSoTimeout(Math.max(1, timeoutMillis));
+      int offset = destination.arrayOffset() + destination.position();
+      int byteCount =
+          channel
+              .socket()
+              .getInputStream()
+              .read(destination.array(), offset, destination.remaining());
+      destination.position(destination.position() + Math.max(0, byteCount));
+      return byteCount;
+    } catch (SocketTimeoutException e) {
+      return 0;
+    }
+  }
+
+  @Override
+  public int write(ByteBuffer source) throws IOException {
+    return channel.write(source);
+  }
+
+  @Override
+  public long transferFrom(FileChannel file, long position, long byteCount) throws IOException {
+    // The JDK makes the descriptor non-blocking for virtual threads and timed reads, and
+    // transferTo does not wait for buffer space.
+    return file.transferTo(position, byteCount, channel);
+  }
+
+  @Override
+  public void setDeadline(long deadlineNanos) {
+    this.deadlineNanos = deadlineNanos;
+    if (deadlineNanos == NO_DEADLINE) {
+      DeadlineWatchdog.INSTANCE.unwatchSocket(this);
+    } else {
+      DeadlineWatchdog.INSTANCE.watchSocket(this, deadlineNanos);
+    }
+  }
+
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  void expireDeadline() {
+    timedOut = true;
+    close();
+  }
+
+  @Override
+  public boolean isTimedOut() {
+    return timedOut;
+  }
+
+  @Override
+  public String describePeer() {
+    return peerAddress.toString();
+  }
+
+  @Override
+  public boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  @Override
+  public void close() {
+    setDeadline(NO_DEADLINE);
+    try {
+      channel.close();
+    } catch (IOException _) {
+      // The socket has already failed, which its owner finds on the next operation.
+    }
+  }
+}
