@@ -63,6 +63,11 @@ public final class ChangeTimes {
         & SUM_MASK;
   }
 
+  /** Returns the {@link #computeSum} of the union of two disjoint sets of files. */
+  public static long addSums(long firstSum, long secondSum) {
+    return (firstSum + secondSum) & SUM_MASK;
+  }
+
   private static long parseNanos(String version) {
     return Long.parseLong(version.substring(version.indexOf(SEPARATOR) + 1), Character.MAX_RADIX);
   }

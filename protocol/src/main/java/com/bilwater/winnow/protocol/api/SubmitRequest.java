@@ -23,9 +23,22 @@ import org.jspecify.annotations.Nullable;
  * @param requestId makes retries return the same job
  * @param job absent components take their defaults
  * @param batchRunId the {@link BatchRun} whose cancellation prevents the creation of this job
+ * @param submissionId equal in the retries of one submission, which skip the comparison of the
+ *     input
+ * @param sideInputResultJobId the job whose result the client has written over the side input
  */
 public record SubmitRequest(
-    String requestId, JobSpec job, @Nullable UploadOffer upload, @Nullable String batchRunId) {
+    String requestId,
+    JobSpec job,
+    @Nullable UploadOffer upload,
+    @Nullable String batchRunId,
+    @Nullable String submissionId,
+    @Nullable String sideInputResultJobId) {
+  public SubmitRequest(
+      String requestId, JobSpec job, @Nullable UploadOffer upload, @Nullable String batchRunId) {
+    this(requestId, job, upload, batchRunId, null, null);
+  }
+
   public SubmitRequest(String requestId, JobSpec job, @Nullable UploadOffer upload) {
     this(requestId, job, upload, null);
   }

@@ -21,6 +21,11 @@ public sealed interface CatalogMessage extends Message {
   record RecordListing(JobLease lease, String location, ListingDigest digest)
       implements DriverRequest {}
 
+  /** Sets the files that a LOADING job has listed. It loads them only after this has committed. */
+  record RecordSources(
+      JobLease lease, SourceIdentity mainSource, @Nullable SourceIdentity sideSource)
+      implements DriverRequest {}
+
   /** Moves a job from LOADING to ACCEPTED. */
   record AcceptJob(
       JobLease lease,

@@ -71,6 +71,12 @@ public sealed interface TaskMessage extends Message {
   /** The files at a path, if any. */
   record PartList(List<InputFile> files) implements TaskMessage {}
 
+  /** Asks for the {@link InputDigest} of an input. It fails as the listing of a job would. */
+  record DigestInput(String location) implements TaskMessage {}
+
+  /** The files that a worker sees at a location. */
+  record InputDigest(FileSetDigest digest) implements TaskMessage {}
+
   /** Asks for an {@link Message.Ack} whose body is a range of a part on the worker's own disk. */
   record ReadPart(InputFile file, long position, int byteCount) implements TaskMessage {}
 

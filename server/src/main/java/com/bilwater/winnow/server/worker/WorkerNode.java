@@ -84,6 +84,7 @@ public final class WorkerNode implements AutoCloseable {
   private final TaskService tasks;
   private final DriverHost drivers;
   private final PartLister partLister;
+  private final WorkExecutor executor;
   private final MarkerChecker markerChecker;
   private final S3OutputStore outputStore;
   private final WorkerReporter reporter;
@@ -159,7 +160,7 @@ public final class WorkerNode implements AutoCloseable {
     partLister = new PartLister(inputs, inputCalls);
     markerChecker = new MarkerChecker(inputs, inputCalls, configuration.waitTimeout().toMillis());
     outputStore = new S3OutputStore(configuration.outputRoots(), configuration.environment());
-    WorkExecutor executor =
+    executor =
         new WorkExecutor(algorithms, storage, inputs, inputCalls, outputStore, client, budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
@@ -407,6 +408,7 @@ public final class WorkerNode implements AutoCloseable {
               .cleanUpExport(cleanup);
           yield Reply.of(new Message.Ack());
         }
+        case TaskMessage.DigestInput(String location) -> Reply.of(executor.digestInput(location));
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.ReadPart read ->
             RemotePartSource.readPart(partLister.inputs(), partLister.calls(), read);

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.api.SettingsVersion;
 import com.bilwater.winnow.protocol.api.WorkerSelector;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -54,11 +55,20 @@ final class ClusterRoutes {
                 leader.getFleet().countUnderReplicatedBlocks()));
   }
 
+  void getSettingsVersion(HttpCall call) throws IOException {
+    JsonBodies.sendValue(call, new SettingsVersion(readSettingsVersion()));
+  }
+
+  private long readSettingsVersion() {
+    return service.readLinearizable(leader -> leader.getCatalog().getSettingsVersion());
+  }
+
   void updateSettings(HttpCall call) throws IOException {
     SettingsOverrides overrides = JsonBodies.readStrictBody(call, SettingsOverrides.class);
     if (!overrides.equals(SettingsOverrides.NONE)) {
       overrides.applyTo(ReplicatedSettings.DEFAULT);
-      service.commitRecord(new CatalogRecord.ConfigureCluster(overrides));
+      long expectedVersion = call.getLongQueryParameter("expected_version", readSettingsVersion());
+      service.commitRecord(new CatalogRecord.ConfigureCluster(overrides, expectedVersion));
     }
     JsonBodies.sendValue(
         call, service.readLinearizable(leader -> leader.getCatalog().getSettings()));

@@ -92,6 +92,7 @@ public final class CoordinatorApi {
     addLeaderRoute("GET", "/v1/cluster", cluster::getStatus);
     addLeaderRoute("POST", "/v1/cluster/check", guardAgainstLoss(cluster::startCheck));
     addLeaderRoute("GET", "/v1/cluster/check", guardAgainstLoss(cluster::getCheck));
+    addLeaderRoute("GET", "/v1/cluster/settings/version", cluster::getSettingsVersion);
     addLeaderRoute("POST", "/v1/cluster/settings", cluster::updateSettings);
 
     RecoveryRoutes recovery = new RecoveryRoutes(service, log, credentials.getClusterId());

@@ -29,7 +29,9 @@ record Submission(
     @Nullable JsonElement manifestEntry,
     @Nullable String baseDirectory,
     @Nullable UploadOffer upload,
-    @Nullable String batchRunId) {
+    @Nullable String batchRunId,
+    @Nullable String submissionId,
+    @Nullable String sideInputResultJobId) {
   private static final int MAX_FAILURE_LENGTH = 1000;
 
   /** Validates the members and gives the absent ones their defaults. */
@@ -48,7 +50,9 @@ record Submission(
                     upload.changeTimeSum(),
                     upload.sideChangeTimeSum(),
                     upload.unfinishedExport())),
-        batchRunId);
+        batchRunId,
+        Objects.requireNonNullElseGet(submissionId, () -> UUID.randomUUID().toString()),
+        sideInputResultJobId);
   }
 
   private JobSpec resolveJob(ManifestEntryParser entryParser) {

@@ -54,7 +54,8 @@ public final class Catalog {
       boolean workersUnconfirmed,
       @Nullable CatalogVersions versions,
       int batchCount,
-      @Nullable Long workerOutageStartMillis) {}
+      @Nullable Long workerOutageStartMillis,
+      long settingsVersion) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -76,6 +77,7 @@ public final class Catalog {
   private boolean workersUnconfirmed;
 
   private long lastJobId;
+  private long settingsVersion;
   private long clusterMillis;
   private @Nullable Long workerOutageStartMillis;
 
@@ -96,11 +98,7 @@ public final class Catalog {
   private void dispatchRecord(CatalogRecord record, LogTime time) {
     switch (record) {
       case CatalogRecord.InitializeCluster initialization -> initializeSettings(initialization);
-      case CatalogRecord.ConfigureCluster(SettingsOverrides overrides) -> {
-        settings = overrides.applyTo(getSettings());
-        maxInputFraction = settings.maxInputFraction();
-        LOG.info("The cluster's settings are now {}", settings.formatOptions());
-      }
+      case CatalogRecord.ConfigureCluster change -> configureCluster(change);
       case CatalogRecord.ResumeCatalog resumption -> resumeCatalog(resumption, time);
       case CatalogRecord.ConfirmWorkers _ -> workersUnconfirmed = false;
       case CatalogRecord.AdvanceClock _ -> {}
@@ -166,6 +164,24 @@ public final class Catalog {
           cancelBatch(batchId, cancellationId, time);
       case CatalogRecord.DeleteBatches(var timesByBatchId) -> batches.deleteEntries(timesByBatchId);
     }
+  }
+
+  private void configureCluster(CatalogRecord.ConfigureCluster change) {
+    ReplicatedSettings newSettings = change.overrides().applyTo(getSettings());
+    if (change.expectedVersion() != null && change.expectedVersion() != settingsVersion) {
+      if (newSettings.equals(settings)) {
+        return;
+      }
+      throw new WinnowException(
+          ErrorCode.STALE_EPOCH,
+          "expected_version is %d, but the settings were changed since; check them, and repeat the change"
+              .formatted(change.expectedVersion()));
+    }
+    // Releases before 4.0.0 kept no version in snapshots, so their records must not count.
+    settingsVersion += change.expectedVersion() == null ? 0 : 1;
+    settings = newSettings;
+    maxInputFraction = settings.maxInputFraction();
+    LOG.info("The cluster's settings are now {}", settings.formatOptions());
   }
 
   private void initializeSettings(CatalogRecord.InitializeCluster initialization) {
@@ -504,6 +520,11 @@ public final class Catalog {
     return Objects.requireNonNullElse(settings, ReplicatedSettings.DEFAULT);
   }
 
+  /** Returns a number that each change of the settings increases. */
+  public long getSettingsVersion() {
+    return settingsVersion;
+  }
+
   /** Returns null until the first {@link CatalogRecord.ResumeCatalog}. */
   public @Nullable CatalogLineage getLineage() {
     return lineage;
@@ -558,13 +579,15 @@ public final class Catalog {
         workersUnconfirmed,
         versions,
         batches.getEntries().size(),
-        workerOutageStartMillis);
+        workerOutageStartMillis,
+        settingsVersion);
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
   void resetState(Header header) {
     maxInputFraction = header.maxInputFraction();
     settings = header.settings();
+    settingsVersion = header.settingsVersion();
     lineage = header.lineage();
     workersUnconfirmed = header.workersUnconfirmed();
     setHistory(Objects.requireNonNullElse(header.history(), CatalogHistory.LEGACY));

@@ -23,8 +23,18 @@ public sealed interface CatalogRecord {
   record InitializeCluster(double maxInputFraction, @Nullable ReplicatedSettings settings)
       implements CatalogRecord {}
 
-  /** Applies an operator's change of the settings. */
-  record ConfigureCluster(SettingsOverrides overrides) implements CatalogRecord {}
+  /**
+   * Applies an operator's change of the settings.
+   *
+   * @param expectedVersion the required {@link Catalog#getSettingsVersion}; null before release
+   *     4.0.0
+   */
+  record ConfigureCluster(SettingsOverrides overrides, @Nullable Long expectedVersion)
+      implements CatalogRecord {
+    public ConfigureCluster(SettingsOverrides overrides) {
+      this(overrides, null);
+    }
+  }
 
   /**
    * Updates the {@link CatalogLineage} after coordinators have started.

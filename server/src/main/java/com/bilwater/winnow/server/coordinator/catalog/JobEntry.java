@@ -50,9 +50,11 @@ public record JobEntry(
       int algorithmVersion,
       double maxInputFraction,
       LogTime time,
-      @Nullable LogTime inputTime) {
+      @Nullable LogTime inputTime,
+      JobOrigin origin) {
     public Submission {
       spec = CatalogHeap.packSpec(spec);
+      origin = Objects.requireNonNullElse(origin, JobOrigin.UNKNOWN);
     }
 
     /** Returns when the job could start: its submission, or the end of its wait for input. */
@@ -219,7 +221,8 @@ public record JobEntry(
             submission.algorithmVersion(),
             submission.maxInputFraction(),
             submission.time(),
-            submission.inputTime());
+            submission.inputTime(),
+            submission.origin());
     return new JobEntry(id, detached, execution, driver, outcome, events, export)
         .withEvent(time, "DETACHED", "A client freed the request id " + submission.requestId());
   }
@@ -232,7 +235,8 @@ public record JobEntry(
             version,
             submission.maxInputFraction(),
             submission.time(),
-            submission.inputTime());
+            submission.inputTime(),
+            submission.origin());
     return new JobEntry(id, pinned, execution, driver, outcome, events, export);
   }
 
@@ -246,12 +250,26 @@ public record JobEntry(
             submission.algorithmVersion(),
             submission.maxInputFraction(),
             submission.time(),
-            inputTime),
+            inputTime,
+            submission.origin().withoutSources()),
         new Execution(offer, null, false, List.of(), List.of(), execution.counters(), Map.of()),
         new DriverSlot(driver.epoch(), null, 0, false, 0, driver.stoppedWorkers()),
         outcome,
         events,
         export);
+  }
+
+  JobEntry withOrigin(JobOrigin origin) {
+    Submission updated =
+        new Submission(
+            submission.requestId(),
+            submission.spec(),
+            submission.algorithmVersion(),
+            submission.maxInputFraction(),
+            submission.time(),
+            submission.inputTime(),
+            origin);
+    return new JobEntry(id, updated, execution, driver, outcome, events, export);
   }
 
   JobEntry withExecution(Execution newExecution) {

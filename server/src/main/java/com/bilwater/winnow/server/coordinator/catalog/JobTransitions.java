@@ -38,7 +38,13 @@ final class JobTransitions {
         new JobEntry(
                 jobId,
                 new JobEntry.Submission(
-                    request.requestId(), spec, submit.algorithmVersion(), fraction, time, null),
+                    request.requestId(),
+                    spec,
+                    submit.algorithmVersion(),
+                    fraction,
+                    time,
+                    null,
+                    new JobOrigin(request.submissionId(), null, null)),
                 new Execution(
                     request.upload(),
                     null,
@@ -113,6 +119,10 @@ final class JobTransitions {
         case CatalogMessage.ReserveDisk reserve ->
             job.getState() == JobState.LOADING ? job.withDiskBytes(reserve.diskBytes()) : job;
         case CatalogMessage.RecordListing listing -> recordListing(job, listing, time);
+        case CatalogMessage.RecordSources record ->
+            job.getState() == JobState.LOADING
+                ? job.withOrigin(job.submission().origin().withSources(record))
+                : job;
         case CatalogMessage.AcceptJob accept -> acceptJob(job, accept, time);
         case CatalogMessage.ReplanJob replan -> replanJob(job, replan, time);
         case CatalogMessage.ChangeLimits change -> changeLimits(job, change, time);

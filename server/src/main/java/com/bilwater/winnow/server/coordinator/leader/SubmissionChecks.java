@@ -16,6 +16,7 @@ import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.coordinator.catalog.BatchTable;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What can be decided about a submission before any input is read. */
@@ -38,6 +39,11 @@ final class SubmissionChecks {
         idLength,
         "from 1 to " + 2 * MAX_NAME_LENGTH);
     requireLength("name", request.job().name(), MAX_NAME_LENGTH);
+    requireLength("submission_id", Objects.toString(request.submissionId(), ""), MAX_RUN_ID_LENGTH);
+    requireLength(
+        "side_input_result_job_id",
+        Objects.toString(request.sideInputResultJobId(), ""),
+        MAX_RUN_ID_LENGTH);
     int specBytes = getEncodedBytes(request.job());
     requireValid(
         specBytes <= MAX_SPEC_BYTES,

@@ -121,6 +121,10 @@ public final class SourceLoader {
     return stage;
   }
 
+  boolean isListed() {
+    return sources != null;
+  }
+
   public SourceSet getSources() {
     return Objects.requireNonNull(sources);
   }

@@ -13,6 +13,7 @@ import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.input.LoadBalance;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
+import com.bilwater.winnow.server.driver.input.SourceRecorder;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class LoadPhase implements Phase {
 
   private SourceLoader mainLoader;
   private LoadCapacity capacity;
+  private SourceRecorder recorder;
   private @Nullable SourceLoader sideLoader;
 
   /** The second listing, which waits for the workers that the first one skipped without a proof. */
@@ -95,6 +97,7 @@ public final class LoadPhase implements Phase {
                     ListingPurpose.LOAD),
             null);
     capacity = new LoadCapacity(job, mainLoader, machineCount);
+    recorder = new SourceRecorder(job.context, offer);
     sideLoader = null;
     completeLocator = null;
     loadStage = null;
@@ -225,7 +228,8 @@ public final class LoadPhase implements Phase {
   private @Nullable Stage advanceLoad() {
     try {
       boolean prepared = loadStage == null && mainLoader.prepareLoad();
-      if (admitLoad() && prepared && prepareSideInput()) {
+      boolean ready = admitLoad() && prepared && prepareSideInput();
+      if (recorder.ensureRecorded(mainLoader, sideLoader) && ready) {
         startLoad();
       }
       if (balance != null) {

@@ -10,6 +10,7 @@ import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /**
  * Runs one worker's listing tasks, and bounds the heap that they take together. The drivers of all
@@ -30,6 +33,7 @@ final class InputLister {
   private final InputCallExecutor calls;
   private final Duration stallTimeout;
   private final Semaphore permits;
+  private final long maxDigestedBytes;
 
   InputLister(InputStore store, InputCallExecutor calls, long heapBytes) {
     this(store, calls, heapBytes, STALL_TIMEOUT);
@@ -40,6 +44,7 @@ final class InputLister {
     this.calls = calls;
     this.stallTimeout = stallTimeout;
     this.store = store;
+    maxDigestedBytes = InputPattern.getMaxListingBytes(heapBytes);
     permits = new Semaphore(InputPattern.getMaxConcurrentListings(heapBytes), true);
   }
 
@@ -48,14 +53,31 @@ final class InputLister {
    * InputCallExecutor} for {@code urgent}.
    */
   byte[] listInput(TaskWork.ListInput work, BooleanSupplier urgent) {
+    return runListing(
+        work.location(), work.maxListingBytes(), urgent, maxBytes -> encodeListing(work, maxBytes));
+  }
 
-    long smallBytes = Math.min(work.maxListingBytes(), InputPattern.SMALL_LISTING_BYTES);
+  FileSetDigest digestInput(String location) {
+    return runListing(
+        location,
+        maxDigestedBytes,
+        () -> true,
+        maxBytes ->
+            FileSetDigest.ofFiles(
+                store.listFiles(location, maxBytes).stream()
+                    .map(ChangeTimes::addToVersion)
+                    .toList()));
+  }
+
+  /** Passes {@code listing} its limit: first the small one, and then {@code maxListingBytes}. */
+  private <T> T runListing(
+      String location, long maxListingBytes, BooleanSupplier urgent, LongFunction<T> listing) {
+    long smallBytes = Math.min(maxListingBytes, InputPattern.SMALL_LISTING_BYTES);
     try {
       // Without a permit, so that a store that hangs does not block the listings of other stores.
-      return calls.runCall(work.location(), urgent, () -> encodeListing(work, smallBytes));
+      return calls.runCall(location, urgent, () -> listing.apply(smallBytes));
     } catch (WinnowException failure) {
-      if (failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED
-          || smallBytes == work.maxListingBytes()) {
+      if (failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED || smallBytes == maxListingBytes) {
         throw failure;
       }
     }
@@ -68,17 +90,18 @@ final class InputLister {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     var _ = release.thenRun(permits::release);
     try {
-      return calls.runCall(work.location(), urgent, () -> encodeLargeListing(work, release));
+      return calls.runCall(
+          location, urgent, () -> runLargeListing(() -> listing.apply(maxListingBytes), release));
     } finally {
       release.complete(true);
     }
   }
 
-  private byte[] encodeLargeListing(TaskWork.ListInput work, CompletableFuture<Boolean> release) {
+  private <T> T runLargeListing(Supplier<T> listing, CompletableFuture<Boolean> release) {
     ThreadStateProbe probe = new ThreadStateProbe();
     Thread watchdog = Thread.startVirtualThread(() -> releasePermitOnStall(probe, release));
     try {
-      return encodeListing(work, work.maxListingBytes());
+      return listing.get();
     } finally {
       watchdog.interrupt();
     }

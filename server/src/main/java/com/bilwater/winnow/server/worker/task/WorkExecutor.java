@@ -13,6 +13,7 @@ import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -56,6 +57,11 @@ public final class WorkExecutor implements AttemptExecutor {
     this.outputStore = outputStore;
     this.lister = new InputLister(inputStore, inputCalls, budget.heapBytes());
     this.loops = new ParallelLoops(budget.coreCount());
+  }
+
+  /** Lists {@code location} within the heap limits that the listing tasks share. */
+  public TaskMessage.InputDigest digestInput(String location) {
+    return new TaskMessage.InputDigest(lister.digestInput(location));
   }
 
   @Override
