@@ -1,15 +1,18 @@
 #!/usr/bin/env python3
 """Writes the data directories of a release, which UpgradeIT opens with the current code.
 
-Usage: write_release_fixture.py LAUNCHER ARCHIVE, where LAUNCHER is that release's bin/winnow.
+Usage: write_release_fixture.py LAUNCHER ARCHIVE [EARLIER_ARCHIVE], where LAUNCHER is that release's
+bin/winnow. With EARLIER_ARCHIVE, the release upgrades that cluster instead of creating one.
 
 The archive has a killed cluster with a Raft snapshot, published results, a refused job, and accepted
 jobs whose sources are deleted. `expected/` has the result of each job, and `jobs.json` its status.
 From release 2.0.0 on, it also has a job that is exporting to S3, and `catalog.backup`.
+In an upgraded cluster, the earlier release's accepted jobs have finished, and their input is quarantined.
 """
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -93,28 +96,52 @@ def kill_nodes(pattern: str) -> None:
         os.kill(int(path.read_text().split()[0]), signal.SIGKILL)
 
 
-def write_fixture(archive: Path) -> None:
+def create_cluster(is_first_release: bool) -> None:
+    run_winnow("cluster", "up", "cluster", "--workers=3", "--coordinators=1", "--worker-option=warm-up=false")
+    run_winnow("batch", "night.json", "--output=expected", "--cluster=cluster", "--request-id=released")
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda index: run_refused_job(f"filler-{index}", True), range(FILLER_JOB_COUNT)))
+    run_refused_job("refused", False)
+    if not is_first_release:
+        job_id = submit_job(JOBS[2], "exporting-pairs", output="s3://bucket/results/pairs.csv")
+        while call_api("GET", f"jobs/{job_id}")["state"] != "EXPORTING":
+            time.sleep(0.01)
+
+
+def upgrade_cluster(earlier_archive: Path) -> None:
+    with tarfile.open(earlier_archive) as archive:
+        archive.extractall(filter="tar")
+    if "WINNOW_FIRST_PORT" in os.environ:
+        settings = Path("cluster/cluster.json")
+        port = int(os.environ["WINNOW_FIRST_PORT"]) + 1
+        settings.write_text(re.sub(r'"node_port": \d+', f'"node_port": {port}', settings.read_text()))
+    Path("catalog.backup").unlink()
+    run_winnow("cluster", "up", "cluster")
+    for job in call_api("GET", "jobs")["jobs"]:
+        if job["name"].startswith("accepted-"):
+            run_winnow("wait", job["id"], "--cluster=cluster")
+    while not all(any(path.glob("quarantine/*")) for path in Path("cluster/data").glob("worker-*/blocks")):
+        time.sleep(0.1)
+
+
+def write_fixture(archive: Path, earlier_archive: Path | None) -> None:
     run_winnow("generate", "graph", "--edges=16000", "--vertices=3000", "--output=edges.csv")
     run_winnow("generate", "graph", "--edges=5000", "--vertices=1000", "--ids=names", "--output=names.csv")
     run_winnow("generate", "points", "--points=5000", "--output=points.csv")
     Path("night.json").write_text(json.dumps({"jobs": JOBS}))
     is_first_release = subprocess.check_output([LAUNCHER, "--version"], text=True).split()[-1] == "1.0.0"
     start_s3_server()
-    run_winnow("cluster", "up", "cluster", "--workers=3", "--coordinators=1", "--worker-option=warm-up=false")
     try:
-        run_winnow("batch", "night.json", "--output=expected", "--cluster=cluster", "--request-id=released")
-        with ThreadPoolExecutor(8) as executor:
-            list(executor.map(lambda index: run_refused_job(f"filler-{index}", True), range(FILLER_JOB_COUNT)))
-        run_refused_job("refused", False)
-        if not is_first_release:
-            job_id = submit_job(JOBS[2], "exporting-pairs", output="s3://bucket/results/pairs.csv")
-            while call_api("GET", f"jobs/{job_id}")["state"] != "EXPORTING":
-                time.sleep(0.01)
+        if earlier_archive:
+            upgrade_cluster(earlier_archive)
+        else:
+            create_cluster(is_first_release)
         # Interpreted workers are slow enough to be killed between acceptance and publication.
         kill_nodes("worker*.pid")
         time.sleep(1)
         run_winnow("cluster", "up", "cluster", node_options="-Xint")
-        job_ids = [submit_job(job, "accepted-" + job["name"]) for job in JOBS]
+        prefix = "accepted-later-" if earlier_archive else "accepted-"
+        job_ids = [submit_job(job, prefix + job["name"]) for job in JOBS]
         while any(call_api("GET", f"jobs/{job_id}")["state"] == "LOADING" for job_id in job_ids):
             time.sleep(0.01)
         while not any(call_api("GET", f"jobs/{job_id}")["rounds"] for job_id in job_ids):
@@ -138,7 +165,7 @@ def write_fixture(archive: Path) -> None:
 
 
 if __name__ == "__main__":
-    LAUNCHER, ARCHIVE = (Path(argument).absolute() for argument in sys.argv[1:])
+    LAUNCHER, ARCHIVE, *EARLIER_ARCHIVES = (Path(argument).absolute() for argument in sys.argv[1:])
     with tempfile.TemporaryDirectory(prefix="release-") as directory:
         os.chdir(directory)
-        write_fixture(ARCHIVE)
+        write_fixture(ARCHIVE, next(iter(EARLIER_ARCHIVES), None))

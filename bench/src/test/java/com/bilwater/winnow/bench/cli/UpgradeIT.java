@@ -26,7 +26,7 @@ class UpgradeIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1.0.0, 9, 0", "2.0.0, 10, 1"})
+  @CsvSource({"1.0.0, 9, 0", "2.0.0, 10, 1", "3.0.0, 10, 1", "3.0.0-from-2.0.0, 14, 1"})
   void opensTheDataOfARelease(String release, int jobCount, int exportCount) throws Exception {
     CommandRunner runner = new CommandRunner(directory);
     List<JobStatus> jobs = unpackFixture(runner, release);
@@ -118,13 +118,14 @@ class UpgradeIT {
       return;
     }
     runner.runWinnow(0, "result %s --output %s.csv".formatted(selection, name));
-    if (name.equals(ACCEPTED_PREFIX + "centers")) {
+    if (name.startsWith(ACCEPTED_PREFIX) && name.endsWith("centers")) {
       // A later release may choose other centers.
       runner.runWinnow(0, "verify kmeans --k 200 --input points.csv --result " + name + ".csv");
     } else {
       assertThat(directory.resolve(name + ".csv"))
           .hasSameBinaryContentAs(
-              directory.resolve("expected/" + name.replace(ACCEPTED_PREFIX, "") + ".csv"));
+              directory.resolve(
+                  "expected/" + name.replaceFirst(ACCEPTED_PREFIX + "(later-)?", "") + ".csv"));
     }
   }
 }

@@ -9,10 +9,10 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +28,12 @@ public final class DataDirectory implements AutoCloseable {
   private static final int MAX_WRITE_ATTEMPTS = 60;
   private static final Duration WRITE_RETRY_INTERVAL = Duration.ofSeconds(1);
   static final String IDENTITY_FILE_NAME = "identity";
-  private static final String FORMAT_LINE = "format version 2";
+  private static final String FORMAT_LINE = "format version 3";
+  private static final String DIRECTORY_ID_PREFIX = "directory ";
 
-  /**
-   * Converted on opening, so that the earlier releases, which would reuse job ids, refuse the data.
-   */
-  private static final String PREVIOUS_FORMAT_LINE = "format version 1";
+  /** Converted on opening, so that earlier releases refuse data that they would misread. */
+  private static final List<String> PREVIOUS_FORMAT_LINES =
+      List.of("format version 1", "format version 2");
 
   private final FileChannel lockFile;
 
@@ -67,7 +67,13 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Returns a value that tells an open {@code directory} from others with the same identity. */
   public static long readDirectoryId(Path directory) throws IOException {
-    return Files.getLastModifiedTime(directory.resolve(IDENTITY_FILE_NAME)).toMillis();
+    Path path = directory.resolve(IDENTITY_FILE_NAME);
+    String line = Files.readAllLines(path).getLast();
+    try {
+      return Long.parseLong(line.replace(DIRECTORY_ID_PREFIX, ""));
+    } catch (NumberFormatException e) {
+      throw new IOException("The last line of %s is no directory id: %s".formatted(path, line), e);
+    }
   }
 
   @Override
@@ -102,19 +108,29 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  private static String formatIdentity(List<String> lines, long directoryId) {
+    return String.join("\n", lines) + "\n" + DIRECTORY_ID_PREFIX + directoryId + "\n";
+  }
+
   private static void checkIdentity(Path directory, List<String> expectedLines) throws IOException {
     Path path = directory.resolve(IDENTITY_FILE_NAME);
     if (Files.notExists(path)) {
-      writeIdentity(directory, String.join("\n", expectedLines) + "\n");
+      long directoryId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+      writeIdentity(directory, formatIdentity(expectedLines, directoryId));
     }
-    List<String> lines = Files.readAllLines(path);
-    List<String> previousLines =
-        Stream.concat(Stream.of(PREVIOUS_FORMAT_LINE), expectedLines.stream().skip(1)).toList();
-    if (lines.equals(previousLines)) {
-      writeIdentity(directory, String.join("\n", expectedLines) + "\n");
+    List<String> lines =
+        Files.readAllLines(path).stream()
+            .filter(line -> !line.startsWith(DIRECTORY_ID_PREFIX))
+            .toList();
+    boolean previousFormat = !lines.isEmpty() && PREVIOUS_FORMAT_LINES.contains(lines.getFirst());
+    if (previousFormat
+        && lines.subList(1, lines.size()).equals(expectedLines.subList(1, expectedLines.size()))) {
+      // Release 3.0.0 has registered this time as the directory's id.
+      long directoryId = Files.getLastModifiedTime(path).toMillis();
+      writeIdentity(directory, formatIdentity(expectedLines, directoryId));
     } else if (!lines.equals(expectedLines)) {
       throw new ConfigurationRejectedException(
-          lines.contains(FORMAT_LINE) || lines.contains(PREVIOUS_FORMAT_LINE)
+          previousFormat || lines.contains(FORMAT_LINE)
               ? ErrorCode.INVALID_PARAMETER
               : ErrorCode.INCOMPATIBLE_VERSION,
           ("Data directory %s belongs to %s but this node is %s; use the matching release,"

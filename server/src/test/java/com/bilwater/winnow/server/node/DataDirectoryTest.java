@@ -7,8 +7,11 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   @TempDir private Path directory;
@@ -38,19 +41,24 @@ class DataDirectoryTest {
     assertThat(identity).isSymbolicLink();
   }
 
-  @Test
-  void convertsFormatVersion1SoThatEarlierReleasesRefuseIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void convertsAnEarlierFormatVersionSoThatEarlierReleasesRefuseIt(int version) throws IOException {
     Path identity =
-        Files.writeString(directory.resolve("identity"), "format version 1\ncluster c1\nnode w\n");
+        Files.writeString(
+            directory.resolve("identity"), "format version " + version + "\ncluster c1\nnode w\n");
+    Files.setLastModifiedTime(identity, FileTime.fromMillis(5_000));
     assertThatThrownBy(() -> DataDirectory.open(directory, "c2", "w"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_PARAMETER);
     DataDirectory.open(directory, "c1", "w").close();
-    assertThat(identity).hasContent("format version 2\ncluster c1\nnode w\n");
+    assertThat(identity).hasContent("format version 3\ncluster c1\nnode w\ndirectory 5000\n");
+    DataDirectory.open(directory, "c1", "w").close();
+    assertThat(DataDirectory.readDirectoryId(directory)).isEqualTo(5_000);
   }
 
   @Test
   void rejectsOtherFormatVersion() throws IOException {
-    Files.writeString(directory.resolve("identity"), "format version 3\ncluster c1\nnode w\n");
+    Files.writeString(directory.resolve("identity"), "format version 4\ncluster c1\nnode w\n");
     assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "w"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE_VERSION);
   }
