@@ -21,20 +21,30 @@ public sealed interface CatalogMessage extends Message {
   record RecordListing(JobLease lease, String location, ListingDigest digest)
       implements DriverRequest {}
 
-  /** Sets the files that a LOADING job has listed. It loads them only after this has committed. */
-  record RecordSources(
-      JobLease lease, SourceIdentity mainSource, @Nullable SourceIdentity sideSource)
-      implements DriverRequest {}
-
-  /** Moves a job from LOADING to ACCEPTED. */
+  /**
+   * Moves a job from LOADING to ACCEPTED.
+   *
+   * @param sources null before release 4.0.0
+   */
   record AcceptJob(
       JobLease lease,
       ManifestPointer manifest,
       InputReport input,
       JobPlan plan,
       long taskMemoryBytes,
-      JobCounters counters)
-      implements DriverRequest {}
+      JobCounters counters,
+      DriverMessage.@Nullable ListedSources sources)
+      implements DriverRequest {
+    public AcceptJob(
+        JobLease lease,
+        ManifestPointer manifest,
+        InputReport input,
+        JobPlan plan,
+        long taskMemoryBytes,
+        JobCounters counters) {
+      this(lease, manifest, input, plan, taskMemoryBytes, counters, null);
+    }
+  }
 
   /**
    * Discards the committed rounds of an accepted job, which starts again from its input with

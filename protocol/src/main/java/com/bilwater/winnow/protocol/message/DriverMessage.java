@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Requests to the worker that hosts a job's driver, and their replies. */
 public sealed interface DriverMessage extends Message {
@@ -81,4 +82,13 @@ public sealed interface DriverMessage extends Message {
 
   /** From the worker that stored a chunk, before it answers the client. */
   record UploadStored(JobLease lease, long blockId, long byteCount) implements Request {}
+
+  /** From the coordinator, which compares a repeated submission with a LOADING job. */
+  record GetSources(JobLease lease) implements Request {}
+
+  /** The reply to {@link GetSources}. A component is null until that input has been listed. */
+  record ListedSources(@Nullable SourceIdentity mainSource, @Nullable SourceIdentity sideSource)
+      implements DriverMessage {
+    public static final ListedSources NONE = new ListedSources(null, null);
+  }
 }

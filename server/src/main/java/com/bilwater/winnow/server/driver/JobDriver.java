@@ -53,6 +53,10 @@ public final class JobDriver {
   private final AlgorithmRegistry algorithms;
   private final CapacityReclaimer reclaimer;
   private @Nullable Phase phase;
+
+  /** Outlives the {@link LoadPhase}, because rounds run ahead of the acceptance. */
+  private DriverMessage.ListedSources listedSources = DriverMessage.ListedSources.NONE;
+
   private boolean uploadReported;
 
   /** Empty once the load phase owns it. */
@@ -151,6 +155,9 @@ public final class JobDriver {
     do {
       phase = next;
       next = phase.advancePhase();
+      if (phase instanceof LoadPhase load) {
+        listedSources = load.getSources();
+      }
     } while (!next.equals(phase));
     if (isUploadRequired() != uploadReported) {
       // The client waits for this change.
@@ -249,6 +256,7 @@ public final class JobDriver {
         job.context.runAction(() -> job.scheduler.applyNotification(finished));
         yield new Message.Ack();
       }
+      case DriverMessage.GetSources _ -> listedSources;
       case DriverMessage.ListUploads listing ->
           new DriverMessage.PendingUploads(
               getUploads().stream()

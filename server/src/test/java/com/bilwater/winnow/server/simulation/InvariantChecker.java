@@ -123,7 +123,6 @@ final class InvariantChecker {
       case CatalogMessage.ReserveDisk _,
           CatalogMessage.ResetAttempts _,
           CatalogMessage.RecordListing _,
-          CatalogMessage.RecordSources _,
           CatalogMessage.RecordUpload _,
           CatalogMessage.RecordStoppedWorkers _,
           CatalogMessage.FinishExport _ -> {}

@@ -1,12 +1,12 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
-import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The submission that created a job, and the files that it loads. An accepted job has the identity
- * of each of its inputs, unless a release before 4.0.0 accepted it.
+ * The submission that created a job, and the files that it has loaded. An accepted job has the
+ * identity of each of its inputs, unless a release before 4.0.0 accepted it.
  */
 public record JobOrigin(
     @Nullable String submissionId,
@@ -29,8 +29,10 @@ public record JobOrigin(
             source.skippedWorkerIds());
   }
 
-  JobOrigin withSources(CatalogMessage.RecordSources record) {
-    return new JobOrigin(submissionId, record.mainSource(), record.sideSource());
+  JobOrigin withSources(DriverMessage.@Nullable ListedSources sources) {
+    return sources == null
+        ? this
+        : new JobOrigin(submissionId, sources.mainSource(), sources.sideSource());
   }
 
   JobOrigin withoutSources() {

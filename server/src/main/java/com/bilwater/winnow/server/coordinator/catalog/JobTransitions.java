@@ -119,10 +119,6 @@ final class JobTransitions {
         case CatalogMessage.ReserveDisk reserve ->
             job.getState() == JobState.LOADING ? job.withDiskBytes(reserve.diskBytes()) : job;
         case CatalogMessage.RecordListing listing -> recordListing(job, listing, time);
-        case CatalogMessage.RecordSources record ->
-            job.getState() == JobState.LOADING
-                ? job.withOrigin(job.submission().origin().withSources(record))
-                : job;
         case CatalogMessage.AcceptJob accept -> acceptJob(job, accept, time);
         case CatalogMessage.ReplanJob replan -> replanJob(job, replan, time);
         case CatalogMessage.ChangeLimits change -> changeLimits(job, change, time);
@@ -201,6 +197,7 @@ final class JobTransitions {
         new JobEntry.Acceptance(
             accept.input(), accept.plan().rounds().size(), accept.taskMemoryBytes(), time);
     return resetAttempts(job)
+        .withOrigin(job.submission().origin().withSources(accept.sources()))
         .withDiskBytes(accept.plan().diskBytes())
         .withExecution(
             new Execution(

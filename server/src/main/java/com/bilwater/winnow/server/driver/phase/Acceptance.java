@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
@@ -31,6 +32,7 @@ final class Acceptance implements CommitQueue.Commit {
   private final JobServices job;
   private final Stage loadStage;
   private final List<LoadedSource> sources;
+  private final DriverMessage.ListedSources listedSources;
   private final int fileCount;
   private final long uploadBytes;
   private final List<String> columns;
@@ -50,11 +52,13 @@ final class Acceptance implements CommitQueue.Commit {
       Algorithm algorithm,
       Stage loadStage,
       List<SourceLoader> loaders,
+      DriverMessage.ListedSources listedSources,
       InputStatisticsCollector collector,
       @Nullable InputStatisticsCollector sideCollector,
       int machineCount) {
     this.job = job;
     this.loadStage = loadStage;
+    this.listedSources = listedSources;
     SourceLoader loader = loaders.getFirst();
     sources = loaders.stream().map(SourceLoader::describeLoad).toList();
     columns = loader.getSourceColumns();
@@ -168,7 +172,8 @@ final class Acceptance implements CommitQueue.Commit {
         report,
         getChoice().plan(),
         getChoice().limits().taskMemoryBytes(),
-        job.context.getCounters());
+        job.context.getCounters(),
+        listedSources);
   }
 
   @Override

@@ -7,13 +7,14 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
 import com.bilwater.winnow.server.driver.commit.DiskRelease;
 import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.input.LoadBalance;
+import com.bilwater.winnow.server.driver.input.SourceIdentifier;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
-import com.bilwater.winnow.server.driver.input.SourceRecorder;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import java.util.List;
@@ -40,7 +41,7 @@ public final class LoadPhase implements Phase {
 
   private SourceLoader mainLoader;
   private LoadCapacity capacity;
-  private SourceRecorder recorder;
+  private SourceIdentifier identifier;
   private @Nullable SourceLoader sideLoader;
 
   /** The second listing, which waits for the workers that the first one skipped without a proof. */
@@ -97,7 +98,7 @@ public final class LoadPhase implements Phase {
                     ListingPurpose.LOAD),
             null);
     capacity = new LoadCapacity(job, mainLoader, machineCount);
-    recorder = new SourceRecorder(job.context, offer);
+    identifier = new SourceIdentifier(offer);
     sideLoader = null;
     completeLocator = null;
     loadStage = null;
@@ -112,6 +113,10 @@ public final class LoadPhase implements Phase {
   public List<Upload> getActiveUploads() {
     boolean accepted = computePhase != null && job.commits.isEmpty();
     return loadAdmitted && !accepted ? getUploads() : List.of();
+  }
+
+  public DriverMessage.ListedSources getSources() {
+    return identifier.getSources();
   }
 
   private List<SourceLoader> listLoaders() {
@@ -148,6 +153,7 @@ public final class LoadPhase implements Phase {
               algorithm,
               loaded,
               listLoaders(),
+              getSources(),
               Objects.requireNonNull(collector),
               sideCollector,
               machineCount);
@@ -229,7 +235,8 @@ public final class LoadPhase implements Phase {
     try {
       boolean prepared = loadStage == null && mainLoader.prepareLoad();
       boolean ready = admitLoad() && prepared && prepareSideInput();
-      if (recorder.ensureRecorded(mainLoader, sideLoader) && ready) {
+      identifier.addListings(mainLoader, sideLoader);
+      if (ready) {
         startLoad();
       }
       if (balance != null) {

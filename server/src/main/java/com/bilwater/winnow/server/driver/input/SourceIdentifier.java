@@ -1,10 +1,9 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.protocol.api.UploadOffer;
-import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.List;
 import java.util.Map;
@@ -14,42 +13,28 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Logs the identity of each input of one load as soon as it is listed. */
-public final class SourceRecorder {
-  private final DriverContext context;
+/** Keeps the identity of each input of one load, as it was listed. */
+public final class SourceIdentifier {
   private final UploadOffer offer;
   private @Nullable SourceIdentity mainSource;
   private @Nullable SourceIdentity sideSource;
-  private boolean pending;
 
-  public SourceRecorder(DriverContext context, UploadOffer offer) {
-    this.context = context;
+  public SourceIdentifier(UploadOffer offer) {
     this.offer = offer;
   }
 
-  /** Returns whether the log has the finished listings of both loaders, and otherwise adds them. */
-  public boolean ensureRecorded(SourceLoader mainLoader, @Nullable SourceLoader sideLoader) {
-    if (pending) {
-      return false;
-    }
-    boolean mainAdded = mainSource == null && mainLoader.isListed();
-    boolean sideAdded = sideSource == null && sideLoader != null && sideLoader.isListed();
-    if (mainAdded) {
+  /** Adds the listings that have finished since the last call. */
+  public void addListings(SourceLoader mainLoader, @Nullable SourceLoader sideLoader) {
+    if (mainSource == null && mainLoader.isListed()) {
       mainSource = identifySource(mainLoader, offer.changeTimeSum());
     }
-    if (sideAdded && sideLoader != null) {
+    if (sideSource == null && sideLoader != null && sideLoader.isListed()) {
       sideSource = identifySource(sideLoader, offer.sideChangeTimeSum());
     }
-    if (mainSource != null && (mainAdded || sideAdded)) {
-      pending = true;
-      context.commitEntry(
-          new CatalogMessage.RecordSources(context.lease, mainSource, sideSource),
-          () -> {
-            pending = false;
-            context.requestAdvance();
-          });
-    }
-    return !pending;
+  }
+
+  public DriverMessage.ListedSources getSources() {
+    return new DriverMessage.ListedSources(mainSource, sideSource);
   }
 
   private static SourceIdentity identifySource(
