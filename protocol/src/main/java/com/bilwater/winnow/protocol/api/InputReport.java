@@ -1,16 +1,33 @@
 package com.bilwater.winnow.protocol.api;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a job's input was read.
  *
  * @param metric {@code euclidean} or {@code geographic} for points; null for a graph
+ * @param notes what the job has assumed about an input that does not declare it
  */
 public record InputReport(
     List<String> columns,
     int fileCount,
     long byteCount,
     long recordCount,
-    @Nullable String metric) {}
+    @Nullable String metric,
+    List<String> notes) {
+  public InputReport {
+    // A status file of an earlier release has no notes.
+    notes = Objects.requireNonNullElse(notes, List.of());
+  }
+
+  public InputReport(
+      List<String> columns,
+      int fileCount,
+      long byteCount,
+      long recordCount,
+      @Nullable String metric) {
+    this(columns, fileCount, byteCount, recordCount, metric, List.of());
+  }
+}

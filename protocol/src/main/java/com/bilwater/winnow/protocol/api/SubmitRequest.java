@@ -43,6 +43,10 @@ public record SubmitRequest(
     this(requestId, job, upload, null);
   }
 
+  public SubmitRequest withUpload(UploadOffer offer) {
+    return new SubmitRequest(requestId, job, offer, batchRunId, submissionId, sideInputResultJobId);
+  }
+
   /** Returns B if {@code requestId} is {@code B/NAME} with {@code jobName}. */
   public static @Nullable String findBatchId(String requestId, String jobName) {
     String suffix = "/" + jobName;

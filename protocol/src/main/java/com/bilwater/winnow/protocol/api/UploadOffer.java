@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.MarkerIdentity;
 import com.bilwater.winnow.core.job.UnfinishedExport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param changeTimeSum the {@link ChangeTimes} of {@code files}, which the workers' must equal too
  * @param unfinishedExport what the client sees in place of a marker; an older marker on the workers
  *     is another export's
+ * @param marker the marker of {@code files}, with its seal if they equal that
  */
 public record UploadOffer(
     List<InputFile> files,
@@ -26,7 +28,8 @@ public record UploadOffer(
     @Nullable Reason failure,
     @Nullable Long changeTimeSum,
     @Nullable Long sideChangeTimeSum,
-    @Nullable UnfinishedExport unfinishedExport) {
+    @Nullable UnfinishedExport unfinishedExport,
+    @Nullable MarkerIdentity marker) {
   /** The limit on {@code files} and {@code sideFiles} together. */
   public static final int MAX_FILE_COUNT = 50_000;
 
@@ -36,9 +39,35 @@ public record UploadOffer(
     this(files, sideFiles, forced, null, null, null, null);
   }
 
+  public UploadOffer(
+      List<InputFile> files,
+      List<InputFile> sideFiles,
+      boolean forced,
+      @Nullable Reason failure,
+      @Nullable Long changeTimeSum,
+      @Nullable Long sideChangeTimeSum,
+      @Nullable UnfinishedExport unfinishedExport) {
+    this(
+        files,
+        sideFiles,
+        forced,
+        failure,
+        changeTimeSum,
+        sideChangeTimeSum,
+        unfinishedExport,
+        null);
+  }
+
   public UploadOffer withFailure(Reason newFailure) {
     return new UploadOffer(
-        files, sideFiles, forced, newFailure, changeTimeSum, sideChangeTimeSum, unfinishedExport);
+        files,
+        sideFiles,
+        forced,
+        newFailure,
+        changeTimeSum,
+        sideChangeTimeSum,
+        unfinishedExport,
+        marker);
   }
 
   /** Returns whether the names, sizes and versions are equal; the change times may differ. */
@@ -48,7 +77,13 @@ public record UploadOffer(
 
   public UploadOffer withoutSideFiles() {
     return new UploadOffer(
-        files, List.of(), forced, failure, changeTimeSum, null, unfinishedExport);
+        files, List.of(), forced, failure, changeTimeSum, null, unfinishedExport, marker);
+  }
+
+  /** Returns the offer of a client that sees {@code marker} but offers no main file. */
+  public UploadOffer withoutFiles() {
+    return new UploadOffer(
+        List.of(), sideFiles, forced, failure, 0L, sideChangeTimeSum, unfinishedExport, marker);
   }
 
   public long getListingBytes() {

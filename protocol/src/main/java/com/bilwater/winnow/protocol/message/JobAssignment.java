@@ -30,7 +30,37 @@ public record JobAssignment(
     Map<String, ListingDigest> listingsByLocation,
     @Nullable Export export,
     List<StoppedWorker> stoppedWorkers,
-    long submittedAtMillis) {
+    long submittedAtMillis,
+    InputPolicy inputPolicy) {
+
+  /** Creates an assignment with the default input policy. */
+  public JobAssignment(
+      JobLease lease,
+      JobSpec spec,
+      int algorithmVersion,
+      double maxInputFraction,
+      @Nullable UploadOffer upload,
+      List<ManifestPointer> manifests,
+      JobCounters counters,
+      Map<String, ListingDigest> listingsByLocation,
+      @Nullable Export export,
+      List<StoppedWorker> stoppedWorkers,
+      long submittedAtMillis) {
+    this(
+        lease,
+        spec,
+        algorithmVersion,
+        maxInputFraction,
+        upload,
+        manifests,
+        counters,
+        listingsByLocation,
+        export,
+        stoppedWorkers,
+        submittedAtMillis,
+        InputPolicy.DEFAULT);
+  }
+
   /** A published result, and the uploads that earlier drivers have logged for its tables. */
   public record Export(
       CatalogMessage.PublishedResult result, Map<String, ObjectUpload> uploadsByTable) {}
@@ -48,6 +78,23 @@ public record JobAssignment(
         listingsByLocation,
         export,
         stoppedWorkers,
-        submittedAtMillis);
+        submittedAtMillis,
+        inputPolicy);
+  }
+
+  public JobAssignment withInputPolicy(InputPolicy policy) {
+    return new JobAssignment(
+        lease,
+        spec,
+        algorithmVersion,
+        maxInputFraction,
+        upload,
+        manifests,
+        counters,
+        listingsByLocation,
+        export,
+        stoppedWorkers,
+        submittedAtMillis,
+        policy);
   }
 }

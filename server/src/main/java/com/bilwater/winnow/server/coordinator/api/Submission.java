@@ -6,6 +6,8 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.MarkerIdentity;
+import com.bilwater.winnow.core.job.SealHeader;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -33,6 +35,7 @@ record Submission(
     @Nullable String submissionId,
     @Nullable String sideInputResultJobId) {
   private static final int MAX_FAILURE_LENGTH = 1000;
+  private static final int MAX_MARKER_VERSION_LENGTH = 200;
 
   /** Validates the members and gives the absent ones their defaults. */
   SubmitRequest toRequest(ManifestEntryParser entryParser) {
@@ -49,7 +52,8 @@ record Submission(
                     checkFailure(upload.failure()),
                     upload.changeTimeSum(),
                     upload.sideChangeTimeSum(),
-                    upload.unfinishedExport())),
+                    upload.unfinishedExport(),
+                    checkMarker(upload.marker()))),
         batchRunId,
         Objects.requireNonNullElseGet(submissionId, () -> UUID.randomUUID().toString()),
         sideInputResultJobId);
@@ -84,6 +88,20 @@ record Submission(
     String message = failure.message();
     return new Reason(
         failure.code(), message.substring(0, Math.min(message.length(), MAX_FAILURE_LENGTH)));
+  }
+
+  private static @Nullable MarkerIdentity checkMarker(@Nullable MarkerIdentity marker) {
+    if (marker != null) {
+      requireValid(
+          marker.version() != null && marker.version().length() <= MAX_MARKER_VERSION_LENGTH,
+          "upload.marker.version",
+          "absent or too long",
+          "a string of at most " + MAX_MARKER_VERSION_LENGTH + " characters");
+      if (marker.seal() != null) {
+        SealHeader.validateVersion(Objects.toString(marker.seal().inputVersion(), ""));
+      }
+    }
+    return marker;
   }
 
   private static List<InputFile> completeFiles(@Nullable List<InputFile> files) {

@@ -55,7 +55,8 @@ public final class CatalogHeap {
         report.fileCount(),
         report.byteCount(),
         report.recordCount(),
-        report.metric());
+        report.metric(),
+        report.notes());
   }
 
   /** Returns an equal offer whose file lists are compressed. */
@@ -67,7 +68,8 @@ public final class CatalogHeap {
         offer.failure(),
         offer.changeTimeSum(),
         offer.sideChangeTimeSum(),
-        offer.unfinishedExport());
+        offer.unfinishedExport(),
+        offer.marker());
   }
 
   /**

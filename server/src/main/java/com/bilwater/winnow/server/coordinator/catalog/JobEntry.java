@@ -67,6 +67,13 @@ public record JobEntry(
       return spec.waitForInputSeconds() != null && inputTime == null;
     }
 
+    /** Returns whether the wait for input has reached its deadline at {@code clusterMillis}. */
+    public boolean isWaitExpired(long clusterMillis) {
+      Long limitSeconds = spec.waitForInputSeconds();
+      return limitSeconds == null
+          || Math.floorDiv(clusterMillis - time.clusterMillis(), 1_000) >= limitSeconds;
+    }
+
     /** Returns B if the request id is {@code B/NAME} with the job's name. */
     public @Nullable String findBatchId() {
       return SubmitRequest.findBatchId(requestId, spec.name());

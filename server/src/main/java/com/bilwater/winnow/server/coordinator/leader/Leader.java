@@ -150,6 +150,7 @@ public final class Leader {
     try {
       Algorithm algorithm = algorithms.getAlgorithm(request.job().type());
       SubmissionChecks.validateSpec(request.job(), algorithm, catalog.getMaxInputFraction());
+      SubmissionChecks.validateDeclarations(request.job(), catalog.getSettings());
       algorithmVersion = algorithm.getVersion();
     } catch (WinnowException refusal) {
       budget.appendSubmission(

@@ -7,10 +7,13 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.SealHeader;
+import com.bilwater.winnow.core.job.StrictInput;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.formats.source.S3Location;
 import com.bilwater.winnow.protocol.api.BatchRun;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.coordinator.catalog.BatchTable;
@@ -152,5 +155,16 @@ final class SubmissionChecks {
     }
     WorkerPartMode.parseMode(spec.inputOptions());
     algorithm.validateSpec(spec);
+  }
+
+  /** Throws if {@code spec} has an invalid input version, or lacks what a strict input requires. */
+  static void validateDeclarations(JobSpec spec, ReplicatedSettings settings) {
+    if (spec.inputVersion() != null) {
+      SealHeader.validateVersion(spec.inputVersion());
+    }
+    if (spec.strictInput() || settings.strictInput()) {
+      // Only the inspection shows whether the input is text.
+      StrictInput.requireDeclarations(spec, false);
+    }
   }
 }
