@@ -48,9 +48,9 @@ class ListingTest(unittest.TestCase):
         table = self.create_directory("_delta_log")
         (table / "day=1").mkdir()
         (table / "day=1/a.csv").write_text("1,2\n")
-        self.assertEqual(len(list_parts(f"{table}/day=*/*.csv")), 1)
-        with self.assertRaisesRegex(WinnowError, "_delta_log"):
-            list_parts(f"{table}/day=*")
+        for glob in ("day=*", "day=*/*.csv", "day=1/a.csv"):
+            with self.subTest(glob), self.assertRaisesRegex(WinnowError, "Delta Lake"):
+                list_parts(f"{table}/{glob}")
 
     def test_rejects_an_old_marker_beside_an_export_that_appends(self) -> None:
         for new_name, delay_seconds in (("part-0", 1), ("_temporary", 61)):

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from . import table_formats
 from .globs import GLOB_CHARACTER, WHOLE_DIRECTORY, GlobState
 from .model import WinnowError
 
@@ -22,9 +23,12 @@ TEMPORARY_NAME = "_temporary"
 MAX_PART_DELAY_NANOS = 60 * 10**9
 MAX_SCAN_COUNT = 5
 PARTITION_NAME = re.compile(r"[^=]+=")
-TABLE_LOG_NAMES = ("_delta_log", ".hoodie", "_spark_metadata")
+# Spark replaces partitions one at a time from this directory, and keeps the old marker.
+STAGING_PREFIX = ".spark-staging-"
 COMPRESSION_SUFFIX = re.compile(r"\.(gz|gzip|zst|zstd)$", re.IGNORECASE)
 COMPANION = re.compile(r"^readme|manifest$|sums$")
+# A random hexadecimal id, as at the end of the name of a CDN log, is no extension.
+RANDOM_SUFFIX = re.compile(r"\.(?=[0-9]*[a-f])[0-9a-f]{8,}$")
 EXTENSION = re.compile(r".*(\.[a-z]+~?)[0-9._-]*")
 
 
@@ -85,7 +89,11 @@ def _is_current(marker: Path, parts: list[Path]) -> bool:
 
 def list_parts(location: str) -> list[Path]:
     """Returns the files of a file, directory or glob in name order, and refuses what is not one complete export."""
-    return _find_parts(location, _Listing(location).collect_parts)
+    parts = _find_parts(location, _Listing(location).collect_parts)
+    if parts == [Path(location).absolute()]:
+        table_formats.check_directories(location, table_formats.list_enclosing_directories(parts[0]))
+        table_formats.check_hive_files(location, parts)
+    return parts
 
 
 def _find_metadata(path: Path, follow_symlinks: bool = True) -> os.stat_result | None:
@@ -143,9 +151,11 @@ class _Listing:
         # The non-empty files whose extension the glob does not state.
         self._implicit_parts: list[Path] = []
         self._temporary_directories: dict[Path, GlobState] = {}
-        # The files below a directory that is read whole.
-        self._directory_parts: list[Path] = []
-        self._table_logs: dict[Path, GlobState] = {}
+        # The directories with an entry that a table's root or a Parquet summary has, and whether they are read whole.
+        self._metadata_directories: dict[Path, bool] = {}
+        # The Spark staging directories, and whether the glob selects files directly beside them.
+        self._staging_directories: dict[Path, bool] = {}
+        self._link_targets: set[Path] = set()
         self._pending_links: list[tuple[str, int, Path, GlobState]] = []
         self.links: list[Path] = []
         self._visited_targets: set[tuple[Path, GlobState]] = set()
@@ -155,13 +165,16 @@ class _Listing:
         table_roots = [base]
         while PARTITION_NAME.match(table_roots[-1].name):
             table_roots.append(table_roots[-1].parent)
+        table_formats.check_directories(self._location, table_formats.list_enclosing_directories(base))
+        self._check_no_staging([root / name for root in table_roots for name in table_formats.list_names(root, STAGING_PREFIX)])
         # An export that commits during a scan may hide its last parts, so the next scan must find the same names.
         previous_names = None
         for _ in range(MAX_SCAN_COUNT):
             for directory in table_roots[1:]:
                 self._probe_directory(directory, state)
             parts = self.scan_parts(base, state)
-            self._check_no_table_log([])
+            for target in self._link_targets:
+                table_formats.check_directories(self._location, table_formats.list_enclosing_directories(target))
             self._check_commits(parts, table_roots)
             names = (parts, set(self._temporary_directories))
             if names == previous_names:
@@ -173,7 +186,7 @@ class _Listing:
                 f"Input {self._location} had other files in each of {MAX_SCAN_COUNT} listings; submit the job once the "
                 "export is complete, or select its finished parts with a glob",
             )
-        self._check_no_table_log(self._directory_parts)
+        self._check_current_parts(parts, table_roots)
         _check_same_kind(self._location, sorted(self._implicit_parts))
         _check_no_compressed_copy(self._location, [str(part) for part in parts])
         return parts
@@ -181,31 +194,47 @@ class _Listing:
     def scan_parts(self, base: Path, state: GlobState) -> list[Path]:
         self._parts_by_real_path.clear()
         self._implicit_parts.clear()
-        self._directory_parts.clear()
         self._visited_targets.clear()
         self._visit_directory(base, base.resolve(), state)
+        self._staging_directories.update({path: True for path in self._staging_directories if path.parent == base})
         while self._pending_links:
             name, _, real_directory, state = heapq.heappop(self._pending_links)
             link = Path(name)
             real_path = link.resolve() if _find_metadata(link) else link
             if not real_directory.is_relative_to(real_path):
+                selected_count = len(self._parts_by_real_path) + len(self._visited_targets)
                 self._visit_entry(link, real_path, state, is_link=True)
+                if len(self._parts_by_real_path) + len(self._visited_targets) > selected_count:
+                    self._link_targets.add(real_path if _is_directory(real_path) else real_path.parent)
         # Workers compare names by their UTF-16 code units.
         return sorted(self._parts_by_real_path.values(), key=lambda part: str(part).encode("utf-16-be", "replace"))
 
     def has_running_export(self) -> bool:
-        """Returns whether a scanned directory that may hold parts has _temporary and no current marker."""
+        """Returns whether a scanned directory that may hold parts has _temporary and no current marker, or is staged."""
+        if any(self._staging_directories.values()):
+            return True
         directories = (directory for directory, state in self._temporary_directories.items() if state.list_file_patterns())
         return not all(_is_current(directory / MARKER_NAME, []) for directory in directories)
 
-    def _check_no_table_log(self, parts: list[Path]) -> None:
-        for log, state in self._table_logs.items():
-            if WHOLE_DIRECTORY in state.segments or any(part.is_relative_to(log.parent) for part in parts):
-                raise WinnowError(
-                    "INPUT_AMBIGUOUS",
-                    f"Input {self._location} has the transaction log {log}, so some of its files may be "
-                    "obsolete. Export the table, or select its files with a glob such as **/*.parquet",
-                )
+    def _check_no_staging(self, staging_directories: list[Path]) -> None:
+        if staging_directories:
+            raise WinnowError(
+                "INPUT_INCOMPLETE",
+                f"Input {self._location} has the staging directory {staging_directories[0]}, so a Spark overwrite is running "
+                "or was interrupted, and partitions may be old or missing. Submit the job once the export is complete; if "
+                "a later export has completed, delete that directory",
+            )
+
+    def _check_current_parts(self, parts: list[Path], table_roots: list[Path]) -> None:
+        """Refuses parts that an overwrite may replace, or that a table or a summary may no longer contain."""
+        ancestors = {ancestor for directory in {part.parent for part in parts} for ancestor in (directory, *directory.parents)}
+        self._check_no_staging([path for path, selected in self._staging_directories.items() if selected or path.parent in ancestors])
+        if parts:
+            directories = sorted(path for path, read_whole in self._metadata_directories.items() if read_whole or path in ancestors)
+            table_formats.check_directories(self._location, [directory for directory in directories if directory != table_roots[0]])
+            table_formats.check_hive_files(self._location, parts)
+            for directory in sorted({*directories, *table_roots}):
+                table_formats.check_summary(directory, parts)
 
     def _check_commits(self, parts: list[Path], table_roots: list[Path]) -> None:
         for directory, state in self._temporary_directories.items():
@@ -227,8 +256,6 @@ class _Listing:
 
     def _probe_directory(self, directory: Path, state: GlobState) -> None:
         """Runs before directory is read, because an export that commits meanwhile deletes _temporary."""
-        logs = (directory / name for name in TABLE_LOG_NAMES)
-        self._table_logs.update({log: state for log in logs if _find_metadata(log, follow_symlinks=False)})
         if _find_metadata(directory / TEMPORARY_NAME, follow_symlinks=False):
             self._temporary_directories[directory] = state
 
@@ -237,6 +264,10 @@ class _Listing:
         with os.scandir(directory) as entries:
             names = [entry.name for entry in entries if not (self._links_only and entry.is_file(follow_symlinks=False))]
         for entry in map(directory.joinpath, names):
+            if entry.name in table_formats.METADATA_NAMES:
+                self._metadata_directories[directory] = WHOLE_DIRECTORY in state.segments
+            elif entry.name.startswith(STAGING_PREFIX):
+                self._staging_directories[entry] = bool(state.list_file_patterns())
             selected = any(pattern.matches_name(entry.name) for pattern in state.list_file_patterns())
             if not selected and not state.enter_directory(entry.name).segments:
                 continue
@@ -258,8 +289,6 @@ class _Listing:
         patterns = [pattern for pattern in state.list_file_patterns() if pattern.matches_name(entry.name)]
         if patterns and real_path not in self._parts_by_real_path:
             self._parts_by_real_path[real_path] = entry
-            if WHOLE_DIRECTORY in state.segments:
-                self._directory_parts.append(entry)
             if entry.stat().st_size > 0 and all(pattern.matches_any_ending for pattern in patterns):
                 self._implicit_parts.append(entry)
         elif is_link and state.enter_directory(entry.name).segments and _find_metadata(entry) is None:
@@ -292,4 +321,4 @@ def _get_kind(name: str) -> str:
     if companion := COMPANION.search(name):
         return companion[0]
     extension = EXTENSION.fullmatch(name)
-    return extension[1] if extension else ""
+    return extension[1] if extension and not RANDOM_SUFFIX.search(name) else ""

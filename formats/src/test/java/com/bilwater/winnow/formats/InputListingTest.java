@@ -6,14 +6,18 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.InputTree;
+import com.bilwater.winnow.core.job.TableFormats;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,11 +71,17 @@ class InputListingTest {
           ~old               ; ~old/a                                     ; ~older/a
           d                  ; d/a.CSV d/b.csv.gz d/c.csv.2027-01-08.zst  ; d/.a.crc
           d                  ; d/part-0.c000 d/part-0.c001                ; d/_SUCCESS d/_temporary/0/a
+          d                  ; d/E.01-08.4be1c07a.gz d/E.01-08.d0418832.gz ; d/_SUCCESS
           d/*.{csv,txt}      ; d/a.csv d/b.txt                            ; d/a.csv.md5
-          d/**/*.csv         ; d/a.csv                                    ; d/_delta_log/0.json
-          d/day=1/*.csv      ; d/day=1/a.csv                              ; d/_delta_log/0.json d/_SUCCESS d/_temporary/0/a
+          d/data             ; d/data/a                                   ; d/metadata/2027-01-08.metadata.json d/manifest d/schema/schema-a
+          d                  ; d/data/a d/metadata/b                      ; d/_SUCCESS
+          d                  ; d/base_20270108/a d/delta_1_2/a            ; d/_SUCCESS
+          d                  ; d/a.parquet                                ; d/_metadata
+          */*.csv            ; d/a.csv                                    ; t/_delta_log/0.json t/a.parquet
+          **/edges/*         ; edges/a                                    ; other/.spark-staging-1/a
+          d/day=1/*.csv      ; d/day=1/a.csv                              ; d/_SUCCESS d/_temporary/0/a
           d/day=1            ; d/day=1/a                                  ; d/day=1/_SUCCESS d/_temporary/0/a
-          d/copy             ; d/copy/a                                   ; d/_delta_log/0.json d/_temporary/0/a
+          d/copy             ; d/copy/a                                   ; d/_temporary/0/a
           day=1/*            ; day=1/a                                    ; day=2/_temporary/0/a
           **/edges/*         ; edges/a                                    ; other/_temporary/0/a
           """)
@@ -106,18 +116,98 @@ class InputListingTest {
           d/*         ; d/a.txt d/a.txt.sha256                    ; INPUT_AMBIGUOUS  ; a.txt.sha256
           d           ; d/0000_part_00 d/manifest                 ; INPUT_AMBIGUOUS  ; d/manifest
           d           ; d/000000_0 d/README                       ; INPUT_AMBIGUOUS  ; d/README
+          d           ; d/a.csv d/b.csv.6eF5b5da                  ; INPUT_AMBIGUOUS  ; b.csv.6eF5b5da
           d           ; d/a.csv d/a.csv~                          ; INPUT_AMBIGUOUS  ; a.csv~
           d           ; d/a.csv d/e/b.csv.tmp                     ; INPUT_AMBIGUOUS  ; b.csv.tmp
           d           ; d/a.csv d/a.csv.gz                        ; INPUT_AMBIGUOUS  ; a.csv.gz
           d           ; d/a d/_delta_log/0.json                   ; INPUT_AMBIGUOUS  ; _delta_log
           d           ; d/a d/e/.hoodie/0                         ; INPUT_AMBIGUOUS  ; .hoodie
           day=*       ; day=1/a day=1/_spark_metadata/0           ; INPUT_AMBIGUOUS  ; _spark_metadata
+          d/**/*.csv  ; d/a.csv d/_delta_log/0.json               ; INPUT_AMBIGUOUS  ; Delta Lake
+          d/x/y/a.csv ; d/x/y/a.csv d/_delta_log/0.json           ; INPUT_AMBIGUOUS  ; Delta Lake
+          */p*.csv    ; d/p.csv d/_delta_log/0.json               ; INPUT_AMBIGUOUS  ; Delta Lake
+          d/2027/01   ; d/2027/01/a d/.hoodie/0                   ; INPUT_AMBIGUOUS  ; Hudi
+          d/data      ; d/data/a d/metadata/v2.metadata.json      ; INPUT_AMBIGUOUS  ; Iceberg
+          d           ; d/data/a d/metadata/v2.gz.metadata.json   ; INPUT_AMBIGUOUS  ; Iceberg
+          */data/*    ; d/data/a d/metadata/version-hint.text     ; INPUT_AMBIGUOUS  ; Iceberg
+          d/data/x/a  ; d/data/x/a d/metadata/00001-0b6c1a52-3f0e-4c1d-9a77-5d2e8f4b6c10.metadata.json ; INPUT_AMBIGUOUS ; Iceberg
+          d/bucket-0  ; d/bucket-0/a d/manifest/m d/schema/schema-0 ; INPUT_AMBIGUOUS ; Paimon
+          d           ; d/base_0000001/a d/base_0000004/a         ; INPUT_AMBIGUOUS  ; base_0000004
+          d/*/*/a     ; d/x=1/delta_0000002_0000002_0000/a        ; INPUT_AMBIGUOUS  ; Hive ACID
+          d/base_0000004_v0000019/a ; d/base_0000004_v0000019/a   ; INPUT_AMBIGUOUS  ; Hive ACID
+          d/0*        ; d/000000_0 d/delete_delta_0000002_0000002/a ; INPUT_AMBIGUOUS ; Hive ACID
+          d           ; d/x=1/a d/_SUCCESS d/.spark-staging-1/x=2/a ; INPUT_INCOMPLETE ; .spark-staging-1
+          d/x=*       ; d/x=1/a d/.spark-staging-1/x=2/a          ; INPUT_INCOMPLETE ; .spark-staging-1
+          d/x=1       ; d/x=1/y=1/a d/.spark-staging-1/x=1/y=2/a  ; INPUT_INCOMPLETE ; .spark-staging-1
+          */x=*       ; d/x=1/a d/.spark-staging-1/x=2/a          ; INPUT_INCOMPLETE ; .spark-staging-1
           {0..1024}   ; 1                                         ; INPUT_LIMIT_EXCEEDED ; 1024 alternatives
           """)
   void refusesInput(String glob, String names, ErrorCode expectedCode, String expectedText)
       throws IOException {
     for (String base : createFiles(names)) {
       MemoryInput.assertRefused(() -> store.listFiles(base + glob), expectedCode, expectedText);
+    }
+  }
+
+  @Test
+  void findsATableAfterTheFirstPageOfItsDirectory() throws IOException {
+    String partitions =
+        IntStream.range(0, InputTree.MAX_NAME_COUNT + 10)
+            .mapToObj(index -> " d/" + index + "/a")
+            .collect(Collectors.joining());
+    for (String base : createFiles("d/_delta_log/0.json" + partitions)) {
+      MemoryInput.assertRefused(
+          () -> store.listFiles(base + "d/0/a"), ErrorCode.INPUT_AMBIGUOUS, "Delta Lake");
+    }
+  }
+
+  @Test
+  void refusesAPartThatTheParquetSummaryLacks() throws IOException {
+    List<String> bases = createFiles("d/x=1/0.parquet d/x=1/1.parquet d/x=2/0.parquet");
+    String summary = "PAR1\030\015x=1/0.parquet\030\020/d/x=2/0.parquet";
+    Files.writeString(directory.resolve("d/_metadata"), summary);
+    SERVER.putObject(directory.getFileName() + "/d/_metadata", summary);
+
+    for (String base : bases) {
+      assertThat(store.listFiles(base + "d/*/0.parquet")).hasSize(2);
+      for (String glob : List.of("d", "d/x=1", "*/*/*.parquet")) {
+        MemoryInput.assertRefused(
+            () -> store.listFiles(base + glob), ErrorCode.INPUT_AMBIGUOUS, "such as x=1/1.parquet");
+      }
+    }
+  }
+
+  @Test
+  void refusesLinksIntoATable() throws IOException {
+    createFiles("d/data/a d/metadata/v1.metadata.json e/b other/a");
+    Files.createSymbolicLink(directory.resolve("link"), Path.of("d/data"));
+    Files.createSymbolicLink(directory.resolve("e/a"), Path.of("../d/data/a"));
+    Files.createSymbolicLink(directory.resolve("d/moved"), Path.of("../other"));
+
+    for (String name : List.of("link", "link/a", "e", "e/a", "d/moved")) {
+      MemoryInput.assertRefused(
+          () -> store.listFiles(directory + "/" + name), ErrorCode.INPUT_AMBIGUOUS, "Iceberg");
+    }
+    assertThat(store.listFiles(directory + "/d/../other")).hasSize(1);
+  }
+
+  @Test
+  void waitsForAStagedOverwrite() throws IOException {
+    for (String base : createFiles("d/x=1/a d/.spark-staging-1/x=2/a d/_SUCCESS")) {
+      MemoryInput.assertRefused(
+          () -> store.listFiles(base + "d", Long.MAX_VALUE, true),
+          ErrorCode.INPUT_NOT_READY,
+          ".spark-staging-1");
+    }
+  }
+
+  @Test
+  void listsTheFilesOfATableForAReload() throws IOException {
+    for (String base : createFiles("d/base_0000001/a.csv d/_delta_log/0 d/.spark-staging-1/a")) {
+      assertThat(
+              ScopedValue.where(TableFormats.RELOAD, true)
+                  .call(() -> store.listFiles(base + "d/**/*.csv")))
+          .hasSize(1);
     }
   }
 
@@ -176,6 +266,26 @@ class InputListingTest {
               @Override
               public boolean isAccessible(String parent) {
                 return false;
+              }
+
+              @Override
+              public List<String> listEnclosingDirectories(String location) {
+                return List.of();
+              }
+
+              @Override
+              public boolean hasEntry(String parent, String name) {
+                return false;
+              }
+
+              @Override
+              public List<String> listNames(String parent, String prefix) {
+                return List.of();
+              }
+
+              @Override
+              public Optional<InputStream> openFile(String location) {
+                return Optional.empty();
               }
             });
   }

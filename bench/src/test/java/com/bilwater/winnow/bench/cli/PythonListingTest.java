@@ -50,6 +50,18 @@ class PythonListingTest {
           "open/p.csv",
           "table/_delta_log/0.json",
           "table/p.csv",
+          "tables/iceberg/data/p.csv",
+          "tables/iceberg/metadata/v1.metadata.json",
+          "tables/paimon/bucket-0/q.csv",
+          "tables/paimon/manifest/m",
+          "tables/paimon/schema/schema-0",
+          "hive/000000_0",
+          "hive/base_0000004/p.csv",
+          "staged/day=1/p.csv",
+          "staged/.spark-staging-1/day=2/p.csv",
+          "staged/_SUCCESS",
+          "dask/0.parquet",
+          "dask/day=1/0.parquet",
           "zip/p.csv",
           "zip/p.csv.gz");
   private static final List<String> SEGMENTS =
@@ -79,6 +91,15 @@ class PythonListingTest {
           "link",
           "open",
           "table",
+          "tables/iceberg/data",
+          "tables/paimon",
+          "tables/*/*/p.csv",
+          "iceberg-link",
+          "hive",
+          "0*",
+          "p.csv",
+          "staged",
+          "dask",
           "zip",
           "{open,day=1/{p*,q}}",
           "absent",
@@ -94,6 +115,8 @@ class PythonListingTest {
     Files.createSymbolicLink(root.resolve("link"), Path.of("day=1"));
     Files.createSymbolicLink(root.resolve("day=1/parent"), Path.of(".."));
     Files.createSymbolicLink(root.resolve("day=2/alias.csv"), Path.of("../a.csv"));
+    Files.createSymbolicLink(root.resolve("iceberg-link"), Path.of("tables/iceberg/data"));
+    Files.writeString(root.resolve("dask/_metadata"), "PAR1\030\0110.parquet");
     List<String> locations =
         SEGMENTS.stream()
             .flatMap(

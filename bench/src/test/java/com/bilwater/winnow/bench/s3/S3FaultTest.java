@@ -152,7 +152,7 @@ class S3FaultTest {
     }
     injectFaults(Fault.NONE, 0);
     assertThat(listKeys("parts")).containsExactly("parts/0");
-    assertThat(requestCount).as("the object, _temporary and one page").hasValue(3);
+    assertThat(requestCount).as("the object, two directories, _temporary and one page").hasValue(5);
   }
 
   @Test

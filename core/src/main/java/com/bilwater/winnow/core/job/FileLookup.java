@@ -66,6 +66,12 @@ public final class FileLookup {
     return findAttributes(path).filter(BasicFileAttributes::isDirectory).isPresent();
   }
 
+  static boolean isSymbolicLink(Path path) {
+    return findAttributes(path, LinkOption.NOFOLLOW_LINKS)
+        .filter(BasicFileAttributes::isSymbolicLink)
+        .isPresent();
+  }
+
   private static int countBytes(@Nullable Path path) {
     return String.valueOf(path).getBytes(StandardCharsets.UTF_8).length;
   }

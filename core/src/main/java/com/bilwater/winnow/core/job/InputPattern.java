@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -44,14 +45,13 @@ public final class InputPattern {
   private static final int SCAN_BYTES_PER_LISTING_BYTE = 6;
   private static final int LISTING_BYTES_PER_FILE = 16;
 
-  /** The transaction logs of Delta Lake, Hudi and Spark's streaming file sink. */
-  private static final Set<String> TABLE_LOG_NAMES =
-      Set.of("_delta_log", ".hoodie", "_spark_metadata");
-
   private static final int MAX_GLOB_LENGTH = 4096;
 
   /** The directory in which Hadoop and Spark write the parts of an export until it is complete. */
   public static final String TEMPORARY_NAME = "_temporary";
+
+  /** Spark replaces partitions one at a time from this directory, and keeps the old marker. */
+  private static final String STAGING_PREFIX = ".spark-staging-";
 
   private static final Pattern PARTITION_DIRECTORY = Pattern.compile("(.*/)[^/=]+=[^/]*/");
 
@@ -61,13 +61,8 @@ public final class InputPattern {
    * A selected file.
    *
    * @param selectedByEnding whether the glob states its extension
-   * @param selectedByDirectory whether it is below a directory that is read whole
    */
-  private record Part(
-      InputFile file,
-      Instant modificationTime,
-      boolean selectedByEnding,
-      boolean selectedByDirectory) {}
+  private record Part(InputFile file, Instant modificationTime, boolean selectedByEnding) {}
 
   private final String location;
   private final String baseDirectory;
@@ -77,7 +72,17 @@ public final class InputPattern {
   /** The directories with {@code _temporary}, and whether the glob selects files directly there. */
   private final Map<String, Boolean> temporaryDirectories = new TreeMap<>();
 
-  private final Map<String, String> tableLogNamesByDirectory = new TreeMap<>();
+  /**
+   * The scanned directories with an entry that a table's root or a Parquet summary has, and whether
+   * they are read whole.
+   */
+  private final Map<String, Boolean> metadataDirectories = new TreeMap<>();
+
+  /** The Spark staging directories, and whether the glob selects files directly beside them. */
+  private final Map<String, Boolean> stagingDirectories = new TreeMap<>();
+
+  /** Receives each Spark staging directory in the base directory or beside selected files. */
+  private Consumer<String> stagingListener = _ -> {};
 
   /** If set, selected files are passed to it with their modification times, and not recorded. */
   private @Nullable BiConsumer<InputFile, Instant> fileListener;
@@ -119,6 +124,10 @@ public final class InputPattern {
             .map(found::withTemporaryDirectory)
             .orElse(found);
     setFileListener((file, time) -> marker.requireCurrent(file.location(), time));
+    stagingListener =
+        staging -> {
+          throw SuccessMarker.createNotReady("the export in " + staging);
+        };
     temporaryDirectoryListener =
         directory -> {
           try {
@@ -171,12 +180,15 @@ public final class InputPattern {
 
   /** Notes what the entry {@code name} shows about {@code directory}, which ends in a slash. */
   void checkEntry(String directory, GlobState state, String name) {
-    if (TABLE_LOG_NAMES.contains(name)) {
-      if (state.selectsWholeDirectory()) {
-        throw createTableRefusal(directory + name);
-      }
-      if (state.hasSegments() && isRecording()) {
-        tableLogNamesByDirectory.put(directory, name);
+    if (isRecording()
+        && state.hasSegments()
+        && (TableFormats.isRootEntry(name) || name.equals(ParquetSummary.NAME))) {
+      metadataDirectories.put(directory, state.selectsWholeDirectory());
+    }
+    if (name.startsWith(STAGING_PREFIX) && state.hasSegments()) {
+      stagingDirectories.put(directory + name, state.selectsFiles());
+      if (state.selectsFiles() || directory.equals(baseDirectory)) {
+        stagingListener.accept(directory + name);
       }
     }
     if (name.equals(TEMPORARY_NAME) && state.hasSegments()) {
@@ -253,28 +265,28 @@ public final class InputPattern {
                   maxListingBytes < MAX_LISTING_BYTES ? ", or raise the workers' --memory" : ""));
     }
     partsByLocation.put(
-        file.location(),
-        new Part(
-            file,
-            modificationTime,
-            state.selectsFileByEnding(name),
-            state.selectsWholeDirectory()));
+        file.location(), new Part(file, modificationTime, state.selectsFileByEnding(name)));
   }
 
   /**
    * Returns the selected files in name order. Refuses an input that has none, an unfinished export,
-   * and files that are not parts.
+   * the files of a table, and files that are not parts.
    */
   public List<InputFile> listFiles(InputTree tree) {
     List<String> tableRoots = listTableRoots(tree);
+    TableFormats tables = new TableFormats(location, tree);
+    // This precedes the scan, because a large table would exceed a limit first.
+    tables.checkDirectories(tree.listEnclosingDirectories(baseDirectory));
+    requireNoStaging(tree, tableRoots);
     scanUntilStable(tree, tableRoots);
+    requireNoStaging(tree, List.of());
     if (partsByLocation.isEmpty()) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
           "Input %s does not exist or has no files (names that start with _ or . are skipped)"
               .formatted(location));
     }
-    requireNoTableLog(tree, tableRoots);
+    requireCurrentParts(tree, tables, tableRoots);
     List<InputFile> files = partsByLocation.values().stream().map(Part::file).toList();
     PartNames.checkSameKind(
         location,
@@ -317,6 +329,11 @@ public final class InputPattern {
         ErrorCode.INPUT_CHANGED,
         "Input %s had other files in each of %d listings; submit the job once the export is complete, or select its finished parts with a glob"
             .formatted(location, MAX_SCAN_COUNT));
+  }
+
+  /** Returns the directory of {@code location}, which does not end in a slash, with its slash. */
+  static String getParent(String location) {
+    return location.substring(0, location.lastIndexOf('/') + 1);
   }
 
   private Collection<Part> getPartsBelow(String directory) {
@@ -364,32 +381,56 @@ public final class InputPattern {
             .formatted(directory, TEMPORARY_NAME, problem));
   }
 
-  /** Refuses a directory of a table that is read whole, such as one that {@code day=*} matches. */
-  private void requireNoTableLog(InputTree tree, List<String> tableRoots) {
-    if (partsByLocation.values().stream().noneMatch(Part::selectedByDirectory)) {
+  /** Refuses a staging directory in {@code directories}, or one that the scan saw above a part. */
+  private void requireNoStaging(InputTree tree, List<String> directories) {
+    if (TableFormats.RELOAD.isBound()) {
       return;
     }
-    for (String directory : tableRoots) {
-      // The scan has seen the entries of a directory that is read whole.
-      if (!directory.equals(baseDirectory) || !baseState.selectsWholeDirectory()) {
-        TABLE_LOG_NAMES.stream()
-            .filter(name -> tree.findSubdirectoryTime(directory, name).isPresent())
-            .forEach(name -> tableLogNamesByDirectory.put(directory, name));
-      }
-    }
-    tableLogNamesByDirectory.forEach(
-        (directory, name) -> {
-          if (getPartsBelow(directory).stream().anyMatch(Part::selectedByDirectory)) {
-            throw createTableRefusal(directory + name);
-          }
-        });
+    Stream.concat(
+            directories.stream()
+                .flatMap(
+                    directory ->
+                        tree.listNames(directory, STAGING_PREFIX).stream().map(directory::concat)),
+            stagingDirectories.entrySet().stream()
+                .filter(
+                    entry ->
+                        entry.getValue() || !getPartsBelow(getParent(entry.getKey())).isEmpty())
+                .map(Map.Entry::getKey))
+        .findFirst()
+        .ifPresent(
+            staging -> {
+              throw new WinnowException(
+                  ErrorCode.INPUT_INCOMPLETE,
+                  "Input %s has the staging directory %s, so a Spark overwrite is running or was interrupted, and partitions may be old or missing. Submit the job once the export is complete; if a later export has completed, delete that directory"
+                      .formatted(location, staging));
+            });
   }
 
-  private WinnowException createTableRefusal(String logLocation) {
-    return new WinnowException(
-        ErrorCode.INPUT_AMBIGUOUS,
-        "Input %s has the transaction log %s, so some of its files may be obsolete. Export the table, or select its files with a glob such as **/*.parquet"
-            .formatted(location, logLocation));
+  /** Refuses parts that a table below the base directory, or a summary, may no longer contain. */
+  private void requireCurrentParts(InputTree tree, TableFormats tables, List<String> tableRoots) {
+    Set<String> directories = new TreeSet<>();
+    metadataDirectories.forEach(
+        (directory, readWhole) -> {
+          if (!directory.equals(baseDirectory)
+              && (readWhole || !getPartsBelow(directory).isEmpty())) {
+            directories.add(directory);
+          }
+        });
+    tables.checkDirectories(List.copyOf(directories));
+    tables.checkHiveFiles(List.copyOf(partsByLocation.keySet()));
+    if (!TableFormats.RELOAD.isBound()) {
+      directories.addAll(tableRoots);
+      for (String directory : directories) {
+        ParquetSummary.requireListed(
+            tree,
+            directory,
+            getPartsBelow(directory).stream()
+                .map(Part::file)
+                .filter(file -> file.sizeBytes() > 0)
+                .map(InputFile::location)
+                .toList());
+      }
+    }
   }
 
   /**

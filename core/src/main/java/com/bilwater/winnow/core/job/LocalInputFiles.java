@@ -3,17 +3,22 @@ package com.bilwater.winnow.core.job;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -24,7 +29,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the files of an input on the local file system. A file that symbolic links give several
@@ -32,8 +40,15 @@ import java.util.regex.Pattern;
  */
 public final class LocalInputFiles {
   /** A location, as its longest existing path and the glob that follows it. */
-  private record Tree(Path base, String glob, Consumer<Path> accessCheck) implements InputTree {
+  private record Tree(
+      Path base, String glob, Consumer<Path> accessCheck, UnaryOperator<Path> rootFinder)
+      implements InputTree {
     static Tree resolveLocation(String location, Consumer<Path> accessCheck) {
+      return resolveLocation(location, accessCheck, Path::getRoot);
+    }
+
+    static Tree resolveLocation(
+        String location, Consumer<Path> accessCheck, UnaryOperator<Path> rootFinder) {
       Path path = parsePath(location, accessCheck);
       Path base = path;
       for (Path parent = path.getParent();
@@ -46,7 +61,7 @@ public final class LocalInputFiles {
               ? ""
               : path.subpath(base.getNameCount(), path.getNameCount())
                   + (location.endsWith("/") ? "/" : "");
-      return new Tree(base, glob, accessCheck);
+      return new Tree(base, glob, accessCheck, rootFinder);
     }
 
     boolean isSingleFile() {
@@ -93,6 +108,76 @@ public final class LocalInputFiles {
         return false;
       }
     }
+
+    /** Both the directories above a symbolic link and those above its target contain a file. */
+    @Override
+    public List<String> listEnclosingDirectories(String location) {
+      Path path = Path.of(location);
+      Set<Path> directories = new LinkedHashSet<>();
+      try {
+        Path root = rootFinder.apply(path.toRealPath());
+        for (Path entry = path; entry != null; entry = entry.getParent()) {
+          if (entry.equals(path) || FileLookup.isSymbolicLink(entry)) {
+            addAncestors(directories, entry.toRealPath(), root);
+            Path parent = entry.getParent();
+            if (parent != null && FileLookup.isSymbolicLink(entry)) {
+              addAncestors(directories, parent.toRealPath(), root);
+            }
+          }
+        }
+      } catch (NoSuchFileException _) {
+        // The scan reports an absent input.
+      } catch (IOException e) {
+        throw createUnreadable(location, e);
+      }
+      return directories.stream().map(LocalInputFiles::formatDirectory).toList();
+    }
+
+    private static void addAncestors(Set<Path> directories, Path realPath, Path root) {
+      Path directory = FileLookup.isDirectory(realPath) ? realPath : realPath.getParent();
+      for (; directory != null && directory.startsWith(root); directory = directory.getParent()) {
+        directories.add(directory);
+      }
+    }
+
+    @Override
+    public boolean hasEntry(String directory, String name) {
+      try {
+        return FileLookup.isPresent(Path.of(directory, name), LinkOption.NOFOLLOW_LINKS);
+      } catch (WinnowException e) {
+        if (e.getCause() instanceof AccessDeniedException) {
+          return false;
+        }
+        throw e;
+      }
+    }
+
+    @Override
+    public List<String> listNames(String directory, String prefix) {
+      if (!isAccessible(directory) || !Files.isDirectory(Path.of(directory))) {
+        return List.of();
+      }
+      try (Stream<Path> entries = Files.list(Path.of(directory))) {
+        return entries
+            .map(entry -> String.valueOf(entry.getFileName()))
+            .filter(name -> name.startsWith(prefix))
+            .limit(MAX_NAME_COUNT)
+            .sorted()
+            .toList();
+      } catch (AccessDeniedException | NoSuchFileException _) {
+        return List.of();
+      } catch (IOException | UncheckedIOException e) {
+        throw createUnreadable(directory, e);
+      }
+    }
+
+    @Override
+    public Optional<InputStream> openFile(String location) throws IOException {
+      Path path = Path.of(location);
+      return isAccessible(location) && Files.isRegularFile(path) && Files.isReadable(path)
+          ? Optional.of(Files.newInputStream(path))
+          : Optional.empty();
+    }
   }
 
   private static final int LINK_BYTES = 128;
@@ -103,6 +188,7 @@ public final class LocalInputFiles {
   private final LongPredicate stopCondition;
   private long entryCount;
   private long scanBytes;
+  private @Nullable Path checkedTargetDirectory;
   private final Set<Path> listedRealPaths = new HashSet<>();
   private final Set<LinkTarget> visitedTargets = new HashSet<>();
   private final Queue<Link> pendingLinks = new PriorityQueue<>(Comparator.comparing(Link::path));
@@ -129,11 +215,27 @@ public final class LocalInputFiles {
    */
   public static List<InputFile> listFiles(
       String location, long maxListingBytes, Consumer<Path> accessCheck) {
-    Tree tree = Tree.resolveLocation(location, accessCheck);
+    return listFiles(location, maxListingBytes, accessCheck, Path::getRoot);
+  }
+
+  /**
+   * As {@link #listFiles(String, long, Consumer)}. For the real path of an allowed entry, {@code
+   * rootFinder} returns the outermost directory above it that may be examined.
+   */
+  public static List<InputFile> listFiles(
+      String location,
+      long maxListingBytes,
+      Consumer<Path> accessCheck,
+      UnaryOperator<Path> rootFinder) {
+    Tree tree = Tree.resolveLocation(location, accessCheck, rootFinder);
     try {
-      return tree.isSingleFile()
-          ? List.of(describeFile(tree.base()))
-          : new InputPattern(tree.base().toString(), tree.glob(), maxListingBytes).listFiles(tree);
+      if (!tree.isSingleFile()) {
+        return new InputPattern(tree.base().toString(), tree.glob(), maxListingBytes)
+            .listFiles(tree);
+      }
+      InputFile file = describeFile(tree.base());
+      new TableFormats(location, tree).checkFile(file.location());
+      return List.of(file);
     } catch (IOException e) {
       throw createUnreadable(location, e);
     }
@@ -200,6 +302,10 @@ public final class LocalInputFiles {
     }
   }
 
+  private static String formatDirectory(Path directory) {
+    return directory.toString().replaceFirst("/?$", "/");
+  }
+
   private static Optional<Instant> findModificationTime(Path path, LinkOption... options) {
     return FileLookup.findAttributes(path, options)
         .map(attributes -> attributes.lastModifiedTime().toInstant());
@@ -250,14 +356,29 @@ public final class LocalInputFiles {
       // A dangling link is reported if it is selected as a file.
       Path realPath = FileLookup.isPresent(link.path()) ? link.path().toRealPath() : link.path();
       if (!link.realDirectory().startsWith(realPath)) {
+        long selectedCount = listedRealPaths.size() + (long) visitedTargets.size();
         visitEntry(link.path(), realPath, link.state(), true);
+        if (pattern.isRecording()
+            && listedRealPaths.size() + (long) visitedTargets.size() > selectedCount) {
+          checkLinkTarget(realPath);
+        }
       }
+    }
+  }
+
+  /** Refuses a link that leads into a table. Links often share the directory of their targets. */
+  private void checkLinkTarget(Path realPath) {
+    Path directory = FileLookup.isDirectory(realPath) ? realPath : realPath.resolveSibling("");
+    if (!directory.equals(checkedTargetDirectory)) {
+      checkedTargetDirectory = directory;
+      new TableFormats(tree.base().resolve(tree.glob()).toString(), tree)
+          .checkDirectories(tree.listEnclosingDirectories(realPath.toString()));
     }
   }
 
   private void visitDirectory(Path directory, Path realDirectory, GlobState state)
       throws IOException {
-    String directoryName = directory.toString().replaceFirst("/?$", "/");
+    String directoryName = formatDirectory(directory);
     pattern.probeDirectory(tree, directoryName, state);
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
@@ -268,9 +389,7 @@ public final class LocalInputFiles {
         pattern.checkEntry(directoryName, state, name);
         if (state.selectsFile(name) || state.enterDirectory(name).hasSegments()) {
           tree.accessCheck().accept(entry);
-          if (FileLookup.findAttributes(entry, LinkOption.NOFOLLOW_LINKS)
-              .filter(BasicFileAttributes::isSymbolicLink)
-              .isPresent()) {
+          if (FileLookup.isSymbolicLink(entry)) {
             queueLink(new Link(entry, realDirectory, state), name);
           } else {
             visitEntry(entry, realDirectory.resolve(entry.getFileName()), state, false);

@@ -19,6 +19,9 @@ final class PartNames {
   /** The last suffix that starts with a letter; a number, as of a rotated log, is no part of it. */
   private static final Pattern EXTENSION = Pattern.compile(".*(\\.[a-z]+~?)[0-9._-]*");
 
+  /** A random hexadecimal id, as at the end of the name of a CDN log, is no extension. */
+  private static final Pattern RANDOM_SUFFIX = Pattern.compile("\\.(?=[0-9]*[a-f])[0-9a-f]{8,}$");
+
   /** Files that accompany an export and usually have no extension. */
   private static final Pattern COMPANION = Pattern.compile("^readme|manifest$|sums$");
 
@@ -51,7 +54,7 @@ final class PartNames {
       return companion.group();
     }
     Matcher extension = EXTENSION.matcher(name);
-    return extension.matches() ? extension.group(1) : "";
+    return extension.matches() && !RANDOM_SUFFIX.matcher(name).find() ? extension.group(1) : "";
   }
 
   /** Refuses a part that is present both compressed and uncompressed, or with two compressions. */

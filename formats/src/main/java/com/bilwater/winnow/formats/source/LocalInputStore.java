@@ -50,7 +50,20 @@ public final class LocalInputStore implements InputStore {
 
   @Override
   public List<InputFile> listFiles(String location, long maxListingBytes) {
-    return LocalInputFiles.listFiles(location, maxListingBytes, this::resolveAllowedPath);
+    return LocalInputFiles.listFiles(
+        location,
+        maxListingBytes,
+        this::resolveAllowedPath,
+        realPath -> findRoot(Path.of(location), realPath));
+  }
+
+  /** Returns the outermost root above {@code realPath}, to which the input {@code path} leads. */
+  private Path findRoot(Path path, Path realPath) {
+    return roots.stream()
+        .filter(realPath::startsWith)
+        .min(Comparator.comparingInt(Path::getNameCount))
+        .or(() -> findResolvedRoot(path, realPath::startsWith))
+        .orElse(realPath);
   }
 
   @Override
@@ -99,14 +112,20 @@ public final class LocalInputStore implements InputStore {
         .orElseThrow(() -> InputErrors.createNotAllowed(path.toString(), roots));
   }
 
+  private boolean matchesRoot(Path path, Predicate<Path> predicate) {
+    return findResolvedRoot(path, predicate).isPresent();
+  }
+
   /**
    * Tests the resolved roots. It starts with those that {@code path} names and resolves no more
    * than necessary, because another root may be a hung mount.
    */
-  private boolean matchesRoot(Path path, Predicate<Path> predicate) {
+  private Optional<Path> findResolvedRoot(Path path, Predicate<Path> predicate) {
     return roots.stream()
         .sorted(Comparator.comparing(root -> !path.startsWith(root)))
-        .anyMatch(root -> predicate.test(resolveLinks(root, _ -> true, (_, _) -> {}).orElse(root)));
+        .map(root -> resolveLinks(root, _ -> true, (_, _) -> {}).orElse(root))
+        .filter(predicate)
+        .findFirst();
   }
 
   /**

@@ -8,10 +8,13 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.InputTree;
 import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.core.job.TableFormats;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -30,6 +33,7 @@ import java.util.stream.Stream;
 final class S3InputStore implements InputStore {
   private static final int MAX_PAGE_COUNT = 2000;
   private static final int KEYS_PER_PAGE = 500;
+  private static final int MAX_CACHED_PAGE_COUNT = 8;
   private static final int MAX_PAGE_BYTES = 2 << 20;
 
   private final List<String> roots;
@@ -54,6 +58,7 @@ final class S3InputStore implements InputStore {
     // An empty object may be the marker of a directory with the same name.
     boolean nonEmptyObject = object.isPresent() && object.get().sizeBytes() > 0;
     if (nonEmptyObject && ignoreDenial(() -> findFirstObject(client, location + "/")).isEmpty()) {
+      new TableFormats(location, new Tree(client, location, location)).checkFile(location);
       return List.of(object.get());
     }
     Tree tree = new Tree(client, location);
@@ -112,9 +117,16 @@ final class S3InputStore implements InputStore {
     private final String base;
     private final String glob;
 
+    /** By directory, the first page of its entries, which usually answers all lookups there. */
+    private final Map<String, Listing> firstPages = new HashMap<>();
+
     Tree(S3Client client, String location) {
+      this(client, findBaseDirectory(client, location), location);
+    }
+
+    Tree(S3Client client, String base, String location) {
       this.client = client;
-      base = findBaseDirectory(client, location);
+      this.base = base;
       glob = location.substring(Math.min(base.length(), location.length()));
     }
 
@@ -126,7 +138,7 @@ final class S3InputStore implements InputStore {
     boolean scanEntries(InputPattern pattern, long maxEntryCount) {
       String prefix = base + GLOB_CHARACTER.split(glob, 2)[0];
       AtomicInteger pageCount = new AtomicInteger();
-      listPages(client, prefix, KEYS_PER_PAGE)
+      listPages(client, prefix, KEYS_PER_PAGE, "")
           .limit(Math.ceilDiv(maxEntryCount, KEYS_PER_PAGE))
           .forEach(
               page -> {
@@ -154,6 +166,72 @@ final class S3InputStore implements InputStore {
     public boolean isAccessible(String directory) {
       return isAllowed(directory);
     }
+
+    @Override
+    public List<String> listEnclosingDirectories(String location) {
+      List<String> directories = new ArrayList<>();
+      for (int end = location.lastIndexOf('/');
+          end >= S3Location.SCHEME.length() && isAllowed(location.substring(0, end + 1));
+          end = location.lastIndexOf('/', end - 1)) {
+        directories.add(location.substring(0, end + 1));
+      }
+      return directories;
+    }
+
+    @Override
+    public boolean hasEntry(String directory, String name) {
+      return listNames(directory, name).contains(name);
+    }
+
+    /**
+     * Takes a further request only if the first page of {@code directory} ends before the names.
+     */
+    @Override
+    public List<String> listNames(String directory, String prefix) {
+      if (firstPages.size() == MAX_CACHED_PAGE_COUNT) {
+        firstPages.clear();
+      }
+      Listing page = firstPages.computeIfAbsent(directory, this::listEntries);
+      String start = directory + prefix;
+      if (!prefix.isEmpty()
+          && !page.continuationToken().isEmpty()
+          && page.streamLocations()
+              .noneMatch(entry -> entry.compareTo(start) > 0 && !entry.startsWith(start))) {
+        page = listEntries(start);
+      }
+      return page.streamLocations()
+          .filter(entry -> entry.startsWith(start))
+          .map(entry -> entry.substring(directory.length()).split("/", 2)[0])
+          .distinct()
+          .sorted()
+          .toList();
+    }
+
+    /**
+     * Returns the first page with entries that start with {@code prefix}, up to their next slash.
+     */
+    private Listing listEntries(String prefix) {
+      return ignoreDenial(() -> findFirstPage(client, prefix, MAX_NAME_COUNT, "/"))
+          .orElse(new Listing(List.of(), List.of(), ""));
+    }
+
+    @Override
+    public Optional<InputStream> openFile(String location) {
+      return ignoreDenial(() -> findObject(client, location))
+          .map(ListedObject::file)
+          .map(
+              file -> {
+                ByteSource source = S3InputStore.this.openFile(file);
+                source.announceRanges(List.of(new ByteRange(0, file.sizeBytes())));
+                return new FilterInputStream(
+                    new SourceInputStream(file, source, 0, file.sizeBytes())) {
+                  @Override
+                  public void close() throws IOException {
+                    source.close();
+                  }
+                };
+              });
+    }
   }
 
   /** Returns the longest directory of {@code location} that is literal, with a trailing slash. */
@@ -178,15 +256,23 @@ final class S3InputStore implements InputStore {
   }
 
   private static Optional<ListedObject> findFirstObject(S3Client client, String prefix) {
+    return findFirstPage(client, prefix, 1, "").map(page -> page.objects().getFirst());
+  }
+
+  /** Returns the first page that is not empty. */
+  private static Optional<Listing> findFirstPage(
+      S3Client client, String prefix, int keysPerPage, String delimiter) {
     S3Location name = S3Location.parseLocation(prefix);
     if (name.key().getBytes(StandardCharsets.UTF_8).length > S3Location.MAX_KEY_BYTES) {
       return Optional.empty();
     }
-    return listPages(client, prefix, 1).flatMap(page -> page.objects().stream()).findFirst();
+    return listPages(client, prefix, keysPerPage, delimiter)
+        .filter(page -> page.streamLocations().findAny().isPresent())
+        .findFirst();
   }
 
   /** For lookups outside the input's directory, because a policy may allow only that directory. */
-  private static Optional<ListedObject> ignoreDenial(Supplier<Optional<ListedObject>> lookup) {
+  private static <T> Optional<T> ignoreDenial(Supplier<Optional<T>> lookup) {
     try {
       return lookup.get();
     } catch (WinnowException e) {
@@ -200,14 +286,21 @@ final class S3InputStore implements InputStore {
   private record ListedObject(InputFile file, Instant modificationTime) {}
 
   /** One page of ListObjectsV2. The last has an empty token; any page may be short or empty. */
-  private record Listing(List<ListedObject> objects, String continuationToken) {}
+  private record Listing(
+      List<ListedObject> objects, List<String> directories, String continuationToken) {
+    Stream<String> streamLocations() {
+      return Stream.concat(
+          objects.stream().map(object -> object.file().location()), directories.stream());
+    }
+  }
 
   /** Returns the pages of {@code prefix}. Those after the first are requested when consumed. */
-  private static Stream<Listing> listPages(S3Client client, String prefix, int keysPerPage) {
+  private static Stream<Listing> listPages(
+      S3Client client, String prefix, int keysPerPage, String delimiter) {
     S3Location name = S3Location.parseLocation(prefix);
     AtomicInteger pageCount = new AtomicInteger();
     return Stream.iterate(
-            Optional.of(listPage(client, name, keysPerPage, "")),
+            Optional.of(listPage(client, name, keysPerPage, delimiter, "")),
             Optional::isPresent,
             previous -> {
               String token = previous.orElseThrow().continuationToken();
@@ -220,13 +313,17 @@ final class S3InputStore implements InputStore {
                     "more than %d objects have this prefix; pass a longer prefix"
                         .formatted(MAX_PAGE_COUNT * KEYS_PER_PAGE));
               }
-              return Optional.of(listPage(client, name, keysPerPage, token));
+              return Optional.of(listPage(client, name, keysPerPage, delimiter, token));
             })
         .map(Optional::orElseThrow);
   }
 
   private static Listing listPage(
-      S3Client client, S3Location prefix, int maxKeyCount, String continuationToken) {
+      S3Client client,
+      S3Location prefix,
+      int maxKeyCount,
+      String delimiter,
+      String continuationToken) {
     // With encoding-type=url, some servers would encode the continuation token too.
     Map<String, String> query =
         new HashMap<>(
@@ -237,6 +334,9 @@ final class S3InputStore implements InputStore {
                 Integer.toString(maxKeyCount),
                 "prefix",
                 prefix.key()));
+    if (!delimiter.isEmpty()) {
+      query.put("delimiter", delimiter);
+    }
     if (!continuationToken.isEmpty()) {
       query.put("continuation-token", continuationToken);
     }
@@ -270,6 +370,10 @@ final class S3InputStore implements InputStore {
       }
       return new Listing(
           objects,
+          result.childrenWithName("CommonPrefixes").stream()
+              .flatMap(entry -> entry.childrenWithName("Prefix").stream())
+              .map(prefix -> new S3Location(bucket, prefix.content()).formatLocation())
+              .toList(),
           Boolean.parseBoolean(result.content("IsTruncated"))
               ? result.content("NextContinuationToken")
               : "");
