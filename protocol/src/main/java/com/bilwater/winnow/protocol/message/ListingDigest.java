@@ -1,31 +1,40 @@
 package com.bilwater.winnow.protocol.message;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
  * Identifies the parts that a driver found on the workers' disks.
  *
  * @param sha256 covers the path and size of every part
- * @param unprovenWorkerIds the skipped workers that may hold further parts
+ * @param unprovenWorkerIds the workers that may have, or have had, further parts
  * @param skippedWorkerIds all workers whose parts were not listed, or whose copies were not
  *     compared
  * @param removalsReported whether the catalog names the removed workers; false before release 3.0.0
+ * @param checksumsByHolderId a checksum of the list of each worker that has parts; empty before
+ *     release 4.0.0
  */
 public record ListingDigest(
     String sha256,
     Set<String> unprovenWorkerIds,
     Set<String> skippedWorkerIds,
-    boolean removalsReported) {
+    boolean removalsReported,
+    Map<String, Integer> checksumsByHolderId) {
   private static final int MAX_NAMED_WORKERS = 8;
+
+  /** Returns the first few of {@code workerIds}, for a message. */
+  public static String formatWorkerIds(Set<String> workerIds) {
+    return String.join(", ", workerIds.stream().limit(MAX_NAMED_WORKERS).toList())
+        + (workerIds.size() > MAX_NAMED_WORKERS ? ", ..." : "");
+  }
 
   /** Returns the message of the job event that records the skipped workers. */
   public String describeSkippedWorkers(String location) {
-    return "%s is loaded without %d of the workers (%s%s), %s"
+    return "%s is loaded without %d of the workers (%s), %s"
         .formatted(
             location,
             skippedWorkerIds.size(),
-            String.join(", ", skippedWorkerIds.stream().limit(MAX_NAMED_WORKERS).toList()),
-            skippedWorkerIds.size() > MAX_NAMED_WORKERS ? ", ..." : "",
+            formatWorkerIds(skippedWorkerIds),
             unprovenWorkerIds.isEmpty()
                 ? "which were removed or had no other parts in an earlier listing"
                 : "and is accepted without them only if it has exactly min_records records");

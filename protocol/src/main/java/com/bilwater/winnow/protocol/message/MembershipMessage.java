@@ -30,6 +30,7 @@ public sealed interface MembershipMessage extends Message {
    * @param directoryId distinguishes the data directories of one worker; 0 before release 3.0.0
    * @param legacyFiles a sample of the files that earlier releases wrote; null in the catalog
    * @param upgradeId the {@link HeartbeatReply#upgradeId} that came with {@code catalogVersion}
+   * @param disks null before release 4.0.0
    */
   record RegisterWorker(
       WorkerInfo worker,
@@ -42,7 +43,8 @@ public sealed interface MembershipMessage extends Message {
       long catalogVersion,
       long directoryId,
       @Nullable List<BlockFileSample> legacyFiles,
-      long upgradeId)
+      long upgradeId,
+      @Nullable DiskIdentity disks)
       implements MembershipMessage {
     public RegisterWorker(
         WorkerInfo worker,
@@ -64,7 +66,8 @@ public sealed interface MembershipMessage extends Message {
           catalogVersion,
           0,
           null,
-          0);
+          0,
+          null);
     }
 
     public RegisterWorker withoutLegacyFiles() {
@@ -79,7 +82,8 @@ public sealed interface MembershipMessage extends Message {
           catalogVersion,
           directoryId,
           null,
-          upgradeId);
+          upgradeId,
+          disks);
     }
   }
 

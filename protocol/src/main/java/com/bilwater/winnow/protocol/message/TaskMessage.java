@@ -65,8 +65,14 @@ public sealed interface TaskMessage extends Message {
       ObjectOperation.DeleteExtraTables deletion)
       implements TaskMessage {}
 
-  /** Asks for the {@link PartList} of a path on the worker's own disk. */
-  record ListParts(String path, boolean markerRequired) implements TaskMessage {}
+  /**
+   * Asks for the {@link PartList} of a path on the worker's own disk.
+   *
+   * @param workerIncarnation another incarnation rejects the request, because it may have another
+   *     disk
+   */
+  record ListParts(String path, boolean markerRequired, long workerIncarnation)
+      implements TaskMessage {}
 
   /** The files at a path, if any. */
   record PartList(List<InputFile> files) implements TaskMessage {}

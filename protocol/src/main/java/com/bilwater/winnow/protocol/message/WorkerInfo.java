@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskBytes the space for blocks at registration, used or free
  * @param drainJobId set during a drain, also while the worker is down: the last job submitted
  *     before it
+ * @param diskChanges those since the last {@code cluster confirm-workers}, oldest first
  */
 public record WorkerInfo(
     String id,
@@ -30,7 +32,8 @@ public record WorkerInfo(
     long taskMemoryBytes,
     long diskBytes,
     State state,
-    @Nullable Long drainJobId) {
+    @Nullable Long drainJobId,
+    List<DiskChange> diskChanges) {
   /** The order of the ring along which further replicas are placed, which defines the copysets. */
   public static final Comparator<WorkerInfo> RING_ORDER =
       Comparator.comparingLong(worker -> Hashing.mixBits(worker.id().hashCode()));
@@ -58,7 +61,8 @@ public record WorkerInfo(
         taskMemoryBytes,
         diskBytes,
         state,
-        null);
+        null,
+        List.of());
   }
 
   /** Returns the space that jobs can reserve. The rest is for small jobs and for reruns. */
@@ -102,6 +106,12 @@ public record WorkerInfo(
   }
 
   public WorkerInfo withState(State newState, @Nullable Long newDrainJobId) {
+    return withCatalogState(newState, newDrainJobId, diskChanges);
+  }
+
+  /** Returns this worker with the components that the catalog maintains. */
+  public WorkerInfo withCatalogState(
+      State newState, @Nullable Long newDrainJobId, List<DiskChange> newDiskChanges) {
     return new WorkerInfo(
         id,
         incarnation,
@@ -113,7 +123,8 @@ public record WorkerInfo(
         taskMemoryBytes,
         diskBytes,
         newState,
-        newDrainJobId);
+        newDrainJobId,
+        newDiskChanges);
   }
 
   /** A draining worker serves its blocks but gets new work only from jobs that need it. */

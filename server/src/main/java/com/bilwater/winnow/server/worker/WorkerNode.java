@@ -9,6 +9,7 @@ import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.message.BlockFileSample;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DispatchMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
@@ -42,6 +43,7 @@ import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
 import com.bilwater.winnow.server.worker.result.ObjectReplacement;
+import com.bilwater.winnow.server.worker.task.DiskInspector;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import com.bilwater.winnow.server.worker.task.RemotePartSource;
 import com.bilwater.winnow.server.worker.task.TaskService;
@@ -90,6 +92,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerReporter reporter;
   private final CatalogPositionFile catalogPosition;
   private final long directoryId;
+  private final DiskIdentity diskIdentity;
   private final List<BlockFileSample> legacyFiles;
 
   private WorkerNode(
@@ -178,6 +181,7 @@ public final class WorkerNode implements AutoCloseable {
     fences.addListener(tasks::cancelStaleAttempts);
     fences.addListener(drivers::stopStaleDrivers);
     directoryId = DataDirectory.readDirectoryId(directory);
+    diskIdentity = DiskInspector.readIdentity(directory, configuration.inputRoots());
     legacyFiles = storage.sampleLegacyFiles();
     JobCollector collector = resources.add(new JobCollector(fences, storage));
     reporter =
@@ -325,7 +329,8 @@ public final class WorkerNode implements AutoCloseable {
                 catalogPosition.getVersion(),
                 directoryId,
                 getUnconfirmedFiles(),
-                catalogPosition.getUpgradeId()),
+                catalogPosition.getUpgradeId(),
+                diskIdentity),
         reporter);
   }
 
@@ -409,7 +414,10 @@ public final class WorkerNode implements AutoCloseable {
           yield Reply.of(new Message.Ack());
         }
         case TaskMessage.DigestInput(String location) -> Reply.of(executor.digestInput(location));
-        case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
+        case TaskMessage.ListParts listing -> {
+          workerInfo.requireIncarnation(listing.workerIncarnation());
+          yield Reply.of(partLister.listParts(listing));
+        }
         case TaskMessage.ReadPart read ->
             RemotePartSource.readPart(partLister.inputs(), partLister.calls(), read);
         case DispatchMessage _, DriverMessage.Request _ ->

@@ -110,6 +110,19 @@ final class FaultInjector {
     }
   }
 
+  /** Crashes {@code worker}, which returns without its blocks and its parts of all inputs. */
+  void replaceDisk(SimulatedWorker worker, int durationMillis) {
+    loop.logEvent("replaces the disk of", worker.address);
+    crashWorker(
+        worker,
+        durationMillis,
+        disk -> {
+          disk.restoreSnapshot(List.of());
+          disk.directoryId++;
+          cluster.jobsByName.values().forEach(job -> job.input.removeHolder(worker.address));
+        });
+  }
+
   void injectFault(Fault fault, SimulatedWorker worker, int durationMillis) {
     loop.logEvent("injects", List.of(fault, worker.address, durationMillis));
     switch (fault) {

@@ -13,6 +13,9 @@ final class SimulatedDisk {
   String machineId;
   long capacityBytes;
 
+  /** Changes when the disk is replaced. */
+  long directoryId = 1;
+
   /** The number of active faults that make every write fail. */
   int fullFaultCount;
 

@@ -118,6 +118,18 @@ final class SimulatedInput {
     parts.put(part.file().location(), new Part(part.file(), part.byteOffset(), addresses));
   }
 
+  /** Deletes every part on the disk of {@code address}. */
+  void removeHolder(String address) {
+    parts.replaceAll(
+        (_, part) ->
+            new Part(
+                part.file(),
+                part.byteOffset(),
+                part.holderAddresses().stream()
+                    .filter(holder -> !holder.equals(address))
+                    .toList()));
+  }
+
   /** Appends a file named {@code fileLocation} with the content of the first part. */
   void addCopy(String fileLocation, List<String> addresses) {
     InputFile file = parts.values().iterator().next().file();

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -161,7 +162,18 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   private void registerWorker() {
     callCoordinator(
         new MembershipMessage.RegisterWorker(
-            info, SimulatedLeader.SETTINGS.version(), 1 << 28, 1, "/data", 0, 0, 0),
+            info,
+            SimulatedLeader.SETTINGS.version(),
+            1 << 28,
+            1,
+            "/data",
+            0,
+            0,
+            0,
+            disk.directoryId,
+            null,
+            0,
+            new DiskIdentity(0, Map.of())),
         reply -> {
           if (reply instanceof Message.Ack) {
             sendHeartbeat();

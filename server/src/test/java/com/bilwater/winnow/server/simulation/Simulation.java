@@ -33,7 +33,9 @@ final class Simulation {
     /**
      * Jobs while workers are degraded or racks are cut, beside other faults. No seed selects it.
      */
-    DEGRADED_WORKERS;
+    DEGRADED_WORKERS,
+    /** Workers lose their input parts around the submission of jobs. No seed selects it. */
+    REPLACED_DISKS;
 
     static Scenario selectScenario(long seed) {
       return switch (Math.floorMod(seed, 20)) {
@@ -74,7 +76,7 @@ final class Simulation {
           case WIDE_CLUSTER -> loop.drawLogUniform(72, 100);
           case ROUND_FOUR_FAILURE, SMALL_DISKS -> loop.drawLogUniform(4, 16);
           case FULL_DISKS -> loop.drawLogUniform(3, 10);
-          case DEGRADED_WORKERS -> loop.drawLogUniform(4, 24);
+          case DEGRADED_WORKERS, REPLACED_DISKS -> loop.drawLogUniform(4, 24);
           default -> loop.drawLogUniform(2, 20);
         };
     SimulatedCluster.Topology topology =
@@ -109,6 +111,7 @@ final class Simulation {
       case WIDE_CLUSTER -> simulation.runWideCluster();
       case FULL_DISKS -> simulation.runFullDisks();
       case DEGRADED_WORKERS -> simulation.runDegradedWorkers();
+      case REPLACED_DISKS -> simulation.runReplacedDisks();
     }
     return new Outcome(
         simulation.cluster.catalog.getJobs().stream()
@@ -299,6 +302,33 @@ final class Simulation {
           });
     }
     faults.scheduleRandomFaults(loop.random.nextInt(3), 20_000);
+    awaitTermination();
+  }
+
+  private void runReplacedDisks() {
+    for (int count = loop.drawLogUniform(1, 3); count > 0; count--) {
+      long rowCount = loop.drawLogUniform(100_000, 10_000_000);
+      SimulatedInput input =
+          new SimulatedInput(
+              cluster, SimulatedInput.Location.WORKERS, rowCount, loop.drawLogUniform(2, 10));
+      input.versionByAddress = _ -> "0";
+      input.minRecords = loop.drawElement(List.of(0L, 1L, rowCount));
+      if (loop.drawBoolean(0.5)) {
+        input.setHolders(0, List.of(loop.drawElement(cluster.addresses)));
+      }
+      cluster
+          .submitJob(drawShape(1), input, 1, loop.drawLogUniform(1, 3000))
+          .allowedRefusals
+          .addAll(
+              List.of(
+                  ErrorCode.INPUT_INCOMPLETE, ErrorCode.INPUT_CHANGED, ErrorCode.INPUT_NOT_FOUND));
+    }
+    for (int count = loop.drawLogUniform(1, 3); count > 0; count--) {
+      faults.scheduleAction(
+          loop.drawLogUniform(1, 3000),
+          () -> faults.replaceDisk(faults.drawWorker(), loop.drawLogUniform(20, 15_000)));
+    }
+    faults.scheduleRandomFaults(loop.random.nextInt(4), 3000);
     awaitTermination();
   }
 

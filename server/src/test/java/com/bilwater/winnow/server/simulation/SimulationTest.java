@@ -39,6 +39,11 @@ class SimulationTest {
     checkSeeds(50, _ -> Simulation.Scenario.DEGRADED_WORKERS);
   }
 
+  @Test
+  void replacedDisksNeverShortenAnInput() throws InterruptedException {
+    checkSeeds(200, _ -> Simulation.Scenario.REPLACED_DISKS);
+  }
+
   private static void checkSeeds(
       int defaultSeedCount, LongFunction<Simulation.Scenario> scenarioBySeed)
       throws InterruptedException {

@@ -261,7 +261,9 @@ class WorkerNodeTest {
   }
 
   private Message listParts(Path path) throws IOException {
-    return callFirstWorker(new TaskMessage.ListParts(path.toString(), false));
+    return callFirstWorker(
+        new TaskMessage.ListParts(
+            path.toString(), false, cluster.getWorkers().getFirst().incarnation()));
   }
 
   @Test

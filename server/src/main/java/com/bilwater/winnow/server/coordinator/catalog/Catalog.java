@@ -100,11 +100,14 @@ public final class Catalog {
       case CatalogRecord.InitializeCluster initialization -> initializeSettings(initialization);
       case CatalogRecord.ConfigureCluster change -> configureCluster(change);
       case CatalogRecord.ResumeCatalog resumption -> resumeCatalog(resumption, time);
-      case CatalogRecord.ConfirmWorkers _ -> workersUnconfirmed = false;
+      case CatalogRecord.ConfirmWorkers _ -> {
+        workersUnconfirmed = false;
+        workers.clearDiskChanges();
+      }
       case CatalogRecord.AdvanceClock _ -> {}
       case CatalogRecord.RecordWorkerOutage outage ->
           workerOutageStartMillis = outage.startMillis();
-      case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations);
+      case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations, time);
       case CatalogRecord.MarkWorkerDown(WorkerProcess process) -> {
         if (workers.markDown(process)) {
           requestRepairs(List.of(process.workerId()), false);
@@ -247,11 +250,11 @@ public final class Catalog {
     return absentJobId <= lastJobId && !history.isSkipped(absentJobId);
   }
 
-  private void addWorkers(List<MembershipMessage.RegisterWorker> registrations) {
+  private void addWorkers(List<MembershipMessage.RegisterWorker> registrations, LogTime time) {
     List<String> addedIds = new ArrayList<>();
     for (MembershipMessage.RegisterWorker registration : registrations) {
       WorkerEntry previous = workers.findWorker(registration.worker().id());
-      if (workers.addWorker(registration)) {
+      if (workers.addWorker(registration, time)) {
         if (previous == null || previous.mode() == WorkerEntry.Mode.REMOVED) {
           // A catalog that lacks this worker would omit its parts from a job's input.
           versions = versions.countChange();

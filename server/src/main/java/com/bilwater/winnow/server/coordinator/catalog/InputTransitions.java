@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -129,7 +130,7 @@ final class InputTransitions {
       return job;
     }
     String message =
-        new ListingDigest(listing.digest().sha256(), Set.of(), workerIds, true)
+        new ListingDigest(listing.digest().sha256(), Set.of(), workerIds, true, Map.of())
             .describeSkippedWorkers(listing.location());
     return job.events().stream().anyMatch(event -> event.message().equals(message))
         ? job

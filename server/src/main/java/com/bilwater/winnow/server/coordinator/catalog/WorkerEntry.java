@@ -1,20 +1,24 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.List;
 
 /**
  * A worker in the catalog.
  *
  * @param drainJobId the last job submitted before the drain began; later jobs never use the worker
  * @param membershipVersion the version of the entry's latest change
+ * @param diskChanges those since the last {@link CatalogRecord.ConfirmWorkers}, oldest first
  */
 public record WorkerEntry(
     MembershipMessage.RegisterWorker registration,
     boolean down,
     Mode mode,
     long drainJobId,
-    long membershipVersion) {
+    long membershipVersion,
+    List<DiskChange> diskChanges) {
   /**
    * What the operator has requested. A removed worker stays as a tombstone, so views learn of it.
    */
@@ -42,8 +46,8 @@ public record WorkerEntry(
   /** Returns the registered description with the current state. */
   public WorkerInfo getInfo() {
     WorkerInfo info = registration.worker();
-    return info.state() == getState()
+    return info.state() == getState() && diskChanges.isEmpty()
         ? info
-        : info.withState(getState(), mode == Mode.DRAINING ? drainJobId : null);
+        : info.withCatalogState(getState(), mode == Mode.DRAINING ? drainJobId : null, diskChanges);
   }
 }

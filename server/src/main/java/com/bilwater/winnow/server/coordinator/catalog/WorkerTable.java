@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.Collection;
@@ -76,19 +77,27 @@ public final class WorkerTable {
   }
 
   /** Returns whether the table changed. A restart keeps a drain, but undoes a removal. */
-  boolean addWorker(MembershipMessage.RegisterWorker registration) {
+  boolean addWorker(MembershipMessage.RegisterWorker registration, LogTime time) {
     WorkerEntry previous = entriesById.get(registration.worker().id());
     if (previous != null
         && previous.getProcess().incarnation() == registration.worker().incarnation()
         && (!previous.down() || previous.mode() == WorkerEntry.Mode.REMOVED)) {
       return false;
     }
+    List<DiskChange> changes = DiskChanges.updateChanges(previous, registration, time.wallMillis());
     if (previous != null && previous.mode() == WorkerEntry.Mode.DRAINING) {
       putEntry(
           new WorkerEntry(
-              registration, false, previous.mode(), previous.drainJobId(), getVersion() + 1));
+              registration,
+              false,
+              previous.mode(),
+              previous.drainJobId(),
+              getVersion() + 1,
+              changes));
     } else {
-      putEntry(new WorkerEntry(registration, false, WorkerEntry.Mode.ACTIVE, 0, getVersion() + 1));
+      putEntry(
+          new WorkerEntry(
+              registration, false, WorkerEntry.Mode.ACTIVE, 0, getVersion() + 1, changes));
     }
     return true;
   }
@@ -99,7 +108,12 @@ public final class WorkerTable {
     if (entry != null) {
       putEntry(
           new WorkerEntry(
-              entry.registration(), true, entry.mode(), entry.drainJobId(), getVersion() + 1));
+              entry.registration(),
+              true,
+              entry.mode(),
+              entry.drainJobId(),
+              getVersion() + 1,
+              entry.diskChanges()));
     }
     return entry != null;
   }
@@ -113,7 +127,23 @@ public final class WorkerTable {
               entry.down() || mode == WorkerEntry.Mode.REMOVED,
               mode,
               lastJobId,
-              getVersion() + 1));
+              getVersion() + 1,
+              entry.diskChanges()));
+    }
+  }
+
+  void clearDiskChanges() {
+    for (WorkerEntry entry : List.copyOf(getEntries())) {
+      if (!entry.diskChanges().isEmpty()) {
+        putEntry(
+            new WorkerEntry(
+                entry.registration(),
+                entry.down(),
+                entry.mode(),
+                entry.drainJobId(),
+                getVersion() + 1,
+                List.of()));
+      }
     }
   }
 

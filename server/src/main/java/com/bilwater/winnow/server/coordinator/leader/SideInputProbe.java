@@ -68,7 +68,7 @@ final class SideInputProbe {
     for (WorkerInfo worker : unconfirmedWorkers) {
       environment.callWorker(
           worker,
-          new TaskMessage.ListParts(location, false),
+          new TaskMessage.ListParts(location, false, worker.incarnation()),
           TIMEOUT_MILLIS,
           reply -> {
             pendingCount--;

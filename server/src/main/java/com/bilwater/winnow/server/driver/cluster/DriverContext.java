@@ -9,9 +9,12 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.Message;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -39,6 +42,10 @@ public final class DriverContext {
   public final DriverEnvironment environment;
   public final DriverSettings settings;
   public final SplittableRandom random;
+
+  /** The listings that this driver and its predecessors have logged, by location. */
+  public final Map<String, ListingDigest> loggedListings;
+
   private long taskCount;
   private long rerunTaskCount;
   private long speculativeTaskCount;
@@ -80,6 +87,7 @@ public final class DriverContext {
     this.settings = settings;
     this.advanceAction = advanceAction;
     lease = assignment.lease();
+    loggedListings = new HashMap<>(assignment.listingsByLocation());
     algorithmVersion = assignment.algorithmVersion();
     originMillis = environment.getTimeMillis();
     random = new SplittableRandom(Hashing.deriveKey(lease.jobId(), lease.epoch()));

@@ -41,6 +41,7 @@ final class WorkerPartCollector {
   private final Stage stage;
   private final TaskWork.ListInput work;
   private final WorkerPartTable table;
+  private final ListingEvidence evidence;
   private final long startMillis;
   private final List<Task> pendingTasks = new ArrayList<>();
   private final Set<WorkerState> calledWorkers = new LinkedHashSet<>();
@@ -55,20 +56,22 @@ final class WorkerPartCollector {
   /** Null unless a marker is required and a part has been listed. */
   private @Nullable Long minMarkerMillis;
 
-  /** Starts to fill {@code table}; {@code stage} shows the progress. */
+  /** Starts to fill {@code table} and {@code evidence}; {@code stage} shows the progress. */
   WorkerPartCollector(
       DriverContext context,
       WorkerTable workers,
       TaskScheduler scheduler,
       Stage stage,
       TaskWork.ListInput work,
-      WorkerPartTable table) {
+      WorkerPartTable table,
+      ListingEvidence evidence) {
     this.context = context;
     this.workers = workers;
     this.scheduler = scheduler;
     this.stage = stage;
     this.work = work;
     this.table = table;
+    this.evidence = evidence;
     startMillis = context.getTimeMillis();
     for (WorkerState worker : workers.getRing()) {
       if (worker.isHealthy() && workers.getRing().size() >= NetworkModel.CONNECTED_PEER_COUNT) {
@@ -84,7 +87,8 @@ final class WorkerPartCollector {
     requestsByEmptyWorker.put(worker, work);
     context.callWorker(
         worker,
-        new TaskMessage.ListParts(work.location(), work.markerRequired()),
+        new TaskMessage.ListParts(
+            work.location(), work.markerRequired(), worker.getInfo().incarnation()),
         CALL_TIMEOUT_MILLIS,
         reply -> {
           if (!calledWorkers.remove(worker)) {
@@ -105,6 +109,7 @@ final class WorkerPartCollector {
       return;
     }
     table.addFiles(worker, files);
+    evidence.addList(worker.getInfo().id(), worker.getInfo().diskChanges(), files);
     if (work.markerRequired() && !files.isEmpty()) {
       if (files.stream().allMatch(file -> file.sizeBytes() == 0)) {
         emptyPartsByWorker.put(worker, files);
@@ -172,11 +177,11 @@ final class WorkerPartCollector {
         submitTask(worker, work);
       }
     }
-    pendingTasks.removeIf(
-        task ->
-            task.isFinished()
-                || (task.getFailure() != null
-                    && task.getFailure().code() == ErrorCode.INPUT_NOT_FOUND));
+    pendingTasks.stream()
+        .filter(WorkerPartCollector::hasFoundNoParts)
+        .map(task -> CopyComparison.getHolder(task).getInfo())
+        .forEach(worker -> evidence.addList(worker.id(), worker.diskChanges(), List.of()));
+    pendingTasks.removeIf(task -> task.isFinished() || hasFoundNoParts(task));
     if (calledWorkers.isEmpty() && minMarkerMillis != null) {
       if (!table.hasData()
           && pendingTasks.stream().map(CopyComparison::getHolder).noneMatch(workers::isMember)) {
@@ -189,6 +194,10 @@ final class WorkerPartCollector {
       requireCurrentMarkers();
     }
     return calledWorkers.isEmpty() && resolveMissingMarkers() ? pendingTasks : null;
+  }
+
+  private static boolean hasFoundNoParts(Task task) {
+    return task.getFailure() != null && task.getFailure().code() == ErrorCode.INPUT_NOT_FOUND;
   }
 
   /**

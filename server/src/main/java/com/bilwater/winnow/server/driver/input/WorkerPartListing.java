@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.SuccessMarker;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The input has exactly {@code min_records} records. That is known only after loading, so
  *       until then the skip is <em>unproven</em>; see {@link LoadPhase}.
  * </ul>
+ *
+ * <p>{@link ListingEvidence} decides whether the lists of the workers that did answer suffice.
  */
 final class WorkerPartListing {
   /** A worker that is up gets at least this long for each step. */
@@ -56,7 +59,7 @@ final class WorkerPartListing {
   private final WorkerPartMode mode;
   private final WorkerPartTable table;
   private final WorkerPartCollector collector;
-  private final @Nullable ListingDigest loggedDigest;
+  private final ListingEvidence evidence;
   private final Set<WorkerState> skippedWorkers = new LinkedHashSet<>();
   private final Set<String> unprovenWorkerIds = new TreeSet<>();
   private @Nullable CopyComparison comparison;
@@ -85,9 +88,13 @@ final class WorkerPartListing {
     markerRequired = work.markerRequired();
     this.purpose = purpose;
     mode = WorkerPartMode.parseMode(context.assignment.spec().inputOptions());
-    loggedDigest = context.assignment.listingsByLocation().get(location);
+    // A reload is compared with the digest of the accepted records instead.
+    evidence =
+        new ListingEvidence(
+            location,
+            purpose == ListingPurpose.RELOAD ? null : context.loggedListings.get(location));
     table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, work.maxListingBytes());
-    collector = new WorkerPartCollector(context, workers, scheduler, stage, work, table);
+    collector = new WorkerPartCollector(context, workers, scheduler, stage, work, table, evidence);
     stepStartMillis = context.getTimeMillis();
   }
 
@@ -107,26 +114,47 @@ final class WorkerPartListing {
       return false;
     }
     SourceSet sources = table.getSources();
-    if (sources.parts().isEmpty() && purpose != ListingPurpose.RELOAD) {
+    if (purpose == ListingPurpose.RELOAD) {
+      return true;
+    }
+    checkEvidence();
+    if (sources.parts().isEmpty()) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
           "No worker has a file at "
               + location
               + (skippedWorkers.isEmpty() ? "" : ", but " + getSkippedIds() + " did not answer"));
     }
-    // A reload is compared with the digest of the accepted records instead.
-    if (purpose != ListingPurpose.RELOAD) {
-      InputPattern.checkMergedFiles(
-          location.substring(WorkerPartMode.SCHEME.length()),
-          sources.getFiles(),
-          sources.distinct());
-    }
-    if (mode != WorkerPartMode.COPIES && purpose != ListingPurpose.RELOAD) {
+    InputPattern.checkMergedFiles(
+        location.substring(WorkerPartMode.SCHEME.length()), sources.getFiles(), sources.distinct());
+    if (mode != WorkerPartMode.COPIES) {
       comparison = new CopyComparison(scheduler, stage, sources);
       stepStartMillis = context.getTimeMillis();
       stepTimeoutMillis = Long.MAX_VALUE;
     }
     return true;
+  }
+
+  /** Refuses an input that may lack parts, unless its record count can still prove it complete. */
+  private void checkEvidence() {
+    Reason contradiction = evidence.findContradiction(table.getSha256());
+    if (contradiction != null) {
+      throw new WinnowException(contradiction);
+    }
+    if (table.isSingleFile() && mode != WorkerPartMode.DISTINCT) {
+      return;
+    }
+    Set<String> workerIds = evidence.findUnprovenWorkerIds(table.getSha256());
+    if (!workerIds.isEmpty() && !canProveByRecordCount()) {
+      throw new WinnowException(evidence.describeUnprovenWorkers(workerIds));
+    }
+    unprovenWorkerIds.addAll(workerIds);
+  }
+
+  private boolean canProveByRecordCount() {
+    return purpose == ListingPurpose.LOAD
+        && context.assignment.spec().minRecords() > 0
+        && table.hasData();
   }
 
   private boolean finishComparison() {
@@ -195,17 +223,14 @@ final class WorkerPartListing {
     // Without any copies, a worker that is up most likely has parts of its own. But a degraded one
     // may hold the only other copy of a small input.
     boolean likelyRedundant = table.hasCopies() || (worker.isDegraded() && !table.isEmpty());
-    return purpose == ListingPurpose.LOAD
-        && context.assignment.spec().minRecords() > 0
-        && table.hasData()
-        && (worker.isDown() || (late && likelyRedundant));
+    return canProveByRecordCount()
+        && (worker.isDown() || (late && likelyRedundant))
+        && evidence.findContradiction(table.getSha256()) == null;
   }
 
   private boolean isProvenRedundant(WorkerState worker) {
     return !workers.isMember(worker)
-        || (loggedDigest != null
-            && !loggedDigest.unprovenWorkerIds().contains(worker.getInfo().id())
-            && loggedDigest.sha256().equals(table.getSha256()));
+        || evidence.isProvenByLog(worker.getInfo().id(), table.getSha256());
   }
 
   private void reportPendingTask(Task task) {
@@ -239,9 +264,13 @@ final class WorkerPartListing {
 
   /** Loading waits for the entry, whose events name the skipped and the removed workers. */
   private void logDigest() {
+    Set<String> reportedIds = getSkippedIds();
+    reportedIds.addAll(unprovenWorkerIds);
     ListingDigest digest =
-        new ListingDigest(table.getSha256(), unprovenWorkerIds, getSkippedIds(), true);
-    if (purpose != ListingPurpose.RELOAD && !digest.equals(loggedDigest)) {
+        new ListingDigest(
+            table.getSha256(), unprovenWorkerIds, reportedIds, true, evidence.getChecksums());
+    if (purpose != ListingPurpose.RELOAD
+        && !digest.equals(context.loggedListings.put(location, digest))) {
       logPending = true;
       context.commitEntry(
           new CatalogMessage.RecordListing(context.lease, location, digest),

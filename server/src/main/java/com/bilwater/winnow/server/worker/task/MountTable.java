@@ -5,24 +5,53 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 
 /** Finds the mount of a path without a call to its file system. */
 final class MountTable {
   private static final Path MOUNTS_FILE = Path.of("/proc/self/mounts");
 
+  /** A mounted file system. */
+  record Entry(String source, String mountPoint, String type) {
+    /** Returns whether it stores files on this machine, and is no read-only image. */
+    boolean isLocal() {
+      return (source.startsWith("/dev/") && !type.equals("squashfs"))
+          || type.equals("zfs")
+          || type.equals("tmpfs");
+    }
+  }
+
   private MountTable() {}
 
   /** Returns the mount point of {@code resolvedPath}, or "/" on a system without the table. */
   static String findMountPoint(String resolvedPath) {
+    return findMount(readMounts(), resolvedPath).map(Entry::mountPoint).orElse("/");
+  }
+
+  /**
+   * Returns the entry with the longest mount point above {@code resolvedPath}, and the last of
+   * equals.
+   */
+  static Optional<Entry> findMount(List<Entry> table, String resolvedPath) {
+    return table.reversed().stream()
+        .filter(
+            entry ->
+                entry.mountPoint().equals("/")
+                    || (resolvedPath + "/").startsWith(entry.mountPoint() + "/"))
+        .max(Comparator.comparingInt(entry -> entry.mountPoint().length()));
+  }
+
+  /** Returns the entries in the order of mounting, or none on a system without the table. */
+  static List<Entry> readMounts() {
     try {
       return new String(Files.readAllBytes(MOUNTS_FILE), StandardCharsets.UTF_8)
           .lines()
-          .map(line -> line.split(" ", -1)[1].translateEscapes())
-          .filter(mountPoint -> (resolvedPath + "/").startsWith(mountPoint + "/"))
-          .max(Comparator.comparingInt(String::length))
-          .orElse("/");
+          .map(line -> line.split(" ", -1))
+          .map(fields -> new Entry(fields[0], fields[1].translateEscapes(), fields[2]))
+          .toList();
     } catch (IOException _) {
-      return "/";
+      return List.of();
     }
   }
 }

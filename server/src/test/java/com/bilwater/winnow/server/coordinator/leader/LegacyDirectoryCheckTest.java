@@ -255,6 +255,7 @@ class LegacyDirectoryCheckTest {
             catalogVersion,
             directoryId,
             files,
-            upgradeId));
+            upgradeId,
+            null));
   }
 }

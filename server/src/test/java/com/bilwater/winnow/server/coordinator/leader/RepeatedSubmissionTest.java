@@ -18,6 +18,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -122,7 +123,9 @@ class RepeatedSubmissionTest {
 
     harness.sendAcknowledged(
         new CatalogMessage.RecordListing(
-            job.getLease(), "worker:///input", new ListingDigest("0", Set.of(), Set.of(), true)));
+            job.getLease(),
+            "worker:///input",
+            new ListingDigest("0", Set.of(), Set.of(), true, Map.of())));
 
     assertThat(harness.catalog.getJob(job.id()).events())
         .anyMatch(

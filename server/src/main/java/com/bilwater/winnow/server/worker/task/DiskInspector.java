@@ -1,0 +1,83 @@
+package com.bilwater.winnow.server.worker.task;
+
+import com.bilwater.winnow.protocol.message.DiskIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link DiskIdentity} of a starting worker. */
+public final class DiskInspector {
+  /** An input root on a hung mount must not prevent the start. */
+  private static final long TIMEOUT_SECONDS = 3;
+
+  private DiskInspector() {}
+
+  public static DiskIdentity readIdentity(Path dataDirectory, List<String> inputRoots) {
+    CompletableFuture<@Nullable Map<String, DiskIdentity.Mount>> mounts =
+        CompletableFuture.supplyAsync(
+            () -> findMounts(inputRoots, MountTable.readMounts()),
+            Thread.ofPlatform().daemon().name("disk-inspector")::start);
+    return new DiskIdentity(
+        readBirthMillis(dataDirectory),
+        mounts.completeOnTimeout(null, TIMEOUT_SECONDS, TimeUnit.SECONDS).join());
+  }
+
+  /** Returns the mount of each root, and the local ones below it, by their path under that root. */
+  static Map<String, DiskIdentity.Mount> findMounts(
+      List<String> inputRoots, List<MountTable.Entry> table) {
+    Map<String, DiskIdentity.Mount> mountsByPath = new LinkedHashMap<>();
+    for (String rootName : inputRoots.stream().filter(root -> !root.contains("://")).toList()) {
+      Path root = Path.of(rootName).toAbsolutePath().normalize();
+      Path realRoot = resolveLinks(root);
+      for (MountTable.Entry entry : table) {
+        Path mountPoint = Path.of(entry.mountPoint());
+        if (entry.isLocal() && mountPoint.startsWith(realRoot)) {
+          mountsByPath.put(
+              root.resolve(realRoot.relativize(mountPoint)).toString(), describeMount(entry));
+        }
+      }
+      MountTable.findMount(table, realRoot.toString())
+          .ifPresent(entry -> mountsByPath.put(root.toString(), describeMount(entry)));
+    }
+    mountsByPath.keySet().stream()
+        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+        .skip(DiskIdentity.MAX_MOUNT_COUNT)
+        .toList()
+        .forEach(mountsByPath::remove);
+    return mountsByPath;
+  }
+
+  private static DiskIdentity.Mount describeMount(MountTable.Entry entry) {
+    return new DiskIdentity.Mount(
+        entry.mountPoint(), entry.isLocal() ? readBirthMillis(Path.of(entry.mountPoint())) : 0);
+  }
+
+  private static Path resolveLinks(Path root) {
+    try {
+      return root.toRealPath();
+    } catch (IOException _) {
+      // A root may be created later.
+      return root;
+    }
+  }
+
+  /** Java substitutes the modification time where a file system has no birth time. */
+  private static long readBirthMillis(Path directory) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
+      return attributes.creationTime().equals(attributes.lastModifiedTime())
+          ? 0
+          : attributes.creationTime().toMillis();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}

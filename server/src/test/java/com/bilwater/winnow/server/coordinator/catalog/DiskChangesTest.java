@@ -1,0 +1,111 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.message.DiskChange;
+import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class DiskChangesTest {
+  private static final DiskIdentity DISKS = createDisks(5, "/data", 7);
+
+  private final Catalog catalog = new Catalog();
+  private long incarnation;
+
+  @Test
+  void recordsNothingForANewWorkerOrARestart() {
+    assertThat(registerWorker(1, 0, DISKS)).isEmpty();
+    assertThat(registerWorker(1, 9, DISKS)).isEmpty();
+    assertThat(registerWorker(1, 9, new DiskIdentity(5, null))).isEmpty();
+  }
+
+  @Test
+  void keepsAChangeUntilItIsConfirmed() throws IOException {
+    registerWorker(1, 9, DISKS);
+    var expected = List.of(new DiskChange(DiskChange.Cause.EMPTY_DIRECTORY, "/", 2));
+
+    assertThat(registerWorker(2, 0, DISKS)).isEqualTo(expected);
+    applyRecord(new CatalogRecord.MarkWorkerDown(new WorkerProcess("a", incarnation)));
+    applyRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    CatalogFormat.writeSnapshot(catalog, snapshot);
+    CatalogFormat.readSnapshot(catalog, new ByteArrayInputStream(snapshot.toByteArray()));
+    assertThat(registerWorker(2, 10, DISKS)).isEqualTo(expected);
+    applyRecord(new CatalogRecord.ConfirmWorkers());
+    assertThat(registerWorker(2, 11, DISKS)).isEmpty();
+  }
+
+  @Test
+  void recordsAnOlderOrCopiedDirectory() {
+    registerWorker(1, 9, DISKS);
+
+    assertThat(registerWorker(1, 8, DISKS))
+        .containsExactly(new DiskChange(DiskChange.Cause.OLD_DIRECTORY, "/", 2));
+    assertThat(registerWorker(1, 10, createDisks(6, "/data", 7)))
+        .containsExactly(new DiskChange(DiskChange.Cause.OLD_DIRECTORY, "/", 3));
+  }
+
+  @Test
+  void recordsAReplacedAMissingAndAnAddedMount() {
+    registerWorker(1, 9, DISKS);
+
+    for (DiskIdentity disks :
+        List.of(
+            createDisks(5, "/data", 0),
+            new DiskIdentity(5, Map.of()),
+            DISKS,
+            createDisks(5, "/", 7))) {
+      assertThat(registerWorker(1, 9, disks))
+          .containsExactly(new DiskChange(DiskChange.Cause.MOUNT, "/data", incarnation));
+    }
+  }
+
+  @Test
+  void treatsARemovedWorkerAsNew() {
+    registerWorker(1, 9, DISKS);
+    registerWorker(2, 0, DISKS);
+    applyRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
+
+    assertThat(registerWorker(3, 0, DISKS)).isEmpty();
+  }
+
+  /** A coordinator that replays those entries must agree with one that has a snapshot of them. */
+  @Test
+  void derivesNoChangeFromTheEntriesOfEarlierReleases() {
+    registerWorker(1, 9, null);
+
+    assertThat(registerWorker(2, 0, null)).isEmpty();
+    assertThat(registerWorker(2, 10, DISKS)).isEmpty();
+  }
+
+  private static DiskIdentity createDisks(
+      long directoryBirthMillis, String mountPoint, long mountBirthMillis) {
+    return new DiskIdentity(
+        directoryBirthMillis,
+        Map.of("/data", new DiskIdentity.Mount(mountPoint, mountBirthMillis)));
+  }
+
+  /** Registers a new process, at the time of its incarnation. */
+  private List<DiskChange> registerWorker(
+      long directoryId, long catalogVersion, @Nullable DiskIdentity disks) {
+    var info = new WorkerInfo("a", ++incarnation, "a:1", "", "a", "", 1, 1, 1, WorkerInfo.State.UP);
+    applyRecord(
+        new CatalogRecord.AddWorkers(
+            List.of(
+                new MembershipMessage.RegisterWorker(
+                    info, "4", 1, 1, "/d", 0, 1, catalogVersion, directoryId, null, 0, disks))));
+    return catalog.getWorkers().findWorker("a").getInfo().diskChanges();
+  }
+
+  private void applyRecord(CatalogRecord record) {
+    assertThat(catalog.applyRecord(record, new LogTime(incarnation, 0))).isNull();
+  }
+}

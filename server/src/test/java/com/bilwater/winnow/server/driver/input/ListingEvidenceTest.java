@@ -1,0 +1,113 @@
+package com.bilwater.winnow.server.driver.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.protocol.message.DiskChange;
+import com.bilwater.winnow.protocol.message.ListingDigest;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ListingEvidenceTest {
+  private static final String LOCATION = "worker:///data/edges";
+  private static final long CHANGE_MILLIS = 1_000_000;
+  private static final InputFile PART_A = createPart("/data/edges/a", 1);
+  private static final InputFile PART_B = createPart("/data/edges/b", 1);
+
+  /** The last two columns are the changed worker's own part, and whether its list is unproven. */
+  @ParameterizedTest
+  @CsvSource({
+    "/data/edges, EMPTY_DIRECTORY, /, -1, , true",
+    "/data/edges, EMPTY_DIRECTORY, /, 60000, , true",
+    "/data/edges, EMPTY_DIRECTORY, /, 60001, , false",
+    "/data/edges, EMPTY_DIRECTORY, /, -1, /data/edges/b, false",
+    "/data/edges, EMPTY_DIRECTORY, /, 1, /data/edges/b, true",
+    "/data/edges, OLD_DIRECTORY, /, -1, /data/edges/b, true",
+    "/data/edges, OLD_DIRECTORY, /, 60001, , false",
+    "/data/edges, MOUNT, /data, -1, , true",
+    "/data/edges, MOUNT, /data, -1, /data/edges/b, false",
+    "/data/edges, MOUNT, /data/edges/2, -1, /data/edges/1/b, true",
+    "/data/edges, MOUNT, /data/edge, -1, , false",
+    "/scratch/../data/edges, MOUNT, /data, -1, , true",
+    "/data/disk*/edges, MOUNT, /data/disk2, -1, /data/disk1/edges/b, true",
+    "/data/disk*/edges, MOUNT, /scratch, -1, , false"
+  })
+  void decidesWhetherAChangedDiskMayHaveHadParts(
+      String path,
+      DiskChange.Cause cause,
+      String changedPath,
+      long exportDelayMillis,
+      String ownPart,
+      boolean unproven) {
+    long exportMillis = CHANGE_MILLIS + exportDelayMillis;
+    ListingEvidence evidence = new ListingEvidence("worker://" + path, null);
+    evidence.addList("a", List.of(), List.of(createPart("/data/edges/a", exportMillis)));
+    evidence.addList(
+        "b",
+        List.of(new DiskChange(cause, changedPath, CHANGE_MILLIS)),
+        ownPart == null ? List.of() : List.of(createPart(ownPart, exportMillis)));
+
+    assertThat(evidence.findUnprovenWorkerIds("ab")).isEqualTo(unproven ? Set.of("b") : Set.of());
+  }
+
+  @Test
+  void refusesTheEarlierPartOfAnOldDiskWithTheSameSize() {
+    ListingEvidence evidence = createSuccessor(Set.of());
+    evidence.addList("a", List.of(), List.of(PART_A));
+    evidence.addList("b", List.of(), List.of(createPart(PART_B.location(), 0)));
+
+    assertThat(evidence.findContradiction("ab").message()).contains("the parts on b differ");
+  }
+
+  @Test
+  void addsPartsOnlyToAnUnprovenListing() {
+    ListingEvidence proven = createSuccessor(Set.of());
+    ListingEvidence unproven = createSuccessor(Set.of("c"));
+    for (ListingEvidence evidence : List.of(proven, unproven)) {
+      evidence.addList("a", List.of(), List.of(PART_A));
+      evidence.addList("b", List.of(), List.of(PART_B));
+      evidence.addList("c", List.of(), List.of(createPart("/data/edges/c", 1)));
+    }
+
+    assertThat(proven.findContradiction("abc").message()).contains("the parts on c differ");
+    assertThat(unproven.findContradiction("abc")).isNull();
+  }
+
+  @Test
+  void keepsThePartsOfAnUnprovenListing() {
+    ListingEvidence evidence = createSuccessor(Set.of("c"));
+    evidence.addList("a", List.of(), List.of(PART_A));
+    evidence.addList("b", List.of(), List.of());
+    evidence.addList("c", List.of(), List.of(createPart("/data/edges/c", 1)));
+
+    assertThat(evidence.findContradiction("ac").message()).contains("the parts on b differ");
+  }
+
+  @Test
+  void doesNotLetAnUnprovenListingProveItself() {
+    ListingEvidence evidence = createSuccessor(Set.of("c"));
+    var changes = List.of(new DiskChange(DiskChange.Cause.EMPTY_DIRECTORY, "/", CHANGE_MILLIS));
+    evidence.addList("a", List.of(), List.of(PART_A));
+    evidence.addList("b", List.of(), List.of(PART_B));
+    evidence.addList("c", changes, List.of());
+    evidence.addList("d", changes, List.of());
+
+    assertThat(evidence.findUnprovenWorkerIds("ab")).containsExactly("c");
+  }
+
+  /** Returns the evidence of a driver whose predecessor has logged parts on workers a and b. */
+  private static ListingEvidence createSuccessor(Set<String> unprovenIds) {
+    ListingEvidence first = new ListingEvidence(LOCATION, null);
+    first.addList("a", List.of(), List.of(PART_A));
+    first.addList("b", List.of(), List.of(PART_B));
+    return new ListingEvidence(
+        LOCATION, new ListingDigest("ab", unprovenIds, unprovenIds, true, first.getChecksums()));
+  }
+
+  private static InputFile createPart(String path, long modificationMillis) {
+    return new InputFile(path, 10, Long.toString(modificationMillis * 1_000_000, 36));
+  }
+}
