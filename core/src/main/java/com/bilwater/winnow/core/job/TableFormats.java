@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 public final class TableFormats {
   /**
-   * Where it is bound, listings skip the checks of tables and of staged overwrites. A reload binds
+   * Where it is true, listings skip the checks of tables and of staged overwrites. A reload sets
    * it: its records are compared with the accepted digest, and the rules may have changed since.
    */
   public static final ScopedValue<Boolean> RELOAD = ScopedValue.newInstance();
@@ -99,7 +99,7 @@ public final class TableFormats {
 
   /** Refuses the input if one of {@code directories} is the root of a table, or in a Hive table. */
   void checkDirectories(List<String> directories) {
-    if (RELOAD.isBound()) {
+    if (RELOAD.orElse(false)) {
       return;
     }
     for (String directory : directories) {
@@ -115,7 +115,7 @@ public final class TableFormats {
 
   /** Refuses the selected {@code locations}, in name order, if they are of a Hive ACID table. */
   void checkHiveFiles(List<String> locations) {
-    if (RELOAD.isBound()) {
+    if (RELOAD.orElse(false)) {
       return;
     }
     locations.reversed().forEach(this::checkAcidPath);
