@@ -6,6 +6,17 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 
 The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed, its cause, its fix, its test and the cost.
 
+## The engine of release 4.0.0
+
+| File | Subject |
+|---|---|
+| [engine](engine.md) | The design's overview, message budget and order of work |
+| [engine-streams](engine-streams.md) | The cost of a message by thread model; connections, streams and credits |
+| [engine-cap](engine-cap.md) | Why holders enforce the input-fraction cap |
+| [engine-stages](engine-stages.md) | Groups, batch listings, stage messages, widths and idle workers |
+| [engine-recovery](engine-recovery.md) | Task keys, adoption, resumed readers and priority |
+| [engine-replicas](engine-replicas.md) | Loss probabilities of replica placements |
+
 ## Measurements
 
 | File | Subject |
