@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,14 +61,25 @@ public sealed interface CatalogMessage extends Message {
    *
    * @param keepsRounds whether the limits apply after the committed rounds; otherwise those are
    *     discarded
+   * @param cause begins the job's event, or is null if the workers no longer fit the plan
    */
   record ChangeLimits(
       JobLease lease,
       ManifestPointer manifest,
       JobPlan plan,
       long taskMemoryBytes,
-      boolean keepsRounds)
-      implements DriverRequest {}
+      boolean keepsRounds,
+      @Nullable String cause)
+      implements DriverRequest {
+    public ChangeLimits(
+        JobLease lease,
+        ManifestPointer manifest,
+        JobPlan plan,
+        long taskMemoryBytes,
+        boolean keepsRounds) {
+      this(lease, manifest, plan, taskMemoryBytes, keepsRounds, null);
+    }
+  }
 
   /** Reports that the driver's host is being shut down, which is no failure of the job. */
   record ResetAttempts(JobLease lease) implements DriverRequest {}
@@ -99,9 +111,30 @@ public sealed interface CatalogMessage extends Message {
     }
   }
 
-  /** Sets the holders of the blocks of an EXPORTING job's result. */
-  record RecordReplicas(JobLease lease, List<ResultManifest.Replicas> blocks)
-      implements DriverRequest {}
+  /**
+   * Sets the holders and checksums of some blocks of an EXPORTING job's result.
+   *
+   * @param unpackedBlocks the stored form before release 4.0.0, which the constructor packs
+   */
+  record RecordReplicas(
+      JobLease lease,
+      List<ResultManifest.Replicas> unpackedBlocks,
+      @Nullable PackedReplicas packedBlocks)
+      implements DriverRequest {
+    public RecordReplicas {
+      packedBlocks =
+          packedBlocks == null ? PackedReplicas.packReplicas(unpackedBlocks) : packedBlocks;
+      unpackedBlocks = List.of();
+    }
+
+    public RecordReplicas(JobLease lease, List<ResultManifest.Replicas> blocks) {
+      this(lease, blocks, null);
+    }
+
+    public List<ResultManifest.Replicas> blocks() {
+      return Objects.requireNonNull(packedBlocks).createView();
+    }
+  }
 
   /** Replaces the record counts that later drivers and repairs charge for stopped workers. */
   record RecordStoppedWorkers(JobLease lease, List<StoppedWorker> workers)

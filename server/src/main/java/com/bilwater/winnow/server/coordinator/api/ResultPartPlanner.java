@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import com.bilwater.winnow.protocol.api.ResultPartList;
 import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.PackedRows;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
@@ -37,10 +38,7 @@ final class ResultPartPlanner {
       ResultManifest.Table table,
       List<WorkerInfo> workers,
       Map<String, String> machineIds) {
-    Map<Long, List<String>> holdersByBlockId = new HashMap<>();
-    manifest
-        .blocks()
-        .forEach(block -> holdersByBlockId.put(block.block().blockId(), block.workerIds()));
+    PackedRows.View<ResultManifest.Replicas> blocks = manifest.blocks();
     Map<String, String> urlsByMachineId = new HashMap<>();
     workers.forEach(worker -> urlsByMachineId.put(worker.machineId(), worker.httpUrl()));
     long partCount = Math.clamp(Math.ceilDiv(table.csvBytes(), PART_BYTES), 1, MAX_PART_COUNT);
@@ -55,7 +53,7 @@ final class ResultPartPlanner {
       while (sliceEndRow <= row + rowCount / 2 && slices.hasNext()) {
         BlockSlice slice = slices.next();
         sliceEndRow += slice.recordCount();
-        holderIds = holdersByBlockId.getOrDefault(slice.blockId(), List.of());
+        holderIds = blocks.getByKey(slice.blockId()).workerIds();
       }
       List<String> holderUrls =
           holderIds.stream()

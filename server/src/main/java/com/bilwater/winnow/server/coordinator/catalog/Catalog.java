@@ -10,7 +10,6 @@ import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
-import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -26,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +53,8 @@ public final class Catalog {
       @Nullable CatalogVersions versions,
       int batchCount,
       @Nullable Long workerOutageStartMillis,
-      long settingsVersion) {}
+      long settingsVersion,
+      @Nullable FragmentBuffer fragments) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -76,6 +75,7 @@ public final class Catalog {
    */
   private boolean workersUnconfirmed;
 
+  private FragmentBuffer fragments = FragmentBuffer.EMPTY;
   private long lastJobId;
   private long settingsVersion;
   private long clusterMillis;
@@ -88,7 +88,7 @@ public final class Catalog {
     clusterMillis = Math.max(clusterMillis, time.clusterMillis());
     try {
       dispatchRecord(record, time);
-      versions = versions.countRecord(record);
+      versions = record instanceof CatalogRecord.Fragment ? versions : versions.countRecord(record);
       return null;
     } catch (WinnowException rejection) {
       return rejection.getReason();
@@ -105,6 +105,7 @@ public final class Catalog {
         workers.clearDiskChanges();
       }
       case CatalogRecord.AdvanceClock _ -> {}
+      case CatalogRecord.Fragment fragment -> addFragment(fragment, time);
       case CatalogRecord.RecordWorkerOutage outage ->
           workerOutageStartMillis = outage.startMillis();
       case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations, time);
@@ -185,6 +186,16 @@ public final class Catalog {
     settings = newSettings;
     maxInputFraction = settings.maxInputFraction();
     LOG.info("The cluster's settings are now {}", settings.formatOptions());
+  }
+
+  private void addFragment(CatalogRecord.Fragment fragment, LogTime time) {
+    fragments = fragments.addFragment(fragment);
+    if (fragment.last()) {
+      CatalogRecord record = fragments.decodeRecord();
+      fragments = FragmentBuffer.EMPTY;
+      dispatchRecord(record, time);
+      versions = versions.countRecord(record);
+    }
   }
 
   private void initializeSettings(CatalogRecord.InitializeCluster initialization) {
@@ -480,18 +491,15 @@ public final class Catalog {
       return;
     }
     ResultManifest manifest = getResult(jobId).decodeManifest();
-    Set<Long> blockIds =
-        manifest.getTable(tableName).slices().stream()
-            .map(BlockSlice::blockId)
-            .collect(Collectors.toSet());
-    for (ResultManifest.Replicas replicas : manifest.blocks()) {
-      if (blockIds.contains(replicas.block().blockId())
-          && replicas.workerIds().stream()
-              .map(workers::findWorker)
-              .allMatch(worker -> worker == null || worker.down())) {
-        throw new WinnowException(loss);
-      }
+    if (manifest.streamBlocks(manifest.getTable(tableName)).anyMatch(this::isUnavailable)) {
+      throw new WinnowException(loss);
     }
+  }
+
+  private boolean isUnavailable(ResultManifest.Replicas replicas) {
+    return replicas.workerIds().stream()
+        .map(workers::findWorker)
+        .allMatch(worker -> worker == null || worker.down());
   }
 
   public @Nullable JobEntry findJobByRequestId(String requestId) {
@@ -583,7 +591,8 @@ public final class Catalog {
         versions,
         batches.getEntries().size(),
         workerOutageStartMillis,
-        settingsVersion);
+        settingsVersion,
+        fragments);
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -596,6 +605,7 @@ public final class Catalog {
     setHistory(Objects.requireNonNullElse(header.history(), CatalogHistory.LEGACY));
     versions = Objects.requireNonNullElse(header.versions(), CatalogVersions.NONE);
     lastJobId = header.lastJobId();
+    fragments = Objects.requireNonNullElse(header.fragments(), FragmentBuffer.EMPTY);
     clusterMillis = header.clusterMillis();
     workerOutageStartMillis = header.workerOutageStartMillis();
     workers.clear();

@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.PackedReplicas;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import java.util.List;
 import java.util.Map;
@@ -130,17 +131,40 @@ public sealed interface CatalogRecord {
   /**
    * Ends the lease of a repair.
    *
-   * @param blocks the new holders of the result's blocks, or null if they are unchanged
+   * @param unpackedBlocks the stored form of {@code changedBlocks} before release 4.0.0
    * @param loss set if some block is available on no worker
    * @param recordsLossOfFailedJob false in the records of earlier releases, which ignored {@code
    *     loss} for a FAILED job
+   * @param changedBlocks the blocks with new holders or checksums, or null if there is none
    */
   record FinishRepair(
       JobLease lease,
-      @Nullable List<ResultManifest.Replicas> blocks,
+      @Nullable List<ResultManifest.Replicas> unpackedBlocks,
       @Nullable Reason loss,
-      boolean recordsLossOfFailedJob)
-      implements CatalogRecord {}
+      boolean recordsLossOfFailedJob,
+      @Nullable PackedReplicas changedBlocks)
+      implements CatalogRecord {
+    public FinishRepair {
+      changedBlocks =
+          unpackedBlocks == null ? changedBlocks : PackedReplicas.packReplicas(unpackedBlocks);
+      unpackedBlocks = null;
+    }
+
+    public FinishRepair(
+        JobLease lease,
+        @Nullable List<ResultManifest.Replicas> changedBlocks,
+        @Nullable Reason loss,
+        boolean recordsLossOfFailedJob) {
+      this(lease, changedBlocks, loss, recordsLossOfFailedJob, null);
+    }
+  }
+
+  /**
+   * Carries a part of an encoded record that exceeds one entry. The last part applies it.
+   *
+   * @param recordId a hash of the whole record
+   */
+  record Fragment(long recordId, int index, boolean last, byte[] bytes) implements CatalogRecord {}
 
   /** Adds an event to every unfinished job. */
   record AnnounceHealthChange(String message) implements CatalogRecord {}

@@ -263,8 +263,12 @@ final class JobTransitions {
         .withEvent(
             time,
             "REPLANNED",
-            "The workers no longer fit the plan; task memory: %s bytes; planned rounds: %s"
-                .formatted(change.taskMemoryBytes(), change.plan().rounds().size()));
+            "%s; task memory: %s bytes; planned rounds: %s"
+                .formatted(
+                    Objects.requireNonNullElse(
+                        change.cause(), "The workers no longer fit the plan"),
+                    change.taskMemoryBytes(),
+                    change.plan().rounds().size()));
   }
 
   private static JobEntry replacePlan(
@@ -371,7 +375,7 @@ final class JobTransitions {
     JobEntry.Export export = requireExport(job);
     return job.withExport(
         new JobEntry.Export(
-            export.result().withBlocks(record.blocks()),
+            export.result().withBlocks(Objects.requireNonNull(record.packedBlocks())),
             export.uploadsByTable(),
             export.retainedOnFailure()));
   }
@@ -441,7 +445,9 @@ final class JobTransitions {
       throw createStaleEpochFailure(job, finish.lease());
     }
     StoredResult result =
-        finish.blocks() == null ? outcome.result() : outcome.result().withBlocks(finish.blocks());
+        finish.changedBlocks() == null
+            ? outcome.result()
+            : outcome.result().withBlocks(finish.changedBlocks());
     Reason loss = finish.loss();
     JobEntry repaired =
         job.withDriver(job.driver().epoch(), null, 0)
@@ -455,7 +461,11 @@ final class JobTransitions {
                         ? loss
                         : null,
                     outcome.abandonedUploadsByTable()));
-    if (Objects.equals(loss, job.getLoss()) && (loss != null || finish.blocks() == null)) {
+    if (result.checksumCount() > outcome.result().checksumCount()) {
+      // The migration has examined no placement, so a repair follows it.
+      return repaired.withRepairRequested(true);
+    }
+    if (Objects.equals(loss, job.getLoss()) && (loss != null || finish.changedBlocks() == null)) {
       return repaired;
     }
     return loss == null

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
+import com.bilwater.winnow.protocol.message.PackedReplicas;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.function.ObjLongConsumer;
  * @param diskBytes the size of all replicas
  * @param holderBytes the size of the replicas on each of {@code holderIds}; derived from the
  *     manifest if empty, as in a snapshot from before release 3.0.0
+ * @param blockCount derived from {@code blockIds} if 0, as in a snapshot from before release 4.0.0
+ * @param checksumCount the blocks whose checksum is known
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record StoredResult(
@@ -25,11 +28,14 @@ public record StoredResult(
     int minReplicaCount,
     long diskBytes,
     BlockIdSet blockIds,
-    long[] holderBytes) {
+    long[] holderBytes,
+    int blockCount,
+    int checksumCount) {
   public static final int TARGET_REPLICA_COUNT = 3;
 
   public StoredResult {
     holderIds = holderIds.stream().map(String::intern).toList();
+    blockCount = blockCount == 0 ? blockIds.decodeIds().size() : blockCount;
     if (holderBytes.length < holderIds.size()) {
       holderBytes =
           sumHolderBytes(
@@ -83,11 +89,18 @@ public record StoredResult(
             .sum(),
         BlockIdSet.encodeIds(
             manifest.blocks().stream().map(block -> block.block().blockId()).toList()),
-        sumHolderBytes(manifest, holderIds));
+        sumHolderBytes(manifest, holderIds),
+        manifest.blocks().size(),
+        (int) manifest.blocks().stream().filter(block -> block.block().hasChecksum()).count());
   }
 
   public ResultManifest decodeManifest() {
     return CatalogFormat.decodeValue(ResultManifest.class, compressedManifest);
+  }
+
+  /** Returns whether a block of an earlier release still lacks its checksum. */
+  public boolean needsMigration() {
+    return checksumCount < blockCount;
   }
 
   /** Calls {@code visitor} with each holder's id and the size of its replicas. */
@@ -101,10 +114,7 @@ public record StoredResult(
     return Collections.binarySearch(holderIds, workerId) >= 0;
   }
 
-  StoredResult withBlocks(List<ResultManifest.Replicas> blocks) {
-    ResultManifest manifest = decodeManifest();
-    return fromManifest(
-        new ResultManifest(
-            manifest.tables(), blocks, manifest.metrics(), manifest.maxStoredRecords()));
+  StoredResult withBlocks(PackedReplicas changedBlocks) {
+    return fromManifest(decodeManifest().withBlocks(changedBlocks));
   }
 }

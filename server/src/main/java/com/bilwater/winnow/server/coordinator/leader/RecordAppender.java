@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordAppender {
   private final LeaderEnvironment environment;
   private final long clockOffsetMillis;
+  private final FragmentWriter writer = new FragmentWriter(this::appendEntry);
   private final Set<Object> pendingKeys = new HashSet<>();
 
   RecordAppender(Catalog catalog, LeaderEnvironment environment) {
@@ -26,6 +27,10 @@ final class RecordAppender {
   }
 
   void appendRecord(CatalogRecord record, Consumer<@Nullable Reason> onApplied) {
+    writer.appendRecord(record, onApplied);
+  }
+
+  private void appendEntry(CatalogRecord record, Consumer<@Nullable Reason> onApplied) {
     environment.appendRecord(
         record, new LogTime(environment.getWallClockMillis(), getClusterMillis()), onApplied);
   }

@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultManifestLimitTest {
   private static final long ROW_COUNT = 2_000_000_000L;
@@ -46,17 +45,14 @@ class ResultManifestLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The manifest exceeds one log entry",
-      withExceptions = AssertionError.class)
   void acceptsTwoBillionAssignmentsWithTheLongestIds() {
     assertThatCode(() -> ResultManifestLimit.checkResultSize(1024 * ROW_COUNT, WORKER_IDS))
         .doesNotThrowAnyException();
   }
 
   @Test
-  void refusesTwoBillionAssignmentsOf200Bytes() {
-    assertThatThrownBy(() -> ResultManifestLimit.checkResultSize(200 * ROW_COUNT, WORKER_IDS))
+  void refusesAResultOfThreeTerabytes() {
+    assertThatThrownBy(() -> ResultManifestLimit.checkResultSize(1500 * ROW_COUNT, WORKER_IDS))
         .hasMessageContaining("shorter ids");
   }
 }
