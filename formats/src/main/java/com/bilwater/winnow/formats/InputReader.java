@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
+import com.bilwater.winnow.formats.parquet.WorkspaceExceededException;
 import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
@@ -138,10 +139,17 @@ public final class InputReader {
 
   /** Writes all records of {@code files}, in order. */
   public void readFiles(InputLayout layout, List<InputFile> files, RecordWriter writer) {
+    readFiles(layout, files, ParquetReader.WORKSPACE_BYTES, writer);
+  }
+
+  private void readFiles(
+      InputLayout layout, List<InputFile> files, long workspaceBytes, RecordWriter writer) {
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
       for (InputFile file : files) {
         accessFile(
-            file, openFile -> readRange(layout, openFile, 0, file.sizeBytes(), memory, writer));
+            file,
+            openFile ->
+                readRange(layout, openFile, 0, file.sizeBytes(), memory, workspaceBytes, writer));
       }
     }
   }
@@ -156,7 +164,16 @@ public final class InputReader {
     long limit = Math.min(endByte, file.sizeBytes());
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
       return accessFile(
-          file, openFile -> readRange(layout, openFile, startByte, limit, memory, writer));
+          file,
+          openFile ->
+              readRange(
+                  layout,
+                  openFile,
+                  startByte,
+                  limit,
+                  memory,
+                  ParquetReader.WORKSPACE_BYTES,
+                  writer));
     }
   }
 
@@ -197,6 +214,7 @@ public final class InputReader {
       long startByte,
       long endByte,
       ReaderMemory memory,
+      long workspaceBytes,
       RecordWriter target) {
     if (startByte >= endByte) {
       return 0;
@@ -216,7 +234,7 @@ public final class InputReader {
               layout.selection(),
               startByte,
               endByte,
-              () -> memory.getSegment(ParquetReader.WORKSPACE_BYTES),
+              () -> memory.getSegment(workspaceBytes),
               writer);
     }
     return new TextSplitReader(openText(file, memory), layout.selection(), text, textChecks)
@@ -240,12 +258,75 @@ public final class InputReader {
               && RoleChecks.hasInferredRoles(request, layout.get().selection())) {
             checkRolesInOtherParts(files, file, inspection.get().ascendingFields(), request);
           }
+          checkKeys(files, file, inspection.get(), request);
           return layout.get();
         }
         firstLayout = firstLayout.or(() -> layout);
       }
     }
     return firstLayout.orElseGet(() -> createEmptyLayout(request));
+  }
+
+  /** Refuses a coordinate whose first values, across the parts, are distinct integers. */
+  private void checkKeys(
+      List<InputFile> files,
+      InputFile inspectedFile,
+      PartInspection inspection,
+      InputRequest request) {
+    List<Integer> fields =
+        inspection.keyCandidates().stream().limit(KeyDetector.MAX_COLUMN_COUNT).toList();
+    if (fields.isEmpty()) {
+      return;
+    }
+    InputLayout layout = inspection.layout();
+    InputLayout projection =
+        new InputLayout(
+                layout.selection().selectCoordinates(fields),
+                layout.text(),
+                layout.signature(),
+                true)
+            .withSkipping(true);
+    KeyDetector detector = new KeyDetector(fields.size());
+    long workspaceBytes = getInspectionWorkspaceBytes();
+    try {
+      withSkipConsumer(_ -> {})
+          .readFiles(
+              projection,
+              files.stream()
+                  .filter(file -> file.sizeBytes() > 0)
+                  .limit(KeyDetector.MAX_PART_COUNT)
+                  .toList(),
+              workspaceBytes,
+              detector);
+    } catch (ReadStoppedException _) {
+      // The detector has its verdict.
+    } catch (WinnowException e) {
+      if (layout.text() == null
+          && workspaceBytes < ParquetReader.WORKSPACE_BYTES
+          && e.getCode() == ErrorCode.INPUT_LIMIT_EXCEEDED) {
+        throw WorkspaceExceededException.convertFailure(e, workspaceBytes);
+      }
+      // The load reports the defects of the parts.
+      if (!LAYOUT_ERROR_CODES.contains(e.getCode())) {
+        throw e;
+      }
+    }
+    detector
+        .findKeyColumn()
+        .ifPresent(
+            column ->
+                RoleChecks.refuseKey(
+                    inspectedFile.location(),
+                    request,
+                    layout.selection(),
+                    fields.get(column),
+                    detector.getRowCount()));
+  }
+
+  private long getInspectionWorkspaceBytes() {
+    return taskMemory == null || taskMemory.getAvailableBytes() >= ParquetReader.WORKSPACE_BYTES
+        ? ParquetReader.WORKSPACE_BYTES
+        : ZstdInputStream.MAX_WORKSPACE_BYTES;
   }
 
   /** Samples the largest part, and the parts after the short {@code inspectedFile}. */
@@ -287,7 +368,10 @@ public final class InputReader {
   }
 
   private record PartInspection(
-      InputLayout layout, long minRowCount, AscendingFields ascendingFields) {}
+      InputLayout layout,
+      long minRowCount,
+      AscendingFields ascendingFields,
+      List<Integer> keyCandidates) {}
 
   private Optional<PartInspection> inspectFile(OpenFile file, InputRequest request) {
     InputFormat format = InputFormat.parseOption(request.options().format());
@@ -296,10 +380,7 @@ public final class InputReader {
     }
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
       if (file.signature() == FileSignature.PARQUET) {
-        long workspaceBytes =
-            taskMemory == null || taskMemory.getAvailableBytes() >= ParquetReader.WORKSPACE_BYTES
-                ? ParquetReader.WORKSPACE_BYTES
-                : ZstdInputStream.MAX_WORKSPACE_BYTES;
+        long workspaceBytes = getInspectionWorkspaceBytes();
         return new ParquetReader(file)
             .inspectFile(request, () -> memory.getSegment(workspaceBytes))
             .map(
@@ -311,7 +392,8 @@ public final class InputReader {
                             file.signature(),
                             inspection.hasRecords()),
                         inspection.firstGroupRowCount(),
-                        inspection.ascendingFields()));
+                        inspection.ascendingFields(),
+                        inspection.keyCandidates()));
       }
       return Optional.ofNullable(new TextInspector(openText(file, memory), request).inspectFile())
           .map(
@@ -323,7 +405,8 @@ public final class InputReader {
                           file.signature(),
                           inspection.hasRecords()),
                       inspection.sampledRowCount(),
-                      inspection.ascendingFields()));
+                      inspection.ascendingFields(),
+                      inspection.keyCandidates()));
     }
   }
 

@@ -258,15 +258,20 @@ class ColumnRoleTest {
 
   @Test
   void requiresEqualTypesAndUnitsInAllParts() {
-    SourceField list = new SourceField("v", Kind.NUMBER, "ms", false, false, 2, () -> "");
+    SourceField list =
+        new SourceField(
+            "v", Kind.NUMBER, "ms", false, false, 2, SourceField.Structure.NONE, () -> "");
     ColumnSelection selection = resolveFields(InputShape.POINTS, list);
     assertThat(selection.schema().columns()).extracting(Column::name).containsExactly("v_0", "v_1");
     assertThat(selection.matchPart("part", List.of(list)).fieldIndexes()).containsExactly(0, 0);
     for (SourceField other :
         List.of(
-            new SourceField("v", Kind.NUMBER, "ns", false, false, 2, () -> ""),
-            new SourceField("v", Kind.NUMBER, "ms", false, false, 3, () -> ""),
-            new SourceField("v", Kind.TEXT, "ms", false, false, 2, () -> ""))) {
+            new SourceField(
+                "v", Kind.NUMBER, "ns", false, false, 2, SourceField.Structure.NONE, () -> ""),
+            new SourceField(
+                "v", Kind.NUMBER, "ms", false, false, 3, SourceField.Structure.NONE, () -> ""),
+            new SourceField(
+                "v", Kind.TEXT, "ms", false, false, 2, SourceField.Structure.NONE, () -> ""))) {
       MemoryInput.assertRefused(
           () -> selection.matchPart("part", List.of(other)),
           INPUT_MALFORMED,

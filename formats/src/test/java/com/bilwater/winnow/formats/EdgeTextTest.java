@@ -224,7 +224,7 @@ class EdgeTextTest {
         .containsExactly(
             List.of("Perth,+WA", "Cairns,+QLD", 7.0), List.of("Cairns,+QLD", "Zürich,+CH", 9.0));
     assertThat(createEdges("10.0.0.1,10.0.0.2\n10.0.0.3,10.0.0.4\n").readRows()).hasSize(2);
-    assertThat(createEdges("u,v\nv,w\n").readRows()).hasSize(2);
+    assertThat(createEdges("a,b\nb,c\n").readRows()).hasSize(2);
     assertThat(createEdges("from,to\nNew York,\" a\"\"b \"\n").readRows())
         .containsExactly(List.of("New York", " a\"b "));
     assertThat(createEdges("007,7\n").setOption("id-type", "string").readRows())

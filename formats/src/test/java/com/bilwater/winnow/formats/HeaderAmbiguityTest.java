@@ -15,6 +15,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lines that may be a header, a comment or a record. */
 class HeaderAmbiguityTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "node1,node2\nnode2,node3\n",
+        "u,v\nv,w\n",
+        "site_a,site_b\nsite_c,site_d\n",
+        "host1,host2\nweb1,db1\n"
+      })
+  void refusesEndpointNamesAboveSimilarIds(String text) {
+    createEdges(text).assertRefused(INPUT_AMBIGUOUS, "--header");
+    assertThat(createEdges(text).setOption("header", "false").readRows()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "site_a,site_b\nams,fra\n",
+        "node1,node2\nams,fra\n",
+        "src,dst,relationship\nams,fra,peer\n"
+      })
+  void readsEndpointNamesAboveOtherIds(String text) {
+    assertThat(createEdges(text).readRows()).containsExactly(List.of("ams", "fra"));
+  }
+
   private static MemoryInput enableSkipping(MemoryInput input) {
     return input.skipInvalidRows(_ -> {});
   }

@@ -230,10 +230,10 @@ class LayoutAmbiguityTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "i * 7919 % 5003",
+        "i % 999 * 7919 % 5003",
         "18 + i // 2",
         "3 * (i % 150)",
-        "3 * i - 500",
+        "3 * (i % 999) - 500",
         "333 * (i % 4)",
         "if(i = 1, 999, i % 500)"
       })
@@ -257,7 +257,8 @@ class LayoutAmbiguityTest {
     byte[] content =
         DuckDb.exportParquet(
             directory,
-            "SELECT hash(i) >> 20 AS height, 0.5::FLOAT AS dose FROM range(1200000) t(i)",
+            "SELECT hash(if(i = 9000, 0, i)) >> 20 AS height, 0.5::FLOAT AS dose FROM"
+                + " range(1200000) t(i)",
             ", COMPRESSION lz4_raw, ROW_GROUP_SIZE 2000000");
     assertThat(
             new MemoryInput(InputShape.POINTS, content)

@@ -50,13 +50,4 @@ class UndetectableInputTest {
     MemoryInput.createPoints("patient,dose\n" + records)
         .assertRefused(ErrorCode.INPUT_AMBIGUOUS, "--columns dose");
   }
-
-  @Test
-  @ExpectedToFail(
-      value = "It equals a path without a header",
-      withExceptions = AssertionError.class)
-  void refusesAHeaderWhoseNamesAreIdsInTheRowsBelow() {
-    MemoryInput.createEdges("node1,node2\nnode2,node3\n")
-        .assertRefused(ErrorCode.INPUT_AMBIGUOUS, "--header");
-  }
 }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.reference;
 
+import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
@@ -8,9 +9,12 @@ import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.schema.LatencyCheck;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 
@@ -24,6 +28,7 @@ final class FileInput implements BatchInput {
   private final InputLayout layout;
   private final LongAdder rowCount = new LongAdder();
   private final LongAdder skippedCount = new LongAdder();
+  private final DoubleAccumulator minWeight = new DoubleAccumulator(Math::min, 0);
   private final List<Split> splits = new ArrayList<>();
 
   FileInput(InputStore store, String location, InputShape shape, InputOptions options) {
@@ -61,14 +66,29 @@ final class FileInput implements BatchInput {
     Split split = splits.get(splitIndex);
     rowCount.add(
         reader.readSplit(
-            layout, split.file(), split.startByte(), split.startByte() + SPLIT_BYTES, writer));
+            layout,
+            split.file(),
+            split.startByte(),
+            split.startByte() + SPLIT_BYTES,
+            batch -> {
+              recordMinWeight(batch);
+              writer.writeBatch(batch);
+            }));
+  }
+
+  private void recordMinWeight(RecordBatch batch) {
+    if (getSchema().weighted()) {
+      double[] weights = batch.getDoubles(getSchema().getValueColumnCount() - 1);
+      Arrays.stream(weights, 0, batch.getRowCount()).min().ifPresent(minWeight::accumulate);
+    }
   }
 
   /**
    * After one scan, returns the number of skipped rows, or refuses the input as {@code job} would.
    */
-  long checkSkippedRows(JobSpec job) {
+  long checkRows(JobSpec job) {
     job.inputOptions().checkSkippedRows(job.input(), skippedCount.sum(), rowCount.sum());
+    LatencyCheck.checkWeights(job, getSchema(), layout.sourceColumns(), minWeight.get());
     return skippedCount.sum();
   }
 }

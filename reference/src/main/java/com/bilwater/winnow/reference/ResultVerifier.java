@@ -35,7 +35,7 @@ public final class ResultVerifier {
     FileInput input = new FileInput(store, job.input(), shape, job.inputOptions());
     Checker checker = createChecker(store, job, input.getSchema(), resultLocation);
     Evidence evidence = checker.scanInput(input);
-    skipConsumer.accept(input.checkSkippedRows(job));
+    skipConsumer.accept(input.checkRows(job));
     Record report = checker.finishCheck(evidence);
     checker.recheckInput(input, evidence);
     return report;

@@ -71,6 +71,26 @@ class ResultFileTest {
         .build();
   }
 
+  @Test
+  void refusesANegativeLatencyInTheLastPart() throws IOException {
+    Path input = Files.createDirectory(directory.resolve("pings"));
+    Files.writeString(input.resolve("0.csv"), "source,target,rtt\n" + "1,2,5\n".repeat(300));
+    Files.writeString(input.resolve("1.csv"), "source,target,rtt\n1,2,-1\n");
+    String result =
+        Files.writeString(directory.resolve("forest.csv"), "source,target,weight\n1,2,-1\n")
+            .toString();
+
+    assertThatThrownBy(
+            () ->
+                ResultVerifier.verifyResult(
+                    store, JobSpec.builder("msf", input.toString()).build(), result))
+        .hasMessageContainingAll("--min-weight 0", "--min-weight=-1");
+    ResultVerifier.verifyResult(
+        store,
+        JobSpec.builder("msf", input.toString()).parameters(Map.of("min_weight", "-1")).build(),
+        result);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"a\nb", "a\r", "\u00ef\u00bb\u00bfa", "caf\u00e9", "a\0b", "---", "# \"a\", "})

@@ -34,6 +34,19 @@ class TemporaryClusterIT {
   }
 
   @Test
+  void refusesANegativeLatencyAfterTheSample() throws Exception {
+    Path parts = Files.createDirectory(directory.resolve("pings"));
+    Files.writeString(parts.resolve("0.csv"), "source,target,rtt\n" + "1,2,5\n".repeat(1000));
+    Files.writeString(parts.resolve("1.csv"), "source,target,rtt\n2,3,7\n1,3,-1\n");
+    CommandRunner runner = CommandRunner.create(directory);
+    String command = "run msf --input pings --output forest.csv --workers 2 --json";
+
+    assertThat(runner.runWinnow(3, command).readStdout()).contains("--min-weight 0");
+    runner.runWinnow(0, command + " --min-weight 0");
+    assertThat(directory.resolve("forest.csv")).content().contains("2,3,7").doesNotContain("-1");
+  }
+
+  @Test
   void writesExampleNightToS3() throws Exception {
     try (MockS3Server server = new MockS3Server()) {
       Map<String, String> digestsByName = new HashMap<>();

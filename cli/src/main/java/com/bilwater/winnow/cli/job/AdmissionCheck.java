@@ -15,6 +15,9 @@ import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.Parameter;
+import com.bilwater.winnow.formats.InputLayout;
+import com.bilwater.winnow.formats.schema.LatencyCheck;
+import java.util.List;
 import java.util.Set;
 
 /** The checks of admission that depend on the records and the options, but not on the cluster. */
@@ -28,12 +31,15 @@ final class AdmissionCheck {
 
   private final Algorithm algorithm;
   private final JobSpec spec;
+  private final List<String> sourceColumns;
   private final InputStatisticsCollector collector;
 
   /** Has the id 0 for every string id, because the vertex count affects only the resources. */
   private final RecordBatch encodedEdges;
 
-  AdmissionCheck(Algorithm algorithm, JobSpec spec, InputSchema schema) {
+  AdmissionCheck(Algorithm algorithm, JobSpec spec, InputLayout layout) {
+    InputSchema schema = layout.schema();
+    sourceColumns = layout.sourceColumns();
     this.algorithm = algorithm;
     this.spec = spec;
     collector =
@@ -66,6 +72,7 @@ final class AdmissionCheck {
     if (complete) {
       spec.checkRowCounts(statistics, fileCount);
     }
+    LatencyCheck.checkWeights(spec, statistics, sourceColumns);
     boolean hasPoints = algorithm.getInputShape() == InputShape.POINTS;
     if (hasPoints && !spec.parameters().containsKey(KMeansParameters.CENTER_COUNT)) {
       // --k is optional for an inspection.

@@ -85,7 +85,7 @@ public final class InspectCommand implements Callable<Integer> {
     List<InputFile> files = store.listFiles(spec.input());
     Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(spec.type());
     InputLayout layout = reader.inspectInput(files, algorithm.getInputShape(), spec.inputOptions());
-    AdmissionCheck admission = new AdmissionCheck(algorithm, spec, layout.schema());
+    AdmissionCheck admission = new AdmissionCheck(algorithm, spec, layout);
     boolean complete = true;
     try {
       reader.readFiles(

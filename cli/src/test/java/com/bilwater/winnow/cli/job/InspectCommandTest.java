@@ -24,6 +24,9 @@ class InspectCommandTest {
           source,target 1,2 | msf --min-records 1 | msf --min-records 2
           source,target 1,2 | msf | msf --max-weight 5
           source,target oslo,bonn | matching | matching --max-weight 5
+          source,target,avg_rtt 1,2,5 2,3,-1 | msf --min-weight 0 | msf --max-weight 9
+          source,target,LatencyMs a,b,-0.5 | matching --min-weight=-0.5 | matching
+          source,target,cost,ping 1,2,-1,-1 | msf --columns 1,2,3 | msf --columns 1,2,4
           x,y 1,2 3,4 | kmeans --k 2 | kmeans --k 3
           n,x a,2 | kmeans --id-column n --list-assignments | kmeans --id-column n --k 1
           x,y 1,0 3,0 | kmeans --k 1 --weight-column x | kmeans --k 1 --weight-column y

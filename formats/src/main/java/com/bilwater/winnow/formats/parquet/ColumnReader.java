@@ -35,6 +35,9 @@ final class ColumnReader implements AutoCloseable {
   /** Null unless the page may have nulls and their rows are skipped. */
   private @Nullable NullMask nulls;
 
+  /** The values of the page that start a row, if the lists may differ in length. */
+  private @Nullable NullMask listStarts;
+
   private long dictionaryBytes;
   private long dictionaryEndByte;
   private boolean dictionaryEncoded;
@@ -174,6 +177,33 @@ final class ColumnReader implements AutoCloseable {
     return count;
   }
 
+  /**
+   * Stores the next list from row 0 of the batch, and returns its length. An empty or null list has
+   * one null. If the length exceeds {@code maxLength}, returns a lower bound and cannot continue.
+   */
+  int readList(int maxLength) {
+    checkFormat(valueIndex < chunk.variableValueCount(), "a list column lacks rows");
+    int length = 0;
+    while (valueIndex < chunk.variableValueCount()) {
+      while (remainingPageValues == 0) {
+        readPage();
+      }
+      NullMask starts = Objects.requireNonNull(listStarts);
+      int pageIndex = (int) (valueIndex - pageFirstValue);
+      boolean start = starts.isNull(pageIndex);
+      checkFormat(start || length > 0, "a list has no start");
+      if (start && length > 0) {
+        break;
+      }
+      int count = start ? 1 : starts.measureRun(pageIndex, remainingPageValues);
+      if (count > maxLength - length) {
+        return maxLength + 1;
+      }
+      length += readValues(length, count);
+    }
+    return length;
+  }
+
   /** Skips the values of the page that an earlier reader has stored. */
   private void skipStoredValues() {
     long remainingCount = valueIndex - pageFirstValue;
@@ -197,7 +227,10 @@ final class ColumnReader implements AutoCloseable {
     }
   }
 
-  /** Checks the repetition levels of a whole page: a row starts at every multiple of the length. */
+  /**
+   * Marks the starts of the lists of a whole page or, if they have one length, checks that a row
+   * starts at every multiple of it.
+   */
   private void checkListLengths(PageInput input, int valueCount) {
     RunLengthDecoder decoder = new RunLengthDecoder(input, 1);
     long[] levels = split.words();
@@ -206,6 +239,10 @@ final class ColumnReader implements AutoCloseable {
     for (long index = 0; index < valueCount; index += runLength) {
       decoder.readWords(levels, 1);
       runLength = Math.min(1 + decoder.skipRun(), valueCount - index);
+      if (listStarts != null) {
+        listStarts.markNulls((int) index, levels[0] == 0 ? (int) runLength : 0);
+        continue;
+      }
       long element = (pageFirstValue + index) % length;
       // The values at the start of the run that have the right level.
       long validCount =
@@ -221,6 +258,7 @@ final class ColumnReader implements AutoCloseable {
 
   private void allocateNullMask(int valueCount) {
     checkFormat(valueCount >= 0, "a page has a negative value count");
+    listStarts = chunk.variableValueCount() > 0 ? new NullMask(workspace, valueCount) : null;
     nulls =
         converter.skipsInvalidRows() && column.maxDefinitionLevel() > 0
             ? new NullMask(workspace, valueCount)

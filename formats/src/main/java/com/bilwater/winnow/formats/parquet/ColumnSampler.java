@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
@@ -98,6 +97,28 @@ record ColumnSampler(
     return rowCount < remainingRows && !runs.isEmpty();
   }
 
+  /** Returns the size of the first vector whose values are {@code field}, or 0 if all are null. */
+  int readVectorSize(int field) {
+    InputSchema schema =
+        new InputSchema(List.of(new Column("", ColumnType.FLOAT64)), false, false, 0);
+    List<SelectedChunk> chunks =
+        SelectedChunk.selectChunks(
+            file,
+            footer.getColumns(),
+            new ColumnSelection(schema, List.of(field), List.of()),
+            firstGroup);
+    long shareBytes = (workspace.get().byteSize() / chunks.size()) & -Long.BYTES;
+    try (VectorReader reader = new VectorReader(new ColumnReader.SplitState(file))) {
+      for (int index = 0; index < chunks.size(); index++) {
+        reader.openChunk(
+            chunks.get(index), workspace.get().asSlice(index * shareBytes, shareBytes));
+      }
+      return reader.readFirstSize(firstGroup.rowCount());
+    } catch (WinnowException e) {
+      throw WorkspaceExceededException.convertFailure(e, workspace.get().byteSize());
+    }
+  }
+
   /**
    * Returns {@code field} in the first {@code rowCount} rows of {@code group} as text, without
    * nulls.
@@ -120,10 +141,7 @@ record ColumnSampler(
             workspace.get())) {
       reader.readRows(0, rowCount);
     } catch (WinnowException e) {
-      throw e.getCode() == ErrorCode.INPUT_LIMIT_EXCEEDED
-              && workspace.get().byteSize() < ParquetReader.WORKSPACE_BYTES
-          ? new WorkspaceExceededException(e)
-          : e;
+      throw WorkspaceExceededException.convertFailure(e, workspace.get().byteSize());
     }
     StringColumn values = batch.getStrings(0);
     return IntStream.range(0, rowCount)

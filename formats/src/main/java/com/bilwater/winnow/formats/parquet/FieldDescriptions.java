@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.parquet;
 
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.SourceField;
+import com.bilwater.winnow.formats.schema.SourceField.Structure;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,10 +100,24 @@ final class FieldDescriptions {
     return firstGroup;
   }
 
-  List<SourceField> listFields() {
+  /**
+   * Describes the columns.
+   *
+   * @param vectorSizes returns the size of the vectors whose values are a field, or 0 if that is
+   *     unknown; null to describe their four fields as any others
+   */
+  List<SourceField> listFields(@Nullable IntUnaryOperator vectorSizes) {
     List<SourceField> fields = new ArrayList<>();
     for (ParquetColumn column : columns) {
-      int valueCount = valueCounts[fields.size()];
+      Structure structure = vectorSizes == null ? Structure.NONE : column.structure();
+      int valueCount =
+          vectorSizes != null && structure == Structure.VECTOR
+              ? vectorSizes.applyAsInt(fields.size())
+              : valueCounts[fields.size()];
+      String lengthProblem =
+          structure == Structure.VECTOR
+              ? ", and the first row group has no vector with a value"
+              : ", and the lengths differ";
       boolean numeric = column.isNumeric() && valueCount > 0;
       SourceField.Kind numberKind =
           largeIntegers[fields.size()] ? SourceField.Kind.LARGE_INTEGER : SourceField.Kind.NUMBER;
@@ -113,7 +129,8 @@ final class FieldDescriptions {
               column.isUuid(),
               indexNames.contains(column.name()),
               numeric ? valueCount : 1,
-              () -> column.describeType() + (valueCount > 0 ? "" : ", and the lengths differ")));
+              structure,
+              () -> column.describeType() + (valueCount > 0 ? "" : lengthProblem)));
     }
     return fields;
   }

@@ -12,6 +12,8 @@ import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /** Advances a few columns together, each with its own share of the workspace, to fill batches. */
@@ -44,18 +46,28 @@ final class InterleavedReader implements RowGroupReader {
   public void readRowGroup(
       List<SelectedChunk> chunks, long rowCount, long readAheadEndByte, MemorySegment workspace) {
     List<ColumnReader> readers = new ArrayList<>();
+    Map<Integer, VectorReader> vectorsByColumn = new TreeMap<>();
     List<MemorySegment> slices = chunks.isEmpty() ? List.of() : divideWorkspace(chunks, workspace);
     file.source().announceRanges(chunks.stream().map(SelectedChunk::range).toList());
     try {
-      for (SelectedChunk chunk : chunks) {
-        ValueConverter converter = new ValueConverter(chunk, schema, batch, chunk.batchColumn());
-        readers.add(
-            new ColumnReader(
-                split,
-                chunk,
-                ColumnReader.Position.createStart(chunk),
-                converter,
-                slices.get(readers.size())));
+      for (int index = 0; index < chunks.size(); index++) {
+        SelectedChunk chunk = chunks.get(index);
+        if (chunks.stream()
+            .anyMatch(
+                other -> other.batchColumn() == chunk.batchColumn() && other.column().isList())) {
+          vectorsByColumn
+              .computeIfAbsent(chunk.batchColumn(), _ -> new VectorReader(split))
+              .openChunk(chunk, slices.get(index));
+        } else {
+          ValueConverter converter = new ValueConverter(chunk, schema, batch, chunk.batchColumn());
+          readers.add(
+              new ColumnReader(
+                  split,
+                  chunk,
+                  ColumnReader.Position.createStart(chunk),
+                  converter,
+                  slices.get(index)));
+        }
       }
       for (long remainingRows = rowCount; remainingRows > 0; ) {
         int stepRows = (int) Math.min(remainingRows, reserveRows());
@@ -63,11 +75,15 @@ final class InterleavedReader implements RowGroupReader {
         for (ColumnReader reader : readers) {
           reader.readRows(startRow, startRow + stepRows);
         }
+        for (VectorReader reader : vectorsByColumn.values()) {
+          reader.readRows(schema, batch, startRow, startRow + stepRows);
+        }
         batch.setRowCount(startRow + stepRows);
         remainingRows -= stepRows;
       }
     } finally {
       readers.forEach(ColumnReader::close);
+      vectorsByColumn.values().forEach(VectorReader::close);
     }
   }
 

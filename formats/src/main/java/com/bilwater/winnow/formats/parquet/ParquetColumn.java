@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.parquet;
 
+import com.bilwater.winnow.formats.schema.SourceField.Structure;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -14,7 +15,12 @@ import org.apache.parquet.format.Type;
  * @param name the dot-separated path, without the wrapper levels of a list
  * @param maxDefinitionLevel the definition level of a value that is not null
  */
-record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel, Nesting nesting) {
+record ParquetColumn(
+    String name,
+    SchemaElement element,
+    int maxDefinitionLevel,
+    Nesting nesting,
+    Structure structure) {
   /** How the values of a column repeat within a row. */
   enum Nesting {
     NONE,
@@ -32,6 +38,10 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
           ConvertedType.TIME_MICROS,
           ConvertedType.TIMESTAMP_MILLIS,
           ConvertedType.TIMESTAMP_MICROS);
+
+  ParquetColumn withStructure(Structure newStructure) {
+    return new ParquetColumn(name, element, maxDefinitionLevel, nesting, newStructure);
+  }
 
   Type getType() {
     return Objects.requireNonNull(element.getType());

@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.parquet;
 import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.SourceField.Structure;
 import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputErrors;
@@ -92,10 +93,12 @@ final class ParquetFooter {
     remainingElements = thrift.openList(SCHEMA_FIELD_ID) - 1;
     readChildren(
         thrift,
-        new ParquetColumn("", thrift.readSchemaElement(), 0, ParquetColumn.Nesting.NONE),
+        new ParquetColumn(
+            "", thrift.readSchemaElement(), 0, ParquetColumn.Nesting.NONE, Structure.NONE),
         0,
         false);
     checkFormat(remainingElements == 0, "the schema is not a tree");
+    VectorReader.markVectors(columns);
   }
 
   private ThriftReader startPass() {
@@ -130,14 +133,16 @@ final class ParquetFooter {
                 : ParquetColumn.Nesting.OTHER;
       }
       boolean wrapper = parentType == ConvertedType.LIST;
+      boolean listLevel = wrapper || (listWrapper && parent.element().getNum_children() == 1);
       ParquetColumn child =
           new ParquetColumn(
-              wrapper || (listWrapper && parent.element().getNum_children() == 1)
+              listLevel
                   ? parent.name()
                   : (depth == 0 ? "" : parent.name() + ".") + element.getName(),
               element,
               parent.maxDefinitionLevel() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
-              nesting);
+              nesting,
+              listLevel || depth == 0 ? parent.structure() : Structure.STRUCT_FIELD);
       boolean leaf = element.isSetType() && element.getNum_children() == 0;
       nameLength +=
           Math.max(

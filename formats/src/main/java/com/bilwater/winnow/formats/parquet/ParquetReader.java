@@ -8,6 +8,7 @@ import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.ByteSource;
@@ -40,7 +41,8 @@ public final class ParquetReader {
       ColumnSelection selection,
       boolean hasRecords,
       long firstGroupRowCount,
-      AscendingFields ascendingFields) {}
+      AscendingFields ascendingFields,
+      List<Integer> keyCandidates) {}
 
   public ParquetReader(OpenFile file) {
     this.file = file;
@@ -67,26 +69,38 @@ public final class ParquetReader {
         return Optional.empty();
       }
       FieldDescriptions descriptions = new FieldDescriptions(footer, workspace);
-      List<SourceField> fields = descriptions.listFields();
+      ParquetFooter.RowGroupMetadata group = descriptions.getFirstGroup();
+      ColumnSampler sampler =
+          group == null ? null : new ColumnSampler(file, footer, group, workspace);
+      List<SourceField> fields =
+          descriptions.listFields(
+              field -> {
+                if (sampler == null || request.isGraph()) {
+                  return 1;
+                }
+                permit.releasePermit();
+                return sampler.readVectorSize(field);
+              });
       ColumnResolver resolver = new ColumnResolver(file.getLocation(), request, fields);
       ColumnSelection selection = resolver.resolveColumns();
       checkColumns(footer, fields, selection);
-      ParquetFooter.RowGroupMetadata group = descriptions.getFirstGroup();
       // A stalled read of a page must not block the inspections of other inputs.
       permit.releasePermit();
       AscendingFields ascendingFields = AscendingFields.NONE;
-      if (group != null) {
-        ColumnSampler sampler = new ColumnSampler(file, footer, group, workspace);
-        ascendingFields =
-            resolver.checkRoles(
-                selection, new StatisticsSample(footer.getColumns(), group, sampler));
+      List<Integer> keyCandidates = List.of();
+      if (sampler != null) {
+        StatisticsSample sample =
+            new StatisticsSample(footer.getColumns(), sampler.firstGroup(), sampler);
+        ascendingFields = resolver.checkRoles(selection, sample);
+        keyCandidates = RoleChecks.listKeyCandidates(request, selection, sample);
       }
       return Optional.of(
           new Inspection(
               addWeightBits(footer, selection),
               descriptions.hasRecords(),
               group == null ? 0 : group.rowCount(),
-              ascendingFields));
+              ascendingFields,
+              keyCandidates));
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }
@@ -161,7 +175,8 @@ public final class ParquetReader {
         if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
           return 0;
         }
-        List<SourceField> fields = descriptions.listFields();
+        List<SourceField> fields =
+            descriptions.listFields(selection.expandsVectors() ? _ -> 1 : null);
         part = selection.matchPart(file.getLocation(), fields);
         checkColumns(footer, fields, part);
       }
@@ -169,8 +184,9 @@ public final class ParquetReader {
       List<ParquetColumn> columns =
           part.getStoredFields().stream().map(footer.getColumns()::get).toList();
       RowGroupReader reader =
-          columns.size() > MAX_INTERLEAVED_COLUMN_COUNT
-                  || columns.stream().anyMatch(ParquetColumn::isList)
+          (columns.size() > MAX_INTERLEAVED_COLUMN_COUNT
+                      || columns.stream().anyMatch(ParquetColumn::isList))
+                  && !SelectedChunk.hasVectors(footer.getColumns(), part)
               ? new WindowReader(file, part.schema(), writer)
               : new InterleavedReader(file, part, writer);
       long recordCount =
@@ -212,6 +228,14 @@ public final class ParquetReader {
             .subList(selection.schema().getValueColumnCount(), selection.fieldIndexes().size());
     for (int field : selection.getStoredFields()) {
       ParquetColumn column = footer.getColumns().get(field);
+      if (fields.get(field).structure() == SourceField.Structure.VECTOR_METADATA) {
+        throw InputErrors.createInvalidParameter(
+            "%s: column %s is a part of the encoding of a Spark vector; select the vector with --columns %s"
+                .formatted(
+                    file.getLocation(),
+                    InputErrors.quoteText(column.name()),
+                    InputErrors.quoteText(VectorReader.getStructName(column))));
+      }
       boolean coordinates =
           hasPoints
               && fields.get(field).kind() != SourceField.Kind.TEXT

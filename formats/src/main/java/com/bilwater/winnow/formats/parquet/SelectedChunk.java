@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.parquet;
 import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
 import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.SourceField.Structure;
 import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
@@ -17,6 +18,7 @@ import org.apache.parquet.format.CompressionCodec;
  * @param firstRow the 0-based index in the file of the row group's first row
  * @param valuesPerRow the length of each list, or 1
  * @param batchColumn the column of the batch that receives the first value of each row
+ * @param variableValueCount the values of a list column that {@link VectorReader} reads; else 0
  * @param hasLegacyRules see {@link ColumnSelection#hasLegacyRules}
  */
 record SelectedChunk(
@@ -27,6 +29,7 @@ record SelectedChunk(
     long firstRow,
     int valuesPerRow,
     int batchColumn,
+    long variableValueCount,
     boolean hasLegacyRules) {
   /** Returns the chunks of the stored columns of {@code selection}, in file order. */
   static List<SelectedChunk> selectChunks(
@@ -36,6 +39,7 @@ record SelectedChunk(
       ParquetFooter.RowGroupMetadata group) {
     List<SelectedChunk> chunks = new ArrayList<>();
     List<Integer> fields = selection.fieldIndexes();
+    boolean hasVectors = hasVectors(columns, selection);
     int endColumn;
     for (int batchColumn = 0; batchColumn < fields.size(); batchColumn = endColumn) {
       int field = fields.get(batchColumn);
@@ -43,24 +47,40 @@ record SelectedChunk(
       while (endColumn < fields.size() && fields.get(endColumn) == field) {
         endColumn++;
       }
-      if (selection.isStored(batchColumn)) {
-        ChunkMetadata metadata = group.chunks().get(field);
+      if (!selection.isStored(batchColumn)) {
+        continue;
+      }
+      boolean vector = hasVectors && columns.get(field).structure() == Structure.VECTOR;
+      for (int leaf : vector ? VectorReader.listFields(columns, field) : List.of(field)) {
+        ChunkMetadata metadata = group.chunks().get(leaf);
+        boolean variableLength = hasVectors && columns.get(leaf).isList();
         SelectedChunk chunk =
             new SelectedChunk(
-                columns.get(field),
+                columns.get(leaf),
                 metadata.codec(),
                 getRange(file, metadata),
                 metadata.uncompressedBytes(),
                 group.firstRow(),
-                endColumn - batchColumn,
+                leaf == field ? endColumn - batchColumn : 1,
                 batchColumn,
+                variableLength ? metadata.valueCount() : 0,
                 selection.hasLegacyRules());
-        chunk.checkValueCount(file, group.rowCount(), metadata.valueCount());
+        if (variableLength) {
+          checkFormat(metadata.valueCount() >= group.rowCount(), "a list column lacks rows");
+        } else {
+          chunk.checkValueCount(file, group.rowCount(), metadata.valueCount());
+        }
         chunks.add(chunk);
       }
     }
     chunks.sort(Comparator.comparingLong(chunk -> chunk.range.startByte()));
     return chunks;
+  }
+
+  static boolean hasVectors(List<ParquetColumn> columns, ColumnSelection selection) {
+    return selection.expandsVectors()
+        && selection.getStoredFields().stream()
+            .anyMatch(field -> columns.get(field).structure() == Structure.VECTOR);
   }
 
   private static ByteRange getRange(OpenFile file, ChunkMetadata chunk) {

@@ -78,24 +78,43 @@ final class StatisticsSample implements RoleChecks.ValueSample {
     return !columns.get(field).isFloatingPoint() && columns.get(field).getScale() == 0;
   }
 
+  @Override
+  public boolean hasFractions(int field) {
+    return !hasOnlyIntegers(field);
+  }
+
+  @Override
+  public boolean mayHaveDistinctIntegers(int field) {
+    return hasOnlyIntegers(field)
+        && !columns.get(field).isList()
+        && !hasFewValues(field)
+        && sampler.hasDistinctValues(field);
+  }
+
+  /** Returns a negative number if the bounds are unknown or their difference overflows. */
+  private long computeSpan(int field) {
+    List<Long> range = bounds.get(field);
+    return range.isEmpty() ? -1 : range.getLast() - range.getFirst();
+  }
+
+  private boolean hasFewValues(int field) {
+    long span = computeSpan(field);
+    return rowCount >= RoleChecks.MAX_SAMPLED_ROWS
+        && span >= 0
+        && span < RoleChecks.MIN_NUMBERED_ROWS - 1;
+  }
+
   /** Distinct values whose range has one integer for each row are row numbers in any order. */
   @Override
   public Optional<Integer> findRowNumbers(List<Integer> fields) {
     List<Integer> candidates = new ArrayList<>();
     for (int field : fields) {
-      List<Long> range = bounds.get(field);
-      // It is negative if the bounds are unknown or their difference overflows.
-      long difference = range.isEmpty() ? -1 : range.getLast() - range.getFirst();
       if (rowCount >= RoleChecks.MIN_NUMBERED_ROWS
-          && difference == rowCount - 1
+          && computeSpan(field) == rowCount - 1
           && sampler.hasDistinctValues(field)) {
         return Optional.of(field);
       }
-      boolean hasFewValues =
-          rowCount >= RoleChecks.MAX_SAMPLED_ROWS
-              && difference >= 0
-              && difference < RoleChecks.MIN_NUMBERED_ROWS - 1;
-      if (!hasFewValues && !columns.get(field).isList()) {
+      if (!hasFewValues(field) && !columns.get(field).isList()) {
         candidates.add(field);
       }
     }

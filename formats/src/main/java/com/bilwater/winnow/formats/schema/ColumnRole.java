@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.schema;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -30,10 +31,17 @@ public enum ColumnRole {
   IDENTIFIER(
       "(" + Words.ENTITIES + ")(id|no|nr|num|number)?|label|class|cluster", "id|uuid|idx|key"),
   /** A description of the row, which is no weight. */
-  ANNOTATION("(note|comment|remark|description|label|type|kind|name)s?", ""),
+  ANNOTATION(
+      "(edge|link)?(note|comment|remark|description|label|type|kind|name|relation|relationship|interaction|category|protocol)s?",
+      ""),
   TIMESTAMP("time", "timestamp|ts|date|datetime|epoch");
 
   private static final Pattern DEGREES = Pattern.compile(Words.DEGREES);
+
+  private static final Pattern LATENCY_WORD =
+      Pattern.compile(
+          "(%1$s){0,2}(latency|latencies|(rtt|ping|delay|roundtrip)s?)(time|%1$s|%2$s){0,3}[0-9]*"
+              .formatted(Words.QUALIFIERS, Words.UNITS));
 
   /** By letter from a to z, the words that begin the name of an endpoint. */
   private static final List<List<String>> ENDPOINT_WORDS =
@@ -103,6 +111,13 @@ public enum ColumnRole {
   public static boolean isKnownName(String name) {
     return Stream.of(values()).anyMatch(role -> role.matchesName(name))
         || IDENTIFIER.resemblesName(name);
+  }
+
+  /** Returns whether {@code name} has a word such as latency or rtt. */
+  static boolean isLatency(String name) {
+    List<String> words = splitWords(name);
+    return words.stream().anyMatch(LATENCY_WORD.asMatchPredicate())
+        || Collections.indexOfSubList(words, List.of("round", "trip")) >= 0;
   }
 
   /** Returns whether {@code names} only count, as a,b,c and V1,V2,V3 do. */

@@ -28,7 +28,7 @@ public record ColumnSelection(
   /** The field index of a column whose value is in the path of the file. */
   public static final int NOT_STORED = -1;
 
-  static final int RULE_VERSION = 1;
+  static final int RULE_VERSION = 2;
 
   /**
    * What the selection assumes about the other rows and parts.
@@ -38,7 +38,7 @@ public record ColumnSelection(
    * @param columnsInferred whether the names chose the columns, so that a further name could too
    * @param idTypeInferred whether the first records chose the id type, which later ones must fit
    * @param ruleVersion the version of the rules for names and types; 0 in the layouts of releases
-   *     before 3.0.0
+   *     before 3.0.0, and 1 in those of 3.0.0
    */
   public record Evidence(
       List<String> fieldTypes,
@@ -67,6 +67,26 @@ public record ColumnSelection(
    */
   public boolean hasLegacyRules() {
     return evidence.ruleVersion() == 0;
+  }
+
+  /**
+   * Returns false if a release before 4.0.0 accepted the input, and read a vector as four fields.
+   */
+  public boolean expandsVectors() {
+    return evidence.ruleVersion() >= 2;
+  }
+
+  /**
+   * Returns the selection of only {@code fields}, which are stored coordinates of single values.
+   */
+  public ColumnSelection selectCoordinates(List<Integer> fields) {
+    List<Integer> columns = fields.stream().map(fieldIndexes::indexOf).toList();
+    return new ColumnSelection(
+        new InputSchema(columns.stream().map(schema.columns()::get).toList(), false, false, 0),
+        fields,
+        fieldNames,
+        Map.of(),
+        new Evidence(List.of(), Set.of(), false, false, evidence.ruleVersion()));
   }
 
   public boolean isStored(int column) {

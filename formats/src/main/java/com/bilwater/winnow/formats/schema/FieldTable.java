@@ -132,6 +132,14 @@ final class FieldTable {
         filterNames(
             IntStream.range(0, names.size()).boxed().toList(),
             names.contains(column) ? column::equals : column::equalsIgnoreCase);
+    if (matches.isEmpty()) {
+      matches =
+          filterFields(
+              listStoredFields(),
+              field ->
+                  field.structure() == SourceField.Structure.VECTOR
+                      && field.name().equalsIgnoreCase(column + ".values"));
+    }
     boolean isIndex = INDEX.matcher(column).matches() && Integer.parseInt(column) <= storedCount;
     if (matches.size() == 1 && (numbersAreNames || !isIndex)) {
       return matches.getFirst();

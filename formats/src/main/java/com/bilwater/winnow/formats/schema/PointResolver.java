@@ -24,6 +24,10 @@ final class PointResolver {
   /** What distinguishes the coordinates in names such as x_km, posY and dim12. */
   private static final Pattern AXIS = Pattern.compile("^[xyz]|[xyz]$|[0-9]+$");
 
+  /** Paths such as position.x and point.dim3. */
+  private static final Pattern AXIS_FIELD =
+      Pattern.compile("(?is).*\\.([xyz](_[a-z]+)?|[a-z_]*[0-9]+)");
+
   private final FieldTable table;
   private final InputRequest request;
 
@@ -157,6 +161,7 @@ final class PointResolver {
                       : "is not numeric (%s)".formatted(table.getField(field).example().get())),
           readings.isEmpty() ? List.of("--columns with numeric columns") : readings);
     }
+    checkStructFields(fields);
     checkPartitionCoordinates(fields, excludeFields(candidates, table.listStoredFields()));
     if (geographic && fields.size() == 2 && !table.getName(fields.getFirst()).isEmpty()) {
       throw table.createAmbiguity(
@@ -164,6 +169,26 @@ final class PointResolver {
           List.of(table.formatOption(fields), table.formatOption(fields.reversed())));
     }
     return fields;
+  }
+
+  /**
+   * Refuses the fields of a struct, which may encode one value, unless each is named as an axis.
+   */
+  private void checkStructFields(List<Integer> fields) {
+    List<Integer> nested =
+        table.filterFields(
+            fields,
+            field ->
+                field.structure() == SourceField.Structure.STRUCT_FIELD
+                    && (field.valueCount() > 1 || !AXIS_FIELD.matcher(field.name()).matches()));
+    if (!nested.isEmpty()) {
+      throw table.createAmbiguity(
+          "column %s is a field of a struct, which may encode its coordinates in another way"
+              .formatted(table.describeField(nested.getFirst())),
+          List.of(
+              table.formatOption(fields) + " if every field is a coordinate",
+              "--columns with the fields that are"));
+    }
   }
 
   /** Refuses partition keys that continue the names of the coordinates, as y does for x. */

@@ -13,7 +13,7 @@ import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Refuses timestamps as a weight by position, and row numbers as a coordinate. */
+/** Refuses timestamps as a weight by position, and row numbers and keys as a coordinate. */
 public final class RoleChecks {
   /** Fewer values may number the rows by chance. */
   public static final int MIN_NUMBERED_ROWS = 10;
@@ -39,6 +39,11 @@ public final class RoleChecks {
     List<String> listValues(int field);
 
     boolean hasOnlyIntegers(int field);
+
+    boolean hasFractions(int field);
+
+    /** Returns whether {@code field} has integers, and the sample shows no duplicate among them. */
+    boolean mayHaveDistinctIntegers(int field);
 
     /** Returns the first of the integer {@code fields} that may number at least ten rows. */
     Optional<Integer> findRowNumbers(List<Integer> fields);
@@ -129,6 +134,43 @@ public final class RoleChecks {
     runs.values().removeIf(run -> run.isEmpty() || !isAscending(run));
     return new AscendingFields(
         runs, name -> refusal.accept(Objects.requireNonNull(fieldsByName.get(name))));
+  }
+
+  /** Returns the integer coordinates beside fractions that further rows may show to be keys. */
+  public static List<Integer> listKeyCandidates(
+      InputRequest request, ColumnSelection selection, ValueSample sample) {
+    if (request.isGraph() || !hasInferredRoles(request, selection)) {
+      return List.of();
+    }
+    List<Integer> fields = listCoordinateFields(selection);
+    return fields.stream().noneMatch(sample::hasFractions)
+        ? List.of()
+        : fields.stream()
+            .filter(field -> !COORDINATE_NAME.matcher(selection.fieldNames().get(field)).matches())
+            .filter(sample::mayHaveDistinctIntegers)
+            .toList();
+  }
+
+  private static List<Integer> listCoordinateFields(ColumnSelection selection) {
+    return selection.fieldIndexes().stream()
+        .limit(selection.schema().getCoordinateCount())
+        .distinct()
+        .toList();
+  }
+
+  /** Refuses the coordinate {@code field}, whose first {@code rowCount} integers are distinct. */
+  public static void refuseKey(
+      String location, InputRequest request, ColumnSelection selection, int field, int rowCount) {
+    List<SourceField> fields =
+        selection.fieldNames().stream()
+            .map(name -> new SourceField(name, SourceField.Kind.NUMBER, false, () -> ""))
+            .toList();
+    throwAmbiguity(
+        new FieldTable(location, request, fields, ""),
+        listCoordinateFields(selection),
+        field,
+        "a coordinate or, as its first %d values are distinct integers, an identifier or a time"
+            .formatted(rowCount));
   }
 
   /** Refuses {@code fields}, with the options that keep and omit {@code field}. */

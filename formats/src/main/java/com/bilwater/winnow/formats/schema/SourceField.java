@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
  * @param uuid whether the values are UUIDs, which are read as their text instead of their bytes
  * @param index whether the file marks the column as a row index instead of data
  * @param valueCount the length of a list of numbers; 1 for any other column
+ * @param structure how the column relates to a nested one
  * @param example describes the value of the first record, or the stored type, for error messages
  */
 public record SourceField(
@@ -21,12 +22,24 @@ public record SourceField(
     boolean uuid,
     boolean index,
     int valueCount,
+    Structure structure,
     Supplier<String> example) {
   static final String STRING_TYPE = "strings";
   static final String UUID_TYPE = "UUIDs";
 
   private static final Pattern DIGITS = Pattern.compile("[+-]?[0-9]+");
   private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_[0-9]+__");
+
+  /** The role of a column in a Parquet struct. */
+  public enum Structure {
+    NONE,
+    /** A field of a struct with an unknown meaning. */
+    STRUCT_FIELD,
+    /** The values of a Spark ML vector, which stand for the whole vector. */
+    VECTOR,
+    /** The type, size or indices of such a vector. */
+    VECTOR_METADATA
+  }
 
   /** What the first records, or the stored type, show about a column. */
   public enum Kind {
@@ -59,7 +72,7 @@ public record SourceField(
 
   /** Creates a column of single values without a unit. */
   public SourceField(String name, Kind kind, boolean index, Supplier<String> example) {
-    this(name, kind, "", false, index, 1, example);
+    this(name, kind, "", false, index, 1, Structure.NONE, example);
   }
 
   /** Returns whether {@code value} is text that does not stand for a number or a missing one. */
@@ -80,11 +93,14 @@ public record SourceField(
   }
 
   boolean isData() {
-    return !index && !isUnnamedIndex();
+    return !index && !isUnnamedIndex() && structure != Structure.VECTOR_METADATA;
   }
 
   /** Describes the type. The parts of an input must agree in this description. */
   String describeType() {
+    if (structure == Structure.VECTOR) {
+      return "Spark vectors";
+    }
     String textType = uuid ? UUID_TYPE : STRING_TYPE;
     return (valueCount == 1 ? "" : "lists of " + valueCount + " ")
         + (kind == Kind.TEXT ? textType : "numbers")

@@ -15,6 +15,7 @@ import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
 import com.bilwater.winnow.formats.text.TextSample.Row;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
  */
 final class HeaderDetector {
   private static final Pattern VERTEX_NAME = Pattern.compile("(?i).|.*[12ab]");
+  private static final Pattern NUMBERED_ID = Pattern.compile("\\p{L}[\\p{L}_ -]*+[0-9]++");
+  private static final Pattern LETTERED_ID = Pattern.compile("(.*[_ -])?\\p{L}|.*\\p{Ll}\\p{Lu}");
   private static final Pattern SYMBOL = Pattern.compile("[^\\p{L}\\p{N}#]+");
   private static final Pattern COMMENT_MARKER = Pattern.compile("^\\s*[#%]+");
 
@@ -445,7 +448,15 @@ final class HeaderDetector {
         hasContrast = true;
       }
     }
-    if (request.isGraph() && !candidate.getField(0).isEmpty() && hasRepeatedValue(index)) {
+    boolean hasEndpointNames =
+        request.isGraph() && !hasContrast && request.isRecognizedHeader(candidate.fields());
+    if (hasEndpointNames && areUnlikeIds(candidate, records)) {
+      return true;
+    }
+    if (request.isGraph()
+        && !hasEndpointNames
+        && !candidate.getField(0).isEmpty()
+        && hasRepeatedValue(index)) {
       return false;
     }
     List<String> partitionKeys = PartitionValues.listKeys(text.file().getLocation());
@@ -477,6 +488,21 @@ final class HeaderDetector {
         candidate,
         "a header or an edge between string ids; pass --header=true or --header=false, or name the"
             + " columns source and target");
+  }
+
+  /**
+   * Returns whether names such as site_a,site_b are above ids that have neither their stem, as
+   * site_c has, nor the form of their ending, as rack_b has.
+   */
+  private static boolean areUnlikeIds(Row names, List<Row> records) {
+    String name = names.getField(0);
+    String stem = name.substring(0, Math.max(0, name.length() - 1)).toLowerCase(Locale.ROOT);
+    Pattern ending = name.endsWith("1") || name.endsWith("2") ? NUMBERED_ID : LETTERED_ID;
+    return !records.isEmpty()
+        && records.stream()
+            .flatMap(row -> row.fields().stream())
+            .noneMatch(
+                id -> id.toLowerCase(Locale.ROOT).startsWith(stem) || ending.matcher(id).matches());
   }
 
   static boolean isNumberColumn(List<Row> records, int field) {

@@ -7,6 +7,7 @@ import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.PartitionValues;
+import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.MetadataPermit;
@@ -37,7 +38,8 @@ public final class TextInspector {
       TextLayout layout,
       boolean hasRecords,
       int sampledRowCount,
-      AscendingFields ascendingFields) {}
+      AscendingFields ascendingFields,
+      List<Integer> keyCandidates) {}
 
   public TextInspector(TextFile text, InputRequest request) {
     this.request = request.withTextRowIds();
@@ -178,7 +180,8 @@ public final class TextInspector {
         createLayout(dialect, HeaderStyle.NONE, countLineCount, List.of()),
         !records.isEmpty(),
         records.size(),
-        AscendingFields.NONE);
+        AscendingFields.NONE,
+        List.of());
   }
 
   private TextLayout createLayout(
@@ -276,7 +279,8 @@ public final class TextInspector {
             ? !records.isEmpty()
             : valueChecks.countRowsWithIds(idFields) > 0,
         records.size(),
-        sample.complete() ? ascendingFields : AscendingFields.NONE);
+        sample.complete() ? ascendingFields : AscendingFields.NONE,
+        RoleChecks.listKeyCandidates(request, selection, valueChecks));
   }
 
   private static List<Integer> listStoredFields(

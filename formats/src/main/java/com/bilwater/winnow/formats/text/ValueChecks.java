@@ -10,9 +10,13 @@ import com.bilwater.winnow.formats.text.TextSample.Row;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** What the sampled records show about the roles of the columns and the type of the ids. */
 final class ValueChecks implements RoleChecks.ValueSample {
+  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
+
   private final String location;
   private final InputRequest request;
   private final ColumnSelection selection;
@@ -28,6 +32,17 @@ final class ValueChecks implements RoleChecks.ValueSample {
   @Override
   public boolean hasOnlyIntegers(int field) {
     return listValues(field).stream().allMatch(RoleChecks::isUnsignedInteger);
+  }
+
+  @Override
+  public boolean hasFractions(int field) {
+    return !listValues(field).stream().allMatch(INTEGER.asMatchPredicate());
+  }
+
+  @Override
+  public boolean mayHaveDistinctIntegers(int field) {
+    List<String> values = listValues(field);
+    return !hasFractions(field) && Set.copyOf(values).size() == values.size();
   }
 
   @Override

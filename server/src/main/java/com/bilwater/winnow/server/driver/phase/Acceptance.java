@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.formats.schema.LatencyCheck;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -67,6 +68,7 @@ final class Acceptance implements CommitQueue.Commit {
     statistics = combineStatistics(collector, sideCollector, loader.getSources().countBytes());
     JobSpec spec = job.context.assignment.spec();
     spec.checkRowCounts(statistics, fileCount);
+    LatencyCheck.checkWeights(spec, statistics, columns);
     job.context.logEvent("loaded " + statistics.recordCount() + " records");
     // Worker parts are loaded where they are. Fewer tasks would read them remotely in each round.
     int writerCount =
