@@ -15,7 +15,6 @@ from pathlib import Path
 from unittest import mock
 
 from winnow import Client, Job, WinnowError
-from winnow.listing import find_unfinished_export
 from winnow.upload import Upload
 
 RESULT = b"source,target\n1,2\n"
@@ -213,16 +212,6 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(WinnowError, "INPUT_UNREADABLE"):
             Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", export)
 
-    def test_offers_the_current_time_for_an_export_behind_a_dangling_link(self) -> None:
-        link = self.directory / "link"
-        link.symlink_to("unmounted")
-        start_millis = time.time_ns() // 1_000_000
-        for location in (link, link / "export"):
-            export = find_unfinished_export(str(location))
-            assert export is not None
-            self.assertFalse(export["input_absent"])
-            self.assertGreaterEqual(export["modification_millis"], start_millis)
-
     def test_refuses_a_complete_export_without_parts(self) -> None:
         export = self.directory / "export"
         export.mkdir()
@@ -287,7 +276,7 @@ class ClientTest(unittest.TestCase):
         job = Client(self.serve_requests(Handler), self.directory).submit_job("msf", export, wait_for_input="1m")
         first, second = (json.loads(body) for body in request_bodies if body)
         self.assertEqual((job.state, first["manifest_entry"]["wait_for_input"]), ("ACCEPTED", "1m"))
-        self.assertEqual(dict(first, upload=first["upload"]["files"]), dict(second, upload=[]))
+        self.assertEqual(first, dict(second, upload=None))
         self.assertEqual([file["location"] for file in second["upload"]["files"]], [str(export / "part.csv")])
 
     def test_refuses_table_with_transaction_log(self) -> None:

@@ -89,31 +89,12 @@ class ListingTest(unittest.TestCase):
         directory = self.create_directory("part-0", "_SUCCESS")
         (directory / "day=2/_temporary").mkdir(parents=True)
         upload = LocalInput(str(directory), None, True).find_upload()
-        self.assertEqual(upload and upload.offer["files"], [])
+        self.assertIsNone(upload)
 
-    def test_offers_the_time_of_an_unfinished_export(self) -> None:
+    def test_leaves_an_awaited_input_without_a_marker_to_the_workers(self) -> None:
         directory = self.create_directory("part-0")
-        os.utime(directory / "part-0", (5, 5))
-        upload = LocalInput(str(directory), None, True).find_upload()
-        metadata = directory.stat()
-        export = {"modification_millis": metadata.st_mtime_ns // 1_000_000, "directory_inode": metadata.st_ino % 2**53}
-        export["input_absent"] = False
-        self.assertEqual(upload and (upload.offer["files"], upload.offer["unfinished_export"]), ([], export))
-
-        os.utime(directory, (1, 1))
-        upload = LocalInput(str(directory), None, True).find_upload()
-        self.assertEqual(upload and upload.offer["unfinished_export"], dict(export, modification_millis=5000))
-
-    def test_offers_the_parent_of_an_absent_input_until_it_exists(self) -> None:
-        path = self.create_directory("other") / "edges"
-        local_input = LocalInput(str(path), None, True)
-        for directory in (path.parent, path):
-            directory.mkdir(exist_ok=True)
-            upload = local_input.find_upload()
-            export = upload.offer["unfinished_export"] if upload else {}
-            assert isinstance(export, dict)
-            self.assertEqual(export.get("directory_inode"), directory.stat().st_ino % 2**53)
-            self.assertEqual(export["input_absent"], directory != path)
+        for location in (directory, directory / "edges.csv"):
+            self.assertIsNone(LocalInput(str(location), None, True).find_upload())
 
     def test_announces_a_side_input_that_does_not_exist_yet(self) -> None:
         upload = LocalInput("worker:///points", str(self.create_directory("part-0") / "centers.csv"), True).find_upload()

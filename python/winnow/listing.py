@@ -2,13 +2,11 @@
 
 from __future__ import annotations
 
-import contextlib
 import errno
 import heapq
 import os
 import re
 import stat
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -34,7 +32,7 @@ EXTENSION = re.compile(r".*(\.[a-z]+~?)[0-9._-]*")
 
 def has_marker(location: str) -> bool:
     """Returns whether the input has a _SUCCESS that is not an earlier export's."""
-    marker = _resolve_marker(Path(location))
+    marker = resolve_marker(Path(location))
     if _find_metadata(marker) is None:
         return False
     try:
@@ -47,34 +45,10 @@ def has_marker(location: str) -> bool:
         return False
 
 
-def has_marker_file(location: str) -> bool:
-    """Returns whether the input has a _SUCCESS of any age."""
-    return _find_metadata(_resolve_marker(Path(location))) is not None
-
-
-def find_unfinished_export(location: str) -> dict[str, int] | None:
-    """Describes the directory of an export without a marker, or returns None if there is none."""
-    try:
-        path = _resolve_marker(Path(location)).parent
-        # An absent input may be a single file, whose marker is in the parent.
-        input_absent = _find_metadata(path) is None
-        # This fails for a dangling link.
-        next(entry for entry in (path, *path.parents) if _find_metadata(entry, follow_symlinks=False)).stat()
-        directory = _find_metadata(path.parent if input_absent else path)
-    except OSError:
-        # The export may be running behind a missed mount or an I/O error.
-        return {"modification_millis": time.time_ns() // 1_000_000, "directory_inode": 0, "input_absent": False}
-    if directory is None:
-        return None
-    # Removing the previous marker modifies the directory.
-    times = [directory.st_mtime_ns]
-    with contextlib.suppress(OSError, WinnowError):
-        times += [part.stat().st_mtime_ns for part in list_parts(location)]
-    return {
-        "modification_millis": max(times) // 1_000_000,
-        "directory_inode": directory.st_ino % (1 << 53),
-        "input_absent": input_absent,
-    }
+def find_marker(location: str) -> Path | None:
+    """Returns the input's _SUCCESS, whatever its age."""
+    marker = resolve_marker(Path(location))
+    return marker if _find_metadata(marker) else None
 
 
 def _is_current(marker: Path, parts: list[Path]) -> bool:
@@ -111,7 +85,7 @@ def _is_directory(path: Path) -> bool:
     return metadata is not None and stat.S_ISDIR(metadata.st_mode)
 
 
-def _resolve_marker(path: Path) -> Path:
+def resolve_marker(path: Path) -> Path:
     """_SUCCESS is in the directory of a file, in a directory, or where a glob starts."""
     if _find_metadata(path) and not _is_directory(path):
         return path.with_name(MARKER_NAME)

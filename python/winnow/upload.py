@@ -11,8 +11,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .listing import find_unfinished_export, has_marker, has_marker_file, list_parts
+from .listing import find_marker, has_marker, list_parts
 from .model import WinnowError
+from .seal import IncompleteExportError, check_seal
 from .transport import SEND_BLOCK_BYTES, LocalInputError, RequestBody, TransientError, Transport
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
@@ -23,11 +24,11 @@ MAX_CONCURRENT_CHUNKS = 4
 class Upload:
     """The files that a client offers, with the sizes and versions that they must keep."""
 
-    def __init__(self, paths: list[Path], side_paths: list[Path], unfinished_export: dict[str, int] | None = None) -> None:
+    def __init__(self, paths: list[Path], side_paths: list[Path], marker: dict[str, object] | None = None) -> None:
         self._files = {str(path): _describe_file(path) for path in paths + side_paths}
         # A copy or a rewrite can keep the size and the modification time, but not the change time.
         self._change_times = {str(path): path.stat().st_ctime_ns for path in paths + side_paths}
-        self._paths, self._side_paths = paths, side_paths
+        self._paths, self._side_paths, self._marker = paths, side_paths, marker
         self.offer: dict[str, object] = {
             # Only the workers can read more files, and the sum shows whether they see these.
             "files": [self._files[str(path)] for path in paths] if len(paths + side_paths) <= MAX_OFFERED_FILES else [],
@@ -35,13 +36,13 @@ class Upload:
             "forced": False,
             "change_time_sum": self._sum_change_times(paths),
             "side_change_time_sum": self._sum_change_times(side_paths),
-            "unfinished_export": unfinished_export,
+            "marker": marker,
         }
 
     def renew_offer(self) -> Upload | None:
         """Returns an upload that starts again if only change times differ, and otherwise None."""
         try:
-            current = Upload(self._paths, self._side_paths)
+            current = Upload(self._paths, self._side_paths, self._marker)
         except OSError:
             return None
         return current if current._files == self._files and current._change_times != self._change_times else None
@@ -101,44 +102,73 @@ class LocalInput:
 
     location: str
     side_location: str | None
-    marker_required: bool
-    _export: dict[str, int] | None = None
+    waiting: bool
+    input_version: str | None = None
 
     def find_upload(self) -> Upload | None:
-        """Returns None if there is nothing to offer. Until a required _SUCCESS exists, only side files are offered."""
+        """Returns None if there is nothing to offer. Until an awaited export is complete, only side files are offered."""
         try:
-            paths = _list_visible_parts(self.location) if self._is_ready() else []
-            if paths and not self._is_ready():
-                paths = []
-            if not paths and not self.marker_required and _is_visible(self.location) and has_marker_file(self.location):
-                raise WinnowError("INPUT_NOT_FOUND", f"Input {self.location} has _SUCCESS but no files")
+            paths, marker = self._list_export()
             try:
                 side_paths = _list_visible_parts(self.side_location or "")
             except WinnowError as error:
-                if paths or not self.marker_required or error.code != "INPUT_INCOMPLETE":
+                if paths or not self.waiting or error.code != "INPUT_INCOMPLETE":
                     raise
                 side_paths = []
-            if self.marker_required and not paths and _is_visible(self.location):
-                # An older marker on the workers is another export's.
-                self._record_export()
-                if self._export:
-                    return Upload([], side_paths, self._export)
             # An empty offer gives this client time for side files that appear with the marker.
-            awaits_side_files = self.marker_required and (self.side_location or "").startswith("/")
-            return Upload(paths, side_paths) if paths or side_paths or awaits_side_files else None
+            awaits_side_files = self.waiting and (self.side_location or "").startswith("/")
+            return Upload(paths, side_paths, marker) if paths or side_paths or awaits_side_files else None
         except OSError as error:
             # Without an offer, the workers would read whatever they have at that path.
             raise WinnowError("INPUT_UNREADABLE", f"Cannot list input {self.location}: {error}") from error
 
-    def _record_export(self) -> None:
-        """Keeps the first description, except that the input's own replaces that of its parent."""
-        if not self._export or self._export["input_absent"]:
-            current = find_unfinished_export(self.location)
-            if not self._export or (current and not current["input_absent"]):
-                self._export = current
+    def _list_export(self) -> tuple[list[Path], dict[str, object] | None]:
+        """Returns no parts for an export that is still awaited, or that only the workers can see."""
+        if not _is_visible(self.location):
+            return [], None
+        marker = _describe_marker(self.location)
+        if self.waiting and (marker is None or (self.input_version is None and not has_marker(self.location))):
+            return [], None
+        try:
+            paths = self._list_declared_parts(marker)
+        except IncompleteExportError:
+            if self.waiting:
+                return [], None
+            raise
+        # An export that starts again replaces its marker.
+        current_marker = _describe_marker(self.location) or {}
+        if self.waiting and marker and (not paths or current_marker.get("version") != marker["version"]):
+            return [], None
+        if marker and not paths:
+            raise WinnowError("INPUT_NOT_FOUND", f"Input {self.location} has _SUCCESS but no files")
+        return paths, marker
 
-    def _is_ready(self) -> bool:
-        return not self.marker_required or (_is_visible(self.location) and has_marker(self.location))
+    def _list_declared_parts(self, marker: dict[str, object] | None) -> list[Path]:
+        """Adds a required seal to marker."""
+        if self.input_version is None:
+            return _list_visible_parts(self.location)
+        if marker is None:
+            if _list_visible_parts(self.location):
+                raise IncompleteExportError(f"the _SUCCESS of {self.location}")
+            return []
+        check_seal(self.location, self.input_version)
+        try:
+            paths = _list_visible_parts(self.location)
+        except WinnowError as error:
+            if error.code in ("INPUT_INCOMPLETE", "INPUT_CHANGED"):
+                raise IncompleteExportError(f"the end of the export ({error})") from error
+            raise
+        marker["seal"] = check_seal(self.location, self.input_version, paths)
+        return paths
+
+
+def _describe_marker(location: str) -> dict[str, object] | None:
+    path = find_marker(location)
+    try:
+        file = _describe_file(path) if path else None
+    except FileNotFoundError:
+        return None
+    return {"version": f"{file['size_bytes']}:{file['version']}"} if file else None
 
 
 def _is_visible(location: str) -> bool:

@@ -11,6 +11,7 @@ import com.bilwater.winnow.cli.job.JobCommands;
 import com.bilwater.winnow.cli.job.ListCommand;
 import com.bilwater.winnow.cli.job.PlanCommand;
 import com.bilwater.winnow.cli.job.RunCommand;
+import com.bilwater.winnow.cli.job.SealCommand;
 import com.bilwater.winnow.cli.job.SubmitCommand;
 import com.bilwater.winnow.cli.job.VerifyBatchCommand;
 import com.bilwater.winnow.cli.job.VerifyCommand;
@@ -49,6 +50,7 @@ public final class Main {
           ListCommand.class,
           PlanCommand.class,
           InspectCommand.class,
+          SealCommand.class,
           VerifyCommand.class,
           VerifyBatchCommand.class,
           GenerateCommand.class,

@@ -4,18 +4,20 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ChangeTimes;
-import com.bilwater.winnow.core.job.FileLookup;
+import com.bilwater.winnow.core.job.ExportLister;
+import com.bilwater.winnow.core.job.ExportStore;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.job.MarkerFile;
+import com.bilwater.winnow.core.job.MarkerRequirement;
 import com.bilwater.winnow.core.job.SuccessMarker;
-import com.bilwater.winnow.core.job.UnfinishedExport;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +25,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the local files that a job's client offers to upload. */
 final class OfferLister {
-  /** How long the workers have to find a marker beside files that the client cannot list. */
-  private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(15);
+  /** The local file system, with the user's own permissions. */
+  private static final class ClientStore implements ExportStore {
+    @Override
+    public List<InputFile> listFiles(String location, long maxListingBytes) {
+      return LocalInputFiles.listFiles(location);
+    }
+
+    @Override
+    public MarkerFile requireMarker(String location, boolean partsCompared) {
+      return LocalInputFiles.requireMarker(location, partsCompared, _ -> {});
+    }
+
+    @Override
+    public InputStream openMarker(InputFile file) throws IOException {
+      return Files.newInputStream(Path.of(file.location()));
+    }
+  }
+
+  private static final ExportLister.Export NO_EXPORT = new ExportLister.Export(List.of(), null);
 
   private final JobSpec spec;
   private final boolean forced;
   private final Map<String, InputFile> offeredFiles = new HashMap<>();
-  private @Nullable Long firstFailureNanos;
-  private @Nullable UnfinishedExport unfinishedExport;
 
   OfferLister(JobSpec spec, boolean forced) {
     this.spec = spec;
@@ -45,20 +62,13 @@ final class OfferLister {
     boolean waiting = spec.waitForInputSeconds() != null;
     offeredFiles.clear();
     try {
-      List<InputFile> files = waiting ? listMarkedFiles() : listFiles(spec.input());
+      ExportLister.Export export = listExport();
+      List<InputFile> files = export.files();
       List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
-      if (waiting && files.isEmpty()) {
-        recordExport();
-      } else if (files.isEmpty()
-          && hasMarker(0)
-          && !isDenied(Path.of(spec.input()).toAbsolutePath())) {
-        files = LocalInputFiles.listFiles(spec.input());
-      }
       // Only the workers can read more files, and changeTimeSum shows whether they see these.
       boolean offered = forced || files.size() + sideFiles.size() <= UploadOffer.MAX_FILE_COUNT;
       return files.isEmpty()
               && sideFiles.isEmpty()
-              && unfinishedExport == null
               && !(forced && isLocal(spec.input()))
               && !(waiting && spec.sideInput() != null && isLocal(spec.sideInput()))
           ? null
@@ -69,7 +79,7 @@ final class OfferLister {
               null,
               recordChangeTimes(files),
               recordChangeTimes(sideFiles),
-              files.isEmpty() ? unfinishedExport : null);
+              export.marker());
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());
@@ -98,82 +108,28 @@ final class OfferLister {
     return ChangeTimes.computeSum(timedFiles);
   }
 
-  /** Keeps the first description, except that the input's own replaces that of its parent. */
-  private void recordExport() {
-    if (unfinishedExport == null || unfinishedExport.inputAbsent()) {
-      UnfinishedExport current = findExport();
-      if (unfinishedExport == null || (current != null && !current.inputAbsent())) {
-        unfinishedExport = current;
-      }
+  /** Returns no files for an export that is still awaited, or that only the workers can see. */
+  private ExportLister.Export listExport() {
+    if (!isLocal(spec.input())) {
+      return NO_EXPORT;
     }
-  }
-
-  /** Returns null if this client lacks the export's directory, or may not list it. */
-  private @Nullable UnfinishedExport findExport() {
-    if (!isLocal(spec.input()) || isDenied(Path.of(spec.input()).toAbsolutePath())) {
-      return null;
-    }
+    MarkerRequirement requirement = MarkerRequirement.fromSpec(spec);
     try {
-      Path directory = SuccessMarker.resolvePath(Path.of(spec.input())).resolveSibling("");
-      boolean inputAbsent = !FileLookup.isPresent(directory);
-      if (inputAbsent) {
-        LocalInputFiles.requireNoDanglingLink(directory);
-        directory = directory.resolveSibling("");
-        if (!FileLookup.isPresent(directory)) {
-          return null;
-        }
-      }
-      // Removing the previous marker modifies the directory.
-      return new UnfinishedExport(
-          Math.max(Files.getLastModifiedTime(directory).toMillis(), findNewestPartMillis()),
-          UnfinishedExport.readInode(directory),
-          inputAbsent);
-    } catch (IOException | WinnowException _) {
-      // The export may be running behind a missed mount or an I/O error.
-      return new UnfinishedExport(System.currentTimeMillis(), 0, false);
-    }
-  }
-
-  private long findNewestPartMillis() {
-    try {
-      return listFiles(spec.input()).stream()
-          .mapToLong(LocalInputFiles::getModificationMillis)
-          .max()
-          .orElse(0);
-    } catch (WinnowException _) {
-      return 0;
-    }
-  }
-
-  private List<InputFile> listMarkedFiles() {
-    if (!hasMarker(0) || (SuccessMarker.requiresParts(spec.input()) && !hasParts())) {
-      return List.of();
-    }
-    List<InputFile> files;
-    try {
-      files = listFiles(spec.input());
+      return ExportLister.listExport(new ClientStore(), spec.input(), Long.MAX_VALUE, requirement);
     } catch (WinnowException failure) {
-      if (hasMarker(Long.MAX_VALUE)) {
-        throw failure;
+      boolean notReady = failure.getCode() == ErrorCode.INPUT_NOT_READY;
+      // A lookup of the marker may fail until the export's file system is mounted.
+      if (requirement.waiting() && (notReady || !hasMarker())) {
+        return NO_EXPORT;
       }
-      return List.of();
-    }
-    if (files.isEmpty()) {
-      if (firstFailureNanos == null) {
-        firstFailureNanos = System.nanoTime();
-      } else if (System.nanoTime() - firstFailureNanos > WORKER_TIMEOUT.toNanos()) {
-        files = LocalInputFiles.listFiles(spec.input());
+      if (!forced
+          && (isDenied(Path.of(spec.input()).toAbsolutePath())
+              || (!hasMarker() && listFiles(spec.input()).isEmpty()))) {
+        return NO_EXPORT;
       }
-    }
-    return hasMarker(Long.MAX_VALUE) ? files : List.of();
-  }
-
-  /** Any other failure is left to the full listing. */
-  private boolean hasParts() {
-    try {
-      return !LocalInputFiles.listFiles(spec.input(), 0, _ -> {}).isEmpty();
-    } catch (WinnowException failure) {
-      return failure.getCode() != ErrorCode.INPUT_NOT_FOUND;
+      throw notReady
+          ? new WinnowException(SuccessMarker.createRefusal(spec, failure.getReason().message()))
+          : failure;
     }
   }
 
@@ -219,16 +175,12 @@ final class OfferLister {
     return !location.contains("://");
   }
 
-  /** A failure to compare the marker with the parts is left to the listing. */
-  private boolean hasMarker(long maxEntryCount) {
-    if (!isLocal(spec.input())) {
-      return false;
-    }
+  private boolean hasMarker() {
     try {
-      LocalInputFiles.requireMarker(spec.input(), maxEntryCount, _ -> {});
+      var _ = LocalInputFiles.requireMarker(spec.input(), false, _ -> {});
       return true;
-    } catch (WinnowException failure) {
-      return maxEntryCount > 0 && failure.getCode() != ErrorCode.INPUT_NOT_READY;
+    } catch (WinnowException _) {
+      return false;
     }
   }
 }

@@ -1,13 +1,11 @@
 package com.bilwater.winnow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
-import com.bilwater.winnow.core.job.UnfinishedExport;
+import com.bilwater.winnow.core.job.SealHeader;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,8 +15,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OfferListerTest {
   @TempDir Path directory;
@@ -72,78 +69,34 @@ class OfferListerTest {
     assertThat(findOffer(job, false).files()).hasSize(1);
 
     Files.setLastModifiedTime(marker, FileTime.fromMillis(0));
-    Files.setLastModifiedTime(directory, FileTime.fromMillis(0));
-    UploadOffer offer = findOffer(job, false);
-    assertThat(offer.files()).isEmpty();
-    assertThat(offer.unfinishedExport().modificationMillis())
-        .isEqualTo(directory.resolve("a.csv").toFile().lastModified());
-  }
-
-  @Test
-  void offersTheTimeOfAnExportDirectoryWithoutParts() throws IOException {
-    JobSpecBuilder job =
-        JobSpec.builder("msf", directory.toString()).waitForInput(Duration.ofHours(1));
-
-    assertThat(findOffer(job, false).unfinishedExport())
-        .isEqualTo(
-            new UnfinishedExport(
-                directory.toFile().lastModified(), UnfinishedExport.readInode(directory), false));
-  }
-
-  @Test
-  void offersTheParentOfAnAbsentInputUntilItExists() throws IOException {
-    Path input = directory.resolve("edges");
-    var lister =
-        new OfferLister(
-            JobSpec.builder("msf", input.toString()).waitForInput(Duration.ofHours(1)).build(),
-            false);
-
-    assertThat(lister.findOffer())
-        .isNotNull()
-        .extracting(UploadOffer::unfinishedExport)
-        .isEqualTo(
-            new UnfinishedExport(
-                directory.toFile().lastModified(), UnfinishedExport.readInode(directory), true));
-    Files.createDirectory(input);
-    assertThat(lister.findOffer().unfinishedExport())
-        .isEqualTo(
-            new UnfinishedExport(
-                input.toFile().lastModified(), UnfinishedExport.readInode(input), false));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The client's directory equals that of an export that has no part yet",
-      withExceptions = WinnowException.class)
-  void unrelatedClientDirectoryDoesNotRejectTheWorkersMarker(@TempDir Path workerDirectory)
-      throws IOException {
-    Files.setLastModifiedTime(
-        Files.createFile(workerDirectory.resolve("_SUCCESS")),
-        FileTime.fromMillis(System.currentTimeMillis() - 300_000));
-    Files.writeString(directory.resolve("night.json"), "{}");
-    JobSpecBuilder job =
-        JobSpec.builder("msf", directory + "/*.csv").waitForInput(Duration.ofHours(1));
-
-    findOffer(job, false).unfinishedExport().requireLaterMarker(workerDirectory);
+    assertThat(findOffer(job, false)).isNull();
   }
 
   @ParameterizedTest
-  @CsvSource({"unmounted, link/export", "unmounted, link", "link, link/export"})
-  void rejectsAnOldMarkerOfTheWorkersIfItCannotLookUpTheInput(
-      String linkTarget, String input, @TempDir Path workerDirectory) throws IOException {
-    Files.createSymbolicLink(directory.resolve("link"), Path.of(linkTarget));
-    UploadOffer offer =
-        findOffer(
-            JobSpec.builder("msf", directory.resolve(input).toString())
-                .waitForInput(Duration.ofHours(1)),
-            false);
-    Path marker = Files.createFile(workerDirectory.resolve("_SUCCESS"));
+  @ValueSource(strings = {"*.csv", "edges.csv", "unmounted/export", "loop/export"})
+  void leavesAnAwaitedInputThatItLacksToTheWorkers(String input) throws IOException {
+    Files.writeString(directory.resolve("night.json"), "{}");
+    Files.createSymbolicLink(directory.resolve("unmounted"), Path.of("absent"));
+    Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory + "/" + input).waitForInput(Duration.ofHours(1));
+    assertThat(findOffer(job, false)).isNull();
+  }
 
-    assertThat(offer).isNotNull();
-    offer.unfinishedExport().requireLaterMarker(workerDirectory);
-    Files.setLastModifiedTime(marker, FileTime.fromMillis(System.currentTimeMillis() - 86_400_000));
-    assertThatThrownBy(() -> offer.unfinishedExport().requireLaterMarker(workerDirectory))
-        .hasMessageContaining("the client's files");
+  @Test
+  void offersOnlyTheFilesThatEqualTheirSeal() throws IOException {
+    Path part = Files.writeString(directory.resolve("a.csv"), "1,2\n");
+    JobSpecBuilder job = JobSpec.builder("msf", directory.toString()).inputVersion("9");
+    assertThat(findOffer(job, false).failure().message()).contains("_SUCCESS");
+
+    Files.writeString(
+        directory.resolve("_SUCCESS"), "winnow-seal-1 parts=1 bytes=4 input-version=9\n4 a.csv\n");
+    assertThat(findOffer(job, false).files()).hasSize(1);
+    assertThat(findOffer(job, false).marker().seal()).isEqualTo(new SealHeader("9", 0, 0, 1, 4));
+
+    Files.delete(part);
+    assertThat(findOffer(job, false).failure().code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
+    assertThat(findOffer(job.waitForInput(Duration.ofHours(1)), true).failure()).isNull();
   }
 
   @Test

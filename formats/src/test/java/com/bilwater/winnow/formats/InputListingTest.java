@@ -195,7 +195,7 @@ class InputListingTest {
   void waitsForAStagedOverwrite() throws IOException {
     for (String base : createFiles("d/x=1/a d/.spark-staging-1/x=2/a d/_SUCCESS")) {
       MemoryInput.assertRefused(
-          () -> store.listFiles(base + "d", Long.MAX_VALUE, true),
+          () -> MemoryInput.listAwaitedFiles(store, base + "d"),
           ErrorCode.INPUT_NOT_READY,
           ".spark-staging-1");
     }

@@ -92,15 +92,15 @@ class LocalInputTest {
     Files.deleteIfExists(marker);
     for (String scheme : List.of("", "worker://")) {
       MemoryInput.assertRefused(
-          () -> store.requireMarker(scheme + root + suffix, 10),
+          () -> store.requireMarker(scheme + root + suffix, true),
           ErrorCode.INPUT_NOT_READY,
           marker.toString());
     }
     Files.createDirectories(marker.getParent());
     Files.createFile(marker);
-    store.requireMarker(root + suffix, 10);
+    store.requireMarker(root + suffix, true);
     MemoryInput.assertRefused(
-        () -> store.requireMarker(directory.toString(), 10),
+        () -> store.requireMarker(directory.toString(), true),
         ErrorCode.INPUT_NOT_ALLOWED,
         "input roots");
   }
@@ -148,11 +148,11 @@ class LocalInputTest {
     MemoryInput.assertRefused(
         () -> store.listFiles(root.toString()), ErrorCode.INPUT_INCOMPLETE, "not older than");
     Files.move(root.resolve("_temporary"), root.resolve("_other"));
-    assertThat(store.listFiles(root + suffix, Long.MAX_VALUE, true)).isNotEmpty();
+    assertThat(MemoryInput.listAwaitedFiles(store, root + suffix)).isNotEmpty();
 
     Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minusSeconds(3600)));
     MemoryInput.assertRefused(
-        () -> store.listFiles(root + suffix, Long.MAX_VALUE, true),
+        () -> MemoryInput.listAwaitedFiles(store, root + suffix),
         ErrorCode.INPUT_NOT_READY,
         "not older than");
     assertThat(store.listFiles(root + suffix)).isNotEmpty();
@@ -165,10 +165,10 @@ class LocalInputTest {
     Files.createFile(table.resolve("_SUCCESS"));
 
     MemoryInput.assertRefused(
-        () -> store.requireMarker(table.toString(), 100), ErrorCode.INPUT_NOT_READY, "day=2");
-    store.requireMarker(table + "/day={1,3}", 100);
+        () -> store.requireMarker(table.toString(), true), ErrorCode.INPUT_NOT_READY, "day=2");
+    store.requireMarker(table + "/day={1,3}", true);
     Files.delete(temporary);
-    store.requireMarker(table.toString(), 100);
+    store.requireMarker(table.toString(), true);
   }
 
   @Test

@@ -9,13 +9,16 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ExportLister;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.MarkerRequirement;
 import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.ByteSourceOpener;
+import com.bilwater.winnow.formats.source.InputStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -171,5 +174,12 @@ final class MemoryInput {
 
     @Override
     public void close() {}
+  }
+
+  /** Lists {@code location} as a job that waits for its input does. */
+  static List<InputFile> listAwaitedFiles(InputStore store, String location) {
+    return ExportLister.listExport(
+            store, location, Long.MAX_VALUE, new MarkerRequirement(true, null))
+        .files();
   }
 }

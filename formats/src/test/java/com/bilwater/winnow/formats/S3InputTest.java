@@ -84,14 +84,14 @@ class S3InputTest {
         Stream.of("", "/", "/a.csv", "/day=*/*.csv").map("s3://bucket/export"::concat).toList();
     for (String location : locations) {
       MemoryInput.assertRefused(
-          () -> store.requireMarker(location, 10),
+          () -> store.requireMarker(location, true),
           ErrorCode.INPUT_NOT_READY,
           "s3://bucket/export/_SUCCESS");
     }
     SERVER.putObject("export/_SUCCESS", "");
-    locations.forEach(location -> store.requireMarker(location, 10));
+    locations.forEach(location -> store.requireMarker(location, true));
     MemoryInput.assertRefused(
-        () -> createStore("s3://bucket", "wrong").requireMarker("s3://bucket/export", 10),
+        () -> createStore("s3://bucket", "wrong").requireMarker("s3://bucket/export", true),
         ErrorCode.INPUT_NOT_ALLOWED,
         "SignatureDoesNotMatch");
   }
@@ -102,14 +102,14 @@ class S3InputTest {
     SERVER.putObject("dated/_SUCCESS", "");
     String glob = "s3://bucket/dated/day9-*.csv";
     MemoryInput.assertRefused(
-        () -> store.listFiles(glob, Long.MAX_VALUE, true), ErrorCode.INPUT_NOT_READY, glob);
+        () -> MemoryInput.listAwaitedFiles(store, glob), ErrorCode.INPUT_NOT_READY, glob);
     MemoryInput.assertRefused(
-        () -> store.listFiles("s3://bucket/dated", Long.MAX_VALUE, true),
-        ErrorCode.INPUT_NOT_FOUND,
-        "no files");
+        () -> MemoryInput.listAwaitedFiles(store, "s3://bucket/dated"),
+        ErrorCode.INPUT_NOT_READY,
+        "a part of");
 
     SERVER.putObject("dated/day9-0.csv", "1,2\n");
-    assertThat(store.listFiles(glob, Long.MAX_VALUE, true)).hasSize(1);
+    assertThat(MemoryInput.listAwaitedFiles(store, glob)).hasSize(1);
   }
 
   @Test

@@ -78,8 +78,8 @@ class S3ListingFaultTest {
         "_temporary");
 
     commitExport();
-    assertThat(store.listFiles("s3://bucket/pings/part-*", Long.MAX_VALUE, true)).hasSize(2);
-    assertThat(store.listFiles("s3://bucket/pings/part-0", Long.MAX_VALUE, true)).hasSize(1);
+    assertThat(MemoryInput.listAwaitedFiles(store, "s3://bucket/pings/part-*")).hasSize(2);
+    assertThat(MemoryInput.listAwaitedFiles(store, "s3://bucket/pings/part-0")).hasSize(1);
   }
 
   @Test
@@ -97,7 +97,7 @@ class S3ListingFaultTest {
     commitExport();
     timesByKey.put("pings/part-0", Instant.EPOCH.plusSeconds(3600));
     MemoryInput.assertRefused(
-        () -> store.requireMarker("s3://bucket/" + key, 10), ErrorCode.INPUT_NOT_READY, "part-0");
+        () -> store.requireMarker("s3://bucket/" + key, true), ErrorCode.INPUT_NOT_READY, "part-0");
   }
 
   @Test
@@ -134,7 +134,7 @@ class S3ListingFaultTest {
     MemoryInput.assertRefused(
         () -> store.listFiles("s3://bucket/pings"), ErrorCode.INPUT_INCOMPLETE, "not older than");
     MemoryInput.assertRefused(
-        () -> store.listFiles("s3://bucket/pings", Long.MAX_VALUE, true),
+        () -> MemoryInput.listAwaitedFiles(store, "s3://bucket/pings"),
         ErrorCode.INPUT_NOT_READY,
         "not older than");
   }

@@ -150,7 +150,7 @@ class PythonListingTest {
     }
     boolean marked = Files.exists(SuccessMarker.resolvePath(Path.of(location)));
     try {
-      InputStores.createUnrestricted(Map.of()).requireMarker(location, Long.MAX_VALUE);
+      InputStores.createUnrestricted(Map.of()).requireMarker(location, true);
     } catch (WinnowException e) {
       marked &= e.getCode() != ErrorCode.INPUT_NOT_READY;
     }

@@ -72,7 +72,7 @@ public final class ChangeTimes {
     return Long.parseLong(version.substring(version.indexOf(SEPARATOR) + 1), Character.MAX_RADIX);
   }
 
-  static boolean isSupported() {
+  private static boolean isSupported() {
     return FileSystems.getDefault().supportedFileAttributeViews().contains("unix");
   }
 

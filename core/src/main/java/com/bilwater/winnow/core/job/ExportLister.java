@@ -157,7 +157,7 @@ public final class ExportLister {
 
   /** Also compares the seal with {@code files}, unless that is null. */
   private SealHeader readSeal(MarkerFile marker, @Nullable List<InputFile> files) {
-    String markerLocation = marker.file().location();
+
     try (InputStream content = store.openMarker(marker.file())) {
       Seal seal = new Seal(marker, content, Objects.requireNonNull(requirement.inputVersion()));
       if (files != null) {
@@ -165,15 +165,22 @@ public final class ExportLister {
       }
       return seal.getHeader();
     } catch (IOException e) {
-      throw new WinnowException(
-          ErrorCode.INPUT_UNREADABLE, "Cannot read %s: %s".formatted(markerLocation, e), e);
+      throw explainReadFailure(
+          marker,
+          new WinnowException(
+              ErrorCode.INPUT_UNREADABLE,
+              "Cannot read %s: %s".formatted(marker.file().location(), e),
+              e));
     } catch (WinnowException failure) {
-      // The marker was deleted or replaced since its lookup.
-      throw failure.getCode() == ErrorCode.INPUT_NOT_FOUND
-              || failure.getCode() == ErrorCode.INPUT_CHANGED
-          ? SuccessMarker.createNotReady(markerLocation)
-          : failure;
+      throw explainReadFailure(marker, failure);
     }
+  }
+
+  private WinnowException explainReadFailure(MarkerFile marker, WinnowException failure) {
+    // The marker may have been deleted or replaced since its lookup.
+    return failure.getCode() != ErrorCode.INPUT_NOT_READY && !requireMarker().file().equals(marker)
+        ? SuccessMarker.createNotReady(marker.file().location())
+        : failure;
   }
 
   private FoundMarker requireMarker() {

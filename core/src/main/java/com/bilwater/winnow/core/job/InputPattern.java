@@ -93,6 +93,9 @@ public final class InputPattern {
   private final long maxListingBytes;
   private long listingBytes;
 
+  /** False for the listing of a seal, which runs in a command and is sent to no node. */
+  private boolean limited = true;
+
   /**
    * Creates a pattern.
    *
@@ -143,11 +146,14 @@ public final class InputPattern {
 
   /** Returns the heap that a scan may use for the links and real paths that it has seen. */
   long getMaxScanBytes() {
+    if (!limited) {
+      return Long.MAX_VALUE;
+    }
     return SCAN_BYTES_PER_LISTING_BYTE
         * (isRecording() ? maxListingBytes : getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   }
 
-  void setFileListener(BiConsumer<InputFile, Instant> listener) {
+  private void setFileListener(BiConsumer<InputFile, Instant> listener) {
     fileListener = listener;
   }
 
@@ -253,7 +259,7 @@ public final class InputPattern {
       return;
     }
     listingBytes += getListingBytes(file);
-    if (partsByLocation.size() == MAX_FILE_COUNT || listingBytes > maxListingBytes) {
+    if (limited && (partsByLocation.size() == MAX_FILE_COUNT || listingBytes > maxListingBytes)) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
           "Input %s has more than %d files; the limit is %d files with %d bytes of names and metadata. Combine them into larger parts%s"
@@ -296,6 +302,28 @@ public final class InputPattern {
             .toList());
     PartNames.checkNoCompressedCopy(location, files);
     return files;
+  }
+
+  /**
+   * Returns every file of {@code directory} in name order, and refuses a running export. It applies
+   * no limit and no check of names, because each job may select only some of the files.
+   */
+  public static List<InputFile> listSealedFiles(String directory, InputTree tree) {
+    InputPattern pattern = new InputPattern(directory, "", 0);
+    pattern.limited = false;
+    tree.scanEntries(pattern);
+    Stream.concat(
+            pattern.temporaryDirectories.keySet().stream().map(parent -> parent + TEMPORARY_NAME),
+            pattern.stagingDirectories.keySet().stream())
+        .findFirst()
+        .ifPresent(
+            entry -> {
+              throw new WinnowException(
+                  ErrorCode.INPUT_INCOMPLETE,
+                  "%s exists, so the export is running or has failed. Seal it once it is complete; if it is, delete that directory"
+                      .formatted(entry));
+            });
+    return pattern.partsByLocation.values().stream().map(Part::file).toList();
   }
 
   /**

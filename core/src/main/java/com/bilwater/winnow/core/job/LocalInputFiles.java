@@ -14,7 +14,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -25,10 +24,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -70,19 +66,15 @@ public final class LocalInputFiles {
 
     @Override
     public boolean scanEntries(InputPattern pattern) {
-      scanEntries(pattern, _ -> false);
-      return false;
-    }
 
-    /** Scans until {@code stopCondition} accepts the number of visited entries. */
-    void scanEntries(InputPattern pattern, LongPredicate stopCondition) {
       try {
         if (FileLookup.isDirectory(base)) {
-          new LocalInputFiles(this, pattern, stopCondition).collectFiles(base);
+          new LocalInputFiles(this, pattern).collectFiles(base);
         }
       } catch (IOException | DirectoryIteratorException e) {
         throw createUnreadable(base.toString(), e);
       }
+      return false;
     }
 
     @Override
@@ -185,8 +177,7 @@ public final class LocalInputFiles {
 
   private final Tree tree;
   private final InputPattern pattern;
-  private final LongPredicate stopCondition;
-  private long entryCount;
+
   private long scanBytes;
   private @Nullable Path checkedTargetDirectory;
   private final Set<Path> listedRealPaths = new HashSet<>();
@@ -198,10 +189,9 @@ public final class LocalInputFiles {
 
   private record LinkTarget(Path realPath, GlobState state) {}
 
-  private LocalInputFiles(Tree tree, InputPattern pattern, LongPredicate stopCondition) {
+  private LocalInputFiles(Tree tree, InputPattern pattern) {
     this.tree = tree;
     this.pattern = pattern;
-    this.stopCondition = stopCondition;
   }
 
   /** Returns the files of a file, directory or glob, with absolute paths, in name order. */
@@ -241,51 +231,46 @@ public final class LocalInputFiles {
     }
   }
 
-  /**
-   * Throws {@code INPUT_NOT_READY} if the input lacks its {@link SuccessMarker}, or if a part among
-   * the first {@code maxEntryCount} directory entries shows the marker to be stale.
-   */
-  public static void requireMarker(
-      String location, long maxEntryCount, Consumer<Path> accessCheck) {
+  /** Implements {@link ExportStore#requireMarker}. */
+  public static MarkerFile requireMarker(
+      String location, boolean partsCompared, Consumer<Path> accessCheck) {
     Tree tree = Tree.resolveLocation(location, accessCheck);
     Path path = SuccessMarker.resolvePath(Path.of(location));
     accessCheck.accept(path);
-    SuccessMarker marker =
-        findModificationTime(path)
-            .map(time -> new SuccessMarker(path.toString(), time))
+    BasicFileAttributes attributes =
+        FileLookup.findAttributes(path)
             .orElseThrow(() -> SuccessMarker.createNotReady(path.toString()));
+    SuccessMarker marker =
+        new SuccessMarker(path.toString(), attributes.lastModifiedTime().toInstant());
+    boolean singleFile = tree.isSingleFile();
     try {
-      if (tree.isSingleFile()) {
+      if (partsCompared && singleFile) {
         marker.requireCurrent(
             tree.base().toString(), Files.getLastModifiedTime(tree.base()).toInstant());
-      } else if (maxEntryCount > 0) {
+      } else if (partsCompared) {
         tree.scanEntries(
             new InputPattern(tree.base().toString(), tree.glob(), 0)
-                .compareWithMarker(tree, marker),
-            count -> count >= maxEntryCount);
+                .compareWithMarker(tree, marker));
       }
     } catch (IOException e) {
       throw createUnreadable(location, e);
     }
+    InputFile file = describeEntry(path, attributes);
+    return new MarkerFile(
+        file,
+        file.sizeBytes() + ":" + file.version(),
+        singleFile
+            ? SuccessMarker.toFileGlob(String.valueOf(tree.base().getFileName()))
+            : tree.glob());
   }
 
   /**
-   * Returns whether a part has more than 0 bytes. The scan records nothing and ends at that part.
-   * It also returns true once it has run for {@code timeout}.
+   * Returns the files that a seal of {@code directory} lists; see {@link
+   * InputPattern#listSealedFiles}.
    */
-  public static boolean hasData(String location, Consumer<Path> accessCheck, Duration timeout) {
-    long startNanos = System.nanoTime();
-    Tree tree = Tree.resolveLocation(location, accessCheck);
-    if (tree.isSingleFile()) {
-      return tree.base().toFile().length() > 0;
-    }
-    AtomicBoolean found = new AtomicBoolean();
-    InputPattern pattern = new InputPattern(tree.base().toString(), tree.glob(), 0);
-    pattern.setFileListener((file, _) -> found.compareAndSet(false, file.sizeBytes() > 0));
-    BooleanSupplier finished =
-        () -> found.get() || System.nanoTime() - startNanos >= timeout.toNanos();
-    tree.scanEntries(pattern, _ -> finished.getAsBoolean());
-    return finished.getAsBoolean();
+  public static List<InputFile> listSealedFiles(Path directory) {
+    return InputPattern.listSealedFiles(
+        directory.toString(), Tree.resolveLocation(directory.toString(), _ -> {}));
   }
 
   /** Throws if {@code path} is below a symbolic link without a target, as after a missed mount. */
@@ -338,6 +323,10 @@ public final class LocalInputFiles {
           "Input %s is not a regular file; save the contents of a pipe or device to a file first"
               .formatted(path));
     }
+    return describeEntry(path, attributes);
+  }
+
+  private static InputFile describeEntry(Path path, BasicFileAttributes attributes) {
     long modificationNanos = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
     return new InputFile(
         path.toString(), attributes.size(), Long.toString(modificationNanos, Character.MAX_RADIX));
@@ -382,9 +371,7 @@ public final class LocalInputFiles {
     pattern.probeDirectory(tree, directoryName, state);
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
-        if (stopCondition.test(entryCount++)) {
-          return;
-        }
+
         String name = String.valueOf(entry.getFileName());
         pattern.checkEntry(directoryName, state, name);
         if (state.selectsFile(name) || state.enterDirectory(name).hasSegments()) {

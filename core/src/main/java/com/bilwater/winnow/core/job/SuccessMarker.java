@@ -1,6 +1,7 @@
 package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -19,10 +20,8 @@ public record SuccessMarker(String location, Instant modificationTime, Duration 
   /** Matches the characters that make a name a glob, unless that name exists. */
   public static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
 
-  /**
-   * A worker without parts has none to compare its marker with, so the other workers' times count.
-   */
-  public static final long MAX_WORKER_SPREAD_MILLIS = 3_600_000;
+  /** Starts the message of a listing that has missed something, before the name of that. */
+  public static final String NOT_READY_PREFIX = "The listing did not find ";
 
   /** A copy of a directory may write the marker before the parts, and clocks differ. */
   private static final Duration MAX_PART_DELAY = Duration.ofMinutes(1);
@@ -74,22 +73,26 @@ public record SuccessMarker(String location, Instant modificationTime, Duration 
         + location.substring(nameStart).replaceAll("^.|" + GLOB_CHARACTER, "\\\\$0");
   }
 
-  /**
-   * Returns whether {@code location} is not ready until it has a part, because the marker of a glob
-   * may be that of an export with other names. One worker may lack {@code worker://} parts.
-   */
-  public static boolean requiresParts(String location) {
-    return !location.startsWith(WorkerPartMode.SCHEME) && GLOB_CHARACTER.matcher(location).find();
+  /** Returns the refusal of a job whose last listing has missed {@code subject}. */
+  public static Reason createRefusal(JobSpec spec, String subject) {
+    return new Reason(
+        ErrorCode.INPUT_INCOMPLETE,
+        spec.waitForInputSeconds() == null
+            ? NOT_READY_PREFIX
+                + subject
+                + "; check the export and --input-version, or use --wait-for-input"
+            : "The job waited %d s for %s; check the export, or increase --wait-for-input"
+                .formatted(spec.waitForInputSeconds(), subject));
   }
 
-  /** Returns the failure for a {@code location} that {@link #requiresParts} and has none. */
+  /** Returns the failure for an awaited {@code location} that has a marker but no part. */
   public static WinnowException createMissingParts(String location) {
     return createNotReady(
         "a part of %s, whose %s may be an earlier export's".formatted(location, NAME));
   }
 
-  /** Returns the failure that reports an absent marker. Its message is the marker's location. */
-  public static WinnowException createNotReady(String markerLocation) {
-    return new WinnowException(ErrorCode.INPUT_NOT_READY, markerLocation);
+  /** Returns the failure for an incomplete export. Its message only names what is missing. */
+  public static WinnowException createNotReady(String subject) {
+    return new WinnowException(ErrorCode.INPUT_NOT_READY, subject);
   }
 }

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.job.MarkerFile;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,14 +73,16 @@ public final class InputStores implements InputStore {
   }
 
   @Override
-  public void requireMarker(String location, long maxEntryCount) {
-    getStore(location)
-        .requireMarker(location.replaceFirst("^" + WorkerPartMode.SCHEME, ""), maxEntryCount);
+  public MarkerFile requireMarker(String location, boolean partsCompared) {
+    return getStore(location)
+        .requireMarker(location.replaceFirst("^" + WorkerPartMode.SCHEME, ""), partsCompared);
   }
 
-  @Override
-  public boolean hasData(String location) {
-    return getStore(location).hasData(location.replaceFirst("^" + WorkerPartMode.SCHEME, ""));
+  /** Returns the files that a seal lists, for a directory or an S3 prefix that ends in a slash. */
+  public List<InputFile> listSealedFiles(String directory) {
+    return directory.startsWith(S3Location.SCHEME)
+        ? s3Store.listSealedFiles(directory)
+        : LocalInputFiles.listSealedFiles(Path.of(directory));
   }
 
   @Override

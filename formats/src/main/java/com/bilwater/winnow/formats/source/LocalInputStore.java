@@ -4,11 +4,11 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.job.MarkerFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -31,9 +31,6 @@ public final class LocalInputStore implements InputStore {
 
   /** The limit of Linux. */
   private static final int MAX_LINK_COUNT = 40;
-
-  /** Half of the leader's timeout for a marker check. The driver's listing then decides. */
-  private static final Duration DATA_SCAN_TIMEOUT = Duration.ofSeconds(30);
 
   private final List<Path> roots;
   private final List<Path> credentialFiles;
@@ -67,13 +64,8 @@ public final class LocalInputStore implements InputStore {
   }
 
   @Override
-  public void requireMarker(String location, long maxEntryCount) {
-    LocalInputFiles.requireMarker(location, maxEntryCount, this::resolveAllowedPath);
-  }
-
-  @Override
-  public boolean hasData(String location) {
-    return LocalInputFiles.hasData(location, this::resolveAllowedPath, DATA_SCAN_TIMEOUT);
+  public MarkerFile requireMarker(String location, boolean partsCompared) {
+    return LocalInputFiles.requireMarker(location, partsCompared, this::resolveAllowedPath);
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.InputTree;
+import com.bilwater.winnow.core.job.MarkerFile;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.TableFormats;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
@@ -81,34 +82,40 @@ final class S3InputStore implements InputStore {
   }
 
   @Override
-  public void requireMarker(String location, long maxEntryCount) {
+  public MarkerFile requireMarker(String location, boolean partsCompared) {
     S3Location name = parseAllowedLocation(location);
     S3Client client = createClient(name);
     Optional<ListedObject> singleObject =
-        name.key().isEmpty()
+        name.key().isEmpty() || location.endsWith("/")
             ? Optional.empty()
             : ignoreDenial(() -> findObject(client, location))
                 .filter(object -> object.file().sizeBytes() > 0);
-    if (singleObject.isPresent()) {
-      fetchMarker(client, location.substring(0, location.lastIndexOf('/') + 1))
-          .requireCurrent(location, singleObject.get().modificationTime());
-    } else {
-      Tree tree = new Tree(client, location);
-      SuccessMarker marker = fetchMarker(client, tree.base);
-      if (maxEntryCount > 0) {
-        tree.scanEntries(
-            new InputPattern(tree.base, tree.glob, 0).compareWithMarker(tree, marker),
-            maxEntryCount);
+    int nameStart = location.lastIndexOf('/') + 1;
+    Tree tree = singleObject.isPresent() ? null : new Tree(client, location);
+    String markerLocation =
+        (tree == null ? location.substring(0, nameStart) : tree.base) + SuccessMarker.NAME;
+    parseAllowedLocation(markerLocation);
+    ListedObject found =
+        findObject(client, markerLocation)
+            .orElseThrow(() -> SuccessMarker.createNotReady(markerLocation));
+    if (partsCompared) {
+      SuccessMarker marker = new SuccessMarker(markerLocation, found.modificationTime());
+      if (tree == null) {
+        marker.requireCurrent(location, singleObject.orElseThrow().modificationTime());
+      } else {
+        tree.scanEntries(new InputPattern(tree.base, tree.glob, 0).compareWithMarker(tree, marker));
       }
     }
+    // All empty objects have the same entity tag.
+    return new MarkerFile(
+        found.file(),
+        found.modificationTime() + found.file().version(),
+        tree == null ? SuccessMarker.toFileGlob(location.substring(nameStart)) : tree.glob);
   }
 
-  private SuccessMarker fetchMarker(S3Client client, String directory) {
-    String location = directory + SuccessMarker.NAME;
-    parseAllowedLocation(location);
-    return findObject(client, location)
-        .map(object -> new SuccessMarker(location, object.modificationTime()))
-        .orElseThrow(() -> SuccessMarker.createNotReady(location));
+  List<InputFile> listSealedFiles(String directory) {
+    return InputPattern.listSealedFiles(
+        directory, new Tree(createClient(parseAllowedLocation(directory)), directory));
   }
 
   /** A location, as its longest literal directory and the glob that follows it. */
@@ -132,14 +139,10 @@ final class S3InputStore implements InputStore {
 
     @Override
     public boolean scanEntries(InputPattern pattern) {
-      return scanEntries(pattern, Long.MAX_VALUE);
-    }
 
-    boolean scanEntries(InputPattern pattern, long maxEntryCount) {
       String prefix = base + GLOB_CHARACTER.split(glob, 2)[0];
       AtomicInteger pageCount = new AtomicInteger();
       listPages(client, prefix, KEYS_PER_PAGE, "")
-          .limit(Math.ceilDiv(maxEntryCount, KEYS_PER_PAGE))
           .forEach(
               page -> {
                 pageCount.incrementAndGet();

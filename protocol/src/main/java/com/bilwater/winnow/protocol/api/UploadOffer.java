@@ -5,7 +5,6 @@ import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.UnfinishedExport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the client cannot provide its files; it refuses a job that is new, waits for
  *     its input, or is LOADING these files
  * @param changeTimeSum the {@link ChangeTimes} of {@code files}, which the workers' must equal too
- * @param unfinishedExport what the client sees in place of a marker; an older marker on the workers
- *     is another export's
+ * @param unfinishedExport ignored; it keeps the component order of release 3.0.0
  * @param marker the marker of {@code files}, with its seal if they equal that
  */
 public record UploadOffer(
@@ -28,8 +26,11 @@ public record UploadOffer(
     @Nullable Reason failure,
     @Nullable Long changeTimeSum,
     @Nullable Long sideChangeTimeSum,
-    @Nullable UnfinishedExport unfinishedExport,
+    @Nullable Reserved unfinishedExport,
     @Nullable MarkerIdentity marker) {
+  /** Stands for a stored value whose components are skipped. */
+  public record Reserved() {}
+
   /** The limit on {@code files} and {@code sideFiles} together. */
   public static final int MAX_FILE_COUNT = 50_000;
 
@@ -46,28 +47,13 @@ public record UploadOffer(
       @Nullable Reason failure,
       @Nullable Long changeTimeSum,
       @Nullable Long sideChangeTimeSum,
-      @Nullable UnfinishedExport unfinishedExport) {
-    this(
-        files,
-        sideFiles,
-        forced,
-        failure,
-        changeTimeSum,
-        sideChangeTimeSum,
-        unfinishedExport,
-        null);
+      @Nullable MarkerIdentity marker) {
+    this(files, sideFiles, forced, failure, changeTimeSum, sideChangeTimeSum, null, marker);
   }
 
   public UploadOffer withFailure(Reason newFailure) {
     return new UploadOffer(
-        files,
-        sideFiles,
-        forced,
-        newFailure,
-        changeTimeSum,
-        sideChangeTimeSum,
-        unfinishedExport,
-        marker);
+        files, sideFiles, forced, newFailure, changeTimeSum, sideChangeTimeSum, marker);
   }
 
   /** Returns whether the names, sizes and versions are equal; the change times may differ. */
@@ -76,14 +62,12 @@ public record UploadOffer(
   }
 
   public UploadOffer withoutSideFiles() {
-    return new UploadOffer(
-        files, List.of(), forced, failure, changeTimeSum, null, unfinishedExport, marker);
+    return new UploadOffer(files, List.of(), forced, failure, changeTimeSum, null, marker);
   }
 
   /** Returns the offer of a client that sees {@code marker} but offers no main file. */
   public UploadOffer withoutFiles() {
-    return new UploadOffer(
-        List.of(), sideFiles, forced, failure, 0L, sideChangeTimeSum, unfinishedExport, marker);
+    return new UploadOffer(List.of(), sideFiles, forced, failure, 0L, sideChangeTimeSum, marker);
   }
 
   public long getListingBytes() {

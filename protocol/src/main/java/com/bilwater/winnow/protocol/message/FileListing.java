@@ -2,6 +2,7 @@ package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.MarkerIdentity;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,23 +12,24 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of an input, in name order. They are compressed because a driver receives the listings
  * of all workers at once, and each message that carries one takes several times its size in heap.
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record FileListing(byte[] compressedBytes) {
+public record FileListing(byte[] compressedBytes, @Nullable MarkerIdentity marker) {
   record Content(List<InputFile> files) {}
 
-  public static FileListing compressFiles(List<InputFile> files) {
+  public static FileListing compressFiles(List<InputFile> files, @Nullable MarkerIdentity marker) {
     var bytes = new ByteArrayOutputStream();
     try (OutputStream output = new DeflaterOutputStream(bytes)) {
       output.write(RecordCodec.encode(Content.class, new Content(files)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new FileListing(bytes.toByteArray());
+    return new FileListing(bytes.toByteArray(), marker);
   }
 
   public List<InputFile> decompressFiles() {

@@ -36,7 +36,8 @@ public record ListingDigest(
             skippedWorkerIds.size(),
             formatWorkerIds(skippedWorkerIds),
             unprovenWorkerIds.isEmpty()
-                ? "which were removed or had no other parts in an earlier listing"
+                ? "which were removed, or have no other parts according to a seal or an earlier"
+                    + " listing"
                 : "and is accepted without them only if it has exactly min_records records");
   }
 }

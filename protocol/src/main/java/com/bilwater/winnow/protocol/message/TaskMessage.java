@@ -1,7 +1,8 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.UnfinishedExport;
+import com.bilwater.winnow.core.job.MarkerIdentity;
+import com.bilwater.winnow.core.job.MarkerRequirement;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +50,10 @@ public sealed interface TaskMessage extends Message {
   record Activity(JobActivity activity, int backlogBlockCount) implements TaskMessage {}
 
   /**
-   * Fails with {@code INPUT_NOT_READY} unless the worker sees the input's {@code _SUCCESS}.
-   *
-   * @param clientExport if set, the marker of a plain path must not be older
+   * Asks for a {@link MarkerReport}. Fails with {@code INPUT_NOT_READY} without the required
+   * marker.
    */
-  record CheckMarker(long jobId, String location, @Nullable UnfinishedExport clientExport)
+  record CheckMarker(long jobId, String location, MarkerRequirement requirement)
       implements TaskMessage {}
 
   /**
@@ -71,11 +71,11 @@ public sealed interface TaskMessage extends Message {
    * @param workerIncarnation another incarnation rejects the request, because it may have another
    *     disk
    */
-  record ListParts(String path, boolean markerRequired, long workerIncarnation)
+  record ListParts(String path, @Nullable MarkerRequirement requirement, long workerIncarnation)
       implements TaskMessage {}
 
-  /** The files at a path, if any. */
-  record PartList(List<InputFile> files) implements TaskMessage {}
+  /** The files and the marker at a path, if any. */
+  record PartList(List<InputFile> files, @Nullable MarkerIdentity marker) implements TaskMessage {}
 
   /** Asks for the {@link InputDigest} of an input. It fails as the listing of a job would. */
   record DigestInput(String location) implements TaskMessage {}
@@ -86,23 +86,6 @@ public sealed interface TaskMessage extends Message {
   /** Asks for an {@link Message.Ack} whose body is a range of a part on the worker's own disk. */
   record ReadPart(InputFile file, long position, int byteCount) implements TaskMessage {}
 
-  /**
-   * Answers {@link CheckMarker} for a {@code worker://} input whose marker is at this time.
-   *
-   * @param waitTimeoutMillis the worker's {@code wait-timeout}
-   */
-  record WorkerMarker(Content content, long markerMillis, long waitTimeoutMillis)
-      implements TaskMessage {
-    /** What the worker has at the input's path. */
-    public enum Content {
-      FILE,
-      PARTS,
-      /** A file of 0 bytes, which may be a placeholder for the next export. */
-      EMPTY_FILE,
-      EMPTY_PARTS,
-      NO_PARTS,
-      /** The marker is beside the path, which suffices only if that is a file on some worker. */
-      NO_PATH
-    }
-  }
+  /** The marker that a worker sees. */
+  record MarkerReport(MarkerIdentity marker) implements TaskMessage {}
 }

@@ -1,10 +1,12 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.job.ExportLister;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.MarkerRequirement;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
@@ -19,19 +21,17 @@ public sealed interface TaskWork {
    * Lists the files at a path or object URI. The summary is a {@link FileListing}. One of more than
    * {@code maxListingBytes} fails the task with {@code INPUT_LIMIT_EXCEEDED}.
    *
-   * @param markerRequired whether to fail with {@code INPUT_NOT_READY} without a {@code _SUCCESS}
+   * @param requirement null to ignore the marker; see {@link ExportLister}
    * @param changeTimeSum that of the client's files; other files fail with {@code INPUT_NOT_FOUND}
-   * @param minMarkerMillis if set, an older marker of a {@code worker://} location counts as absent
    */
   record ListInput(
       String location,
       long maxListingBytes,
-      boolean markerRequired,
-      @Nullable Long changeTimeSum,
-      @Nullable Long minMarkerMillis)
+      @Nullable MarkerRequirement requirement,
+      @Nullable Long changeTimeSum)
       implements TaskWork {
-    public ListInput(String location, long maxListingBytes, boolean markerRequired) {
-      this(location, maxListingBytes, markerRequired, null, null);
+    public ListInput(String location, long maxListingBytes) {
+      this(location, maxListingBytes, null, null);
     }
   }
 

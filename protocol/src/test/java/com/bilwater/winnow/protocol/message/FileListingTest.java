@@ -21,7 +21,7 @@ class FileListingTest {
                         Long.toString(1_800_000_000_000_000_000L + 1_234_567L * index, 36)))
             .toList();
 
-    FileListing listing = FileListing.compressFiles(files);
+    FileListing listing = FileListing.compressFiles(files, null);
 
     assertThat(listing.decompressFiles()).isEqualTo(files);
     assertThat(5L * listing.compressedBytes().length)

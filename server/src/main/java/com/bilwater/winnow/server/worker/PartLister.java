@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ChangeTimes;
+import com.bilwater.winnow.core.job.ExportLister;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.formats.source.InputStore;
@@ -21,21 +22,23 @@ record PartLister(InputStore inputs, InputCallExecutor calls) {
 
   private TaskMessage.PartList describeParts(TaskMessage.ListParts request) {
     try {
-      List<InputFile> files =
-          inputs.listFiles(
-              request.path(), InputPattern.SMALL_LISTING_BYTES, request.markerRequired());
+      ExportLister.Export export =
+          ExportLister.listExport(
+              inputs, request.path(), InputPattern.SMALL_LISTING_BYTES, request.requirement());
+      List<InputFile> files = export.files();
       if (files.size() > MAX_FILE_COUNT) {
         throw new WinnowException(
             ErrorCode.INPUT_LIMIT_EXCEEDED,
             "%s has %d files, but a reply has at most %d; use a listing task"
                 .formatted(request.path(), files.size(), MAX_FILE_COUNT));
       }
-      return new TaskMessage.PartList(files.stream().map(ChangeTimes::addToVersion).toList());
+      return new TaskMessage.PartList(
+          files.stream().map(ChangeTimes::addToVersion).toList(), export.marker());
     } catch (WinnowException e) {
       if (e.getCode() != ErrorCode.INPUT_NOT_FOUND) {
         throw e;
       }
-      return new TaskMessage.PartList(List.of());
+      return new TaskMessage.PartList(List.of(), null);
     }
   }
 }

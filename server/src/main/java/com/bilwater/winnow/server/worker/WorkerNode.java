@@ -161,7 +161,7 @@ public final class WorkerNode implements AutoCloseable {
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
     InputCallExecutor inputCalls = resources.add(new InputCallExecutor(coreCount));
     partLister = new PartLister(inputs, inputCalls);
-    markerChecker = new MarkerChecker(inputs, inputCalls, configuration.waitTimeout().toMillis());
+    markerChecker = new MarkerChecker(inputs, inputCalls);
     outputStore = new S3OutputStore(configuration.outputRoots(), configuration.environment());
     executor =
         new WorkExecutor(algorithms, storage, inputs, inputCalls, outputStore, client, budget);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.MarkerIdentity;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -59,61 +60,6 @@ class MergedListingTest {
     assertThat(reason.message()).contains(location);
   }
 
-  @Test
-  void acceptsTheMarkerBesideAFileThatSomeWorkersLack() {
-    input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_001, 1);
-    input.singleFile = true;
-    input.setHolders(cluster.addresses.subList(3, 5));
-    input.unmarkedAddresses.addAll(cluster.addresses.subList(0, 3));
-    cluster.launchListener =
-        (_, attempt) -> {
-          if (attempt.work() instanceof TaskWork.ListInput work
-              && work.location().equals("worker:///input/\\part-00000")
-              && work.markerRequired()) {
-            input.unmarkedAddresses.clear();
-          }
-        };
-
-    assertThat(runJob().getState()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(input.unmarkedAddresses).isEmpty();
-  }
-
-  @Test
-  void comparesTheMarkersOfWorkersWithoutPartsWithTheNewestPart() {
-    input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_001, 1);
-    input.singleFile = true;
-    input.setHolders(cluster.addresses.subList(2, cluster.addresses.size()));
-    input.versionByAddress = _ -> Long.toString(3_600_005_000_000L, Character.MAX_RADIX);
-    input.inputWait = Duration.ofHours(1);
-    List<Long> minMarkerTimes = new ArrayList<>();
-    cluster.launchListener =
-        (_, attempt) -> {
-          if (attempt.work() instanceof TaskWork.ListInput work && work.minMarkerMillis() != null) {
-            minMarkerTimes.add(work.minMarkerMillis());
-          }
-        };
-
-    assertThat(runJob().getState()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(minMarkerTimes).containsExactly(5L, 5L);
-  }
-
-  @Test
-  void waitsAgainIfEmptyPartsChangeBeforeTheirMarkerIsCompared() {
-    input.emptyPartAddresses.add(cluster.addresses.getFirst());
-    input.inputWait = Duration.ofHours(1);
-    input.setHolders(1, cluster.addresses.subList(1, cluster.addresses.size()));
-    cluster.launchListener =
-        (_, attempt) -> {
-          if (attempt.work() instanceof TaskWork.ListInput work && work.minMarkerMillis() != null) {
-            input.emptyPartAddresses.clear();
-          }
-        };
-    cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
-
-    assertThat(loop.runUntil(this::hasResumedWait, 60_000)).isTrue();
-    assertThat(awaitJob().getState()).isEqualTo(JobState.SUCCEEDED);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void waitsAgainIfAWorkerDiesDuringTheListing(boolean restarted) {
@@ -163,28 +109,6 @@ class MergedListingTest {
   }
 
   @Test
-  void comparesTheMarkersWithTheSubmissionIfAllPartsAreEmpty() {
-    input.emptyPartAddresses.addAll(cluster.addresses);
-    input.versionByAddress = _ -> Long.toString(-Duration.ofDays(1).toNanos(), Character.MAX_RADIX);
-    input.inputWait = Duration.ofHours(1);
-    Set<Long> minMarkerTimes = new LinkedHashSet<>();
-    cluster.launchListener =
-        (_, attempt) -> {
-          if (attempt.work() instanceof TaskWork.ListInput work
-              && work.minMarkerMillis() != null
-              && work.minMarkerMillis() > -Duration.ofDays(1).toMillis()) {
-            minMarkerTimes.add(work.minMarkerMillis());
-            input.unmarkedAddresses.addAll(cluster.addresses);
-          }
-        };
-    cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
-
-    assertThat(loop.runUntil(this::hasResumedWait, 60_000)).isTrue();
-    JobEntry job = cluster.catalog.getJobs().iterator().next();
-    assertThat(minMarkerTimes).containsExactly(job.submission().time().wallMillis() - 3_600_000);
-  }
-
-  @Test
   void matchesTheSideInputOnlyAfterInspectingAPartWithRows() {
     SimulatedWorker holder = cluster.getWorker(cluster.addresses.getFirst());
     input.setHolders(List.of(holder.address));
@@ -217,6 +141,28 @@ class MergedListingTest {
         .flatExtracting(TaskWork.InspectInput::files)
         .extracting(source -> source.file().location())
         .contains("/input/part-00000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsTheMarkerBesideAnAbsentPathOnlyIfOtherWorkersHaveThatFile(boolean singleFile) {
+    input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_001, 1);
+    input.singleFile = singleFile;
+    input.inputWait = Duration.ofSeconds(30);
+    List<String> holders = cluster.addresses.subList(3, 5);
+    input.setHolders(holders);
+    input.markerByAddress = address -> new MarkerIdentity("0:1", null, !holders.contains(address));
+    cluster
+        .submitJob(SHAPE, input, 1, 0)
+        .allowedRefusals
+        .addAll(List.of(ErrorCode.INPUT_NOT_READY, ErrorCode.INPUT_INCOMPLETE));
+
+    JobEntry job = awaitJob();
+
+    assertThat(job.getState()).isEqualTo(singleFile ? JobState.SUCCEEDED : JobState.REFUSED);
+    if (!singleFile) {
+      assertThat(job.getReason().message()).contains("30 s", "lacks that path");
+    }
   }
 
   @Test

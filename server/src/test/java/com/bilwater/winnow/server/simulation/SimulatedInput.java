@@ -3,6 +3,8 @@ package com.bilwater.winnow.server.simulation;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.MarkerIdentity;
+import com.bilwater.winnow.core.job.MarkerRequirement;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,8 @@ final class SimulatedInput {
 
   static final String EMPTY_PART_LOCATION = "/input/empty";
 
+  static final MarkerIdentity MARKER = new MarkerIdentity("0:1", null, false);
+
   final Location location;
   final RecordRange rows;
   AfterAcceptance afterAcceptance;
@@ -54,6 +59,10 @@ final class SimulatedInput {
   final Set<String> emptyPartAddresses = new HashSet<>();
 
   long emptyPartBytes;
+
+  /** A worker's marker, by its address. */
+  Function<String, MarkerIdentity> markerByAddress = _ -> MARKER;
+
   String sideInput;
   long minRecords;
   Duration inputWait;
@@ -163,6 +172,10 @@ final class SimulatedInput {
   }
 
   List<InputFile> listVisibleFiles(String address) {
+    return listVisibleFiles(address, null);
+  }
+
+  List<InputFile> listVisibleFiles(String address, @Nullable MarkerRequirement requirement) {
     if (unmarkedAddresses.contains(address)) {
       throw SuccessMarker.createNotReady(getUri() + "/_SUCCESS");
     }
@@ -171,7 +184,8 @@ final class SimulatedInput {
     }
     List<InputFile> files =
         parts.values().stream().filter(part -> isVisible(part, address)).map(Part::file).toList();
-    if (files.isEmpty()) {
+    boolean markerRequired = requirement != null && requirement.isMarkerRequired();
+    if (files.isEmpty() && !(markerRequired && location == Location.WORKERS)) {
       throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, address + " sees no input file");
     }
     return files.stream()

@@ -125,6 +125,8 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
       }
       case TaskMessage.GetActivity(JobLease lease) ->
           onReply.accept(replicator.describeActivity(lease));
+      case TaskMessage.CheckMarker _ ->
+          onReply.accept(new TaskMessage.MarkerReport(SimulatedInput.MARKER));
       case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));
       case DriverMessage.StartDriver start -> onReply.accept(startDriver(start));
       case DriverMessage.Request message -> {

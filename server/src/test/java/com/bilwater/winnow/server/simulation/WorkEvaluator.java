@@ -40,10 +40,12 @@ final class WorkEvaluator {
   TaskResult evaluateWork(TaskWork work) {
     failures.clear();
     return switch (work) {
-      case TaskWork.ListInput _ ->
+      case TaskWork.ListInput listing ->
           TaskResult.createSummary(
               FileListing.class,
-              FileListing.compressFiles(job.input.listVisibleFiles(worker.address)));
+              FileListing.compressFiles(
+                  job.input.listVisibleFiles(worker.address, listing.requirement()),
+                  job.input.markerByAddress.apply(worker.address)));
       case TaskWork.ChecksumSplits checksum -> {
         checksum
             .splits()

@@ -256,14 +256,14 @@ class WorkerNodeTest {
     Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
     assertThat(((TaskMessage.PartList) listParts(input)).files()).hasSize(1);
     assertThat(listParts(directory.resolve("absent")))
-        .isEqualTo(new TaskMessage.PartList(List.of()));
+        .isEqualTo(new TaskMessage.PartList(List.of(), null));
     assertThat(listParts(credentialsDirectory)).isInstanceOf(Message.Failure.class);
   }
 
   private Message listParts(Path path) throws IOException {
     return callFirstWorker(
         new TaskMessage.ListParts(
-            path.toString(), false, cluster.getWorkers().getFirst().incarnation()));
+            path.toString(), null, cluster.getWorkers().getFirst().incarnation()));
   }
 
   @Test

@@ -68,7 +68,6 @@ public final class CatalogHeap {
         offer.failure(),
         offer.changeTimeSum(),
         offer.sideChangeTimeSum(),
-        offer.unfinishedExport(),
         offer.marker());
   }
 

@@ -245,7 +245,9 @@ final class DriverSupervisor {
       environment.callWorker(
           worker.getInfo(),
           new DriverMessage.StartDriver(
-              job.createAssignment(), host.incarnation(), catalog.getHistory().catalogId()),
+              job.createAssignment().withInputPolicy(InputMonitor.createPolicy(catalog, job)),
+              host.incarnation(),
+              catalog.getHistory().catalogId()),
           START_TIMEOUT_MILLIS,
           reply -> handleStartReply(host, state, reply));
     }

@@ -68,11 +68,11 @@ final class SideInputProbe {
     for (WorkerInfo worker : unconfirmedWorkers) {
       environment.callWorker(
           worker,
-          new TaskMessage.ListParts(location, false, worker.incarnation()),
+          new TaskMessage.ListParts(location, null, worker.incarnation()),
           TIMEOUT_MILLIS,
           reply -> {
             pendingCount--;
-            if (reply instanceof TaskMessage.PartList(List<InputFile> files)
+            if (reply instanceof TaskMessage.PartList(List<InputFile> files, var _)
                 && offer.sideFiles().equals(ChangeTimes.removeFromVersions(files))
                 && Objects.equals(ChangeTimes.computeSum(files), offeredSum)) {
               confirmedWorkerIds.add(worker.id());

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
@@ -216,7 +217,12 @@ public final class DriverContext {
     failureHandler = handler;
   }
 
-  private void failJob(Reason reason) {
+  private void failJob(Reason failure) {
+    // INPUT_NOT_READY returns the job to its wait for input.
+    Reason reason =
+        failure.code() == ErrorCode.INPUT_NOT_READY && assignment.inputPolicy().lastListing()
+            ? SuccessMarker.createRefusal(assignment.spec(), failure.message())
+            : failure;
     logEvent("ends with " + reason.code());
     endJob(new CatalogMessage.FailJob(lease, reason, getCounters()), () -> {});
   }

@@ -6,11 +6,15 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.MarkerIdentity;
 import com.bilwater.winnow.core.job.SealHeader;
 import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.InputPolicy;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,26 +27,65 @@ final class ExportMarkers {
   private final JobSpec spec;
   private final InputPolicy policy;
   private final Map<String, MarkerIdentity> markersByHolder = new TreeMap<>();
+  private final boolean distinct;
+  private final Set<Integer> shardIndexes = new HashSet<>();
+  private int maxShardCount;
+  private @Nullable String consumedSubject;
 
   ExportMarkers(JobSpec spec, InputPolicy policy) {
     this.spec = spec;
     this.policy = policy;
+    distinct = WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.DISTINCT;
   }
 
-  /** Records the marker, if any, of a machine, of shared storage or of the client. */
-  void addMarker(String holder, @Nullable MarkerIdentity marker) {
+  /** Records the marker of shared storage, if it has one. */
+  void addSharedMarker(@Nullable MarkerIdentity marker) {
+    addMarker("", marker);
+  }
+
+  /**
+   * Records the marker of the files that a client offers. The client has compared them with its
+   * seal.
+   */
+  void addClientMarker(@Nullable MarkerIdentity marker) {
+    SealHeader seal = marker == null ? null : marker.seal();
+    if (spec.inputVersion() != null
+        && (seal == null || !seal.inputVersion().equals(spec.inputVersion()))) {
+      throw new WinnowException(
+          ErrorCode.INPUT_INCOMPLETE,
+          "The job has --input-version '%s', but its client has offered the files of %s without that seal in upload.marker; use a client of this release"
+              .formatted(spec.inputVersion(), spec.input()));
+    }
     if (marker != null) {
-      markersByHolder.put(holder, marker);
+      markersByHolder.put("", marker);
+    }
+  }
+
+  /** The workers of one machine see one directory, which has distinct parts only once. */
+  void addWorkerMarker(WorkerInfo worker, @Nullable MarkerIdentity marker) {
+    addMarker(distinct ? worker.machineId() : worker.id(), marker);
+  }
+
+  private void addMarker(String holder, @Nullable MarkerIdentity marker) {
+    if (marker == null) {
+      return;
+    }
+    markersByHolder.put(holder, marker);
+    if (consumedSubject == null) {
+      consumedSubject = policy.describeConsumption(spec.input(), marker);
+    }
+    SealHeader seal = marker.seal();
+    if (seal != null) {
+
+      shardIndexes.add(seal.shardIndex());
+      maxShardCount = Math.max(maxShardCount, seal.shardCount());
     }
   }
 
   /** Throws {@code INPUT_NOT_READY} if another batch has consumed one of the markers. */
   void requireUnconsumed() {
-    for (MarkerIdentity marker : markersByHolder.values()) {
-      String subject = policy.describeConsumption(spec.input(), marker);
-      if (subject != null) {
-        throw SuccessMarker.createNotReady(subject);
-      }
+    if (consumedSubject != null) {
+      throw SuccessMarker.createNotReady(consumedSubject);
     }
   }
 
@@ -50,9 +93,8 @@ final class ExportMarkers {
    * Throws unless the markers of a {@code worker://} input show a complete export.
    *
    * @param singleFile whether the input is a file on the workers that have it
-   * @param distinct whether each machine's files are parts of their own
    */
-  void requireCompleteExport(boolean singleFile, boolean distinct) {
+  void requireCompleteExport(boolean singleFile) {
     for (String holder : List.copyOf(markersByHolder.keySet())) {
       if (!singleFile && Objects.requireNonNull(markersByHolder.get(holder)).inputAbsent()) {
         if (spec.waitForInputSeconds() != null && spec.inputVersion() == null) {
@@ -64,11 +106,11 @@ final class ExportMarkers {
       }
     }
     if (spec.inputVersion() != null) {
-      requireAllShards(distinct);
+      requireAllShards();
     }
   }
 
-  private void requireAllShards(boolean distinct) {
+  private void requireAllShards() {
     Map<Integer, String> holdersByShardIndex = new HashMap<>();
     String firstHolder =
         markersByHolder.keySet().stream()
@@ -131,14 +173,7 @@ final class ExportMarkers {
 
   /** Returns whether the seals prove that no other worker has a part of the export. */
   boolean hasAllShards() {
-    List<SealHeader> seals =
-        markersByHolder.values().stream()
-            .filter(marker -> !marker.inputAbsent())
-            .flatMap(marker -> Stream.ofNullable(marker.seal()))
-            .toList();
-    return !seals.isEmpty()
-        && seals.stream().map(SealHeader::shardIndex).distinct().count()
-            == seals.getFirst().shardCount();
+    return maxShardCount > 0 && shardIndexes.size() == maxShardCount;
   }
 
   /** Returns what the job consumes if it is accepted. */

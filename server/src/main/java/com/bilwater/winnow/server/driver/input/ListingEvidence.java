@@ -99,6 +99,11 @@ final class ListingEvidence {
         && LocalInputFiles.getModificationMillis(file) < change.timeMillis();
   }
 
+  /** Returns whether an earlier listing with the digest {@code sha256} has passed every check. */
+  boolean isLogged(String sha256) {
+    return logged != null && logged.sha256().equals(sha256);
+  }
+
   /** Returns whether the logged listing has the digest {@code sha256} and covers the worker. */
   boolean isProvenByLog(String workerId, String sha256) {
     return logged != null

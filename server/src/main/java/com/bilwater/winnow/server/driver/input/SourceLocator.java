@@ -6,6 +6,8 @@ import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.MarkerIdentity;
+import com.bilwater.winnow.core.job.MarkerRequirement;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -35,6 +37,7 @@ public final class SourceLocator {
   private final ListingPurpose purpose;
   private final ListingBudget budget;
   private final SourceAccess access;
+  private ExportMarkers markers;
   private final Stage stage = new Stage("listing the input", Stage.Output.NONE);
   private @Nullable WorkerPartListing workerListing;
   private @Nullable SourceSet sources;
@@ -90,12 +93,29 @@ public final class SourceLocator {
     this.purpose = purpose;
     budget = context.environment.getListingBudget();
     access = new SourceAccess(context, workers);
+    markers = createMarkers(context);
     reserved = budget.tryReserve(context.lease, purpose);
     queued =
         !reserved && InputPattern.getListingBytes(clientFiles) > InputPattern.SMALL_LISTING_BYTES;
     if (!queued) {
       startListing();
     }
+  }
+
+  private static ExportMarkers createMarkers(DriverContext context) {
+    return new ExportMarkers(context.assignment.spec(), context.assignment.inputPolicy());
+  }
+
+  /** Records the marker of the client's files, which this listing does not look up again. */
+  public void addClientMarker(@Nullable MarkerIdentity marker) {
+    if (!clientFiles.isEmpty()) {
+      markers.addClientMarker(marker);
+    }
+  }
+
+  /** Returns the fingerprints of the finished listing's markers. */
+  public List<Long> listMarkerFingerprints() {
+    return markers.listFingerprints();
   }
 
   private void startListing() {
@@ -105,16 +125,18 @@ public final class SourceLocator {
             : InputPattern.SMALL_LISTING_BYTES;
     // A client that offers files has seen the marker, and a reload is compared with its digest.
     JobSpec spec = context.assignment.spec();
-    boolean markerRequired =
-        spec.waitForInputSeconds() != null
-            && location.equals(spec.input())
-            && clientFiles.isEmpty()
-            && purpose != ListingPurpose.RELOAD;
+    boolean markerListed =
+        location.equals(spec.input()) && clientFiles.isEmpty() && purpose != ListingPurpose.RELOAD;
     TaskWork.ListInput work =
         new TaskWork.ListInput(
-            location, maxListingBytes, markerRequired, clientChangeTimeSum, null);
+            location,
+            maxListingBytes,
+            markerListed ? MarkerRequirement.fromSpec(spec) : null,
+            clientChangeTimeSum);
     if (location.startsWith(WorkerPartMode.SCHEME)) {
-      workerListing = new WorkerPartListing(context, workers, scheduler, stage, work, purpose);
+      markers = createMarkers(context);
+      workerListing =
+          new WorkerPartListing(context, workers, scheduler, stage, work, purpose, markers);
     } else if (!uploadForced || clientFiles.isEmpty()) {
       // A client's own files are usually visible to no worker, and their upload is the fallback.
       SourceAccess listingAccess = clientFiles.isEmpty() ? access : null;
@@ -230,10 +252,13 @@ public final class SourceLocator {
     if (!stage.checkFinished()) {
       return null;
     }
-    List<InputFile> files =
-        stage.tasks.isEmpty()
-            ? List.of()
-            : stage.tasks.getFirst().decodeSummary(FileListing.class).decompressFiles();
+    List<InputFile> files = List.of();
+    if (!stage.tasks.isEmpty()) {
+      FileListing listing = stage.tasks.getFirst().decodeSummary(FileListing.class);
+      markers.addSharedMarker(listing.marker());
+      markers.requireUnconsumed();
+      files = listing.decompressFiles();
+    }
     if (!clientFiles.isEmpty() && !clientFiles.equals(ChangeTimes.removeFromVersions(files))) {
       return startUpload();
     }

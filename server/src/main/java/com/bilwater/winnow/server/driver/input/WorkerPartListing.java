@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.MarkerRequirement;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -18,6 +19,7 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>An operator has removed it.
+ *   <li>The other workers have every shard of a sealed input.
  *   <li>An earlier driver heard from it, and logged a listing with the same digest.
  *   <li>The input has exactly {@code min_records} records. That is known only after loading, so
  *       until then the skip is <em>unproven</em>; see {@link LoadPhase}.
@@ -54,7 +57,8 @@ final class WorkerPartListing {
   private final TaskScheduler scheduler;
   private final Stage stage;
   private final String location;
-  private final boolean markerRequired;
+  private final MarkerRequirement requirement;
+  private final ExportMarkers markers;
   private final ListingPurpose purpose;
   private final WorkerPartMode mode;
   private final WorkerPartTable table;
@@ -79,13 +83,16 @@ final class WorkerPartListing {
       TaskScheduler scheduler,
       Stage stage,
       TaskWork.ListInput work,
-      ListingPurpose purpose) {
+      ListingPurpose purpose,
+      ExportMarkers markers) {
     this.context = context;
     this.workers = workers;
     this.scheduler = scheduler;
     this.stage = stage;
     location = work.location();
-    markerRequired = work.markerRequired();
+    requirement =
+        Objects.requireNonNullElse(work.requirement(), new MarkerRequirement(false, null));
+    this.markers = markers;
     this.purpose = purpose;
     mode = WorkerPartMode.parseMode(context.assignment.spec().inputOptions());
     // A reload is compared with the digest of the accepted records instead.
@@ -94,7 +101,8 @@ final class WorkerPartListing {
             location,
             purpose == ListingPurpose.RELOAD ? null : context.loggedListings.get(location));
     table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, work.maxListingBytes());
-    collector = new WorkerPartCollector(context, workers, scheduler, stage, work, table, evidence);
+    collector =
+        new WorkerPartCollector(context, workers, scheduler, stage, work, table, evidence, markers);
     stepStartMillis = context.getTimeMillis();
   }
 
@@ -116,6 +124,12 @@ final class WorkerPartListing {
     SourceSet sources = table.getSources();
     if (purpose == ListingPurpose.RELOAD) {
       return true;
+    }
+    if (requirement.isMarkerRequired() && !evidence.isLogged(table.getSha256())) {
+      markers.requireCompleteExport(table.isSingleFile());
+    }
+    if (sources.parts().isEmpty() && requirement.waiting() && requirement.inputVersion() == null) {
+      throw SuccessMarker.createMissingParts(location);
     }
     checkEvidence();
     if (sources.parts().isEmpty()) {
@@ -141,7 +155,7 @@ final class WorkerPartListing {
     if (contradiction != null) {
       throw new WinnowException(contradiction);
     }
-    if (table.isSingleFile() && mode != WorkerPartMode.DISTINCT) {
+    if (markers.hasAllShards() || (table.isSingleFile() && mode != WorkerPartMode.DISTINCT)) {
       return;
     }
     Set<String> workerIds = evidence.findUnprovenWorkerIds(table.getSha256());
@@ -153,6 +167,7 @@ final class WorkerPartListing {
 
   private boolean canProveByRecordCount() {
     return purpose == ListingPurpose.LOAD
+        && requirement.inputVersion() == null
         && context.assignment.spec().minRecords() > 0
         && table.hasData();
   }
@@ -205,7 +220,11 @@ final class WorkerPartListing {
 
   private boolean canSkipWorker(Task task, long elapsedMillis) {
     WorkerState worker = CopyComparison.getHolder(task);
-    if (task.getFailure() != null && !SourceAccess.isAccessFailure(task.getFailure().code())) {
+    Reason failure = task.getFailure();
+    if (failure != null
+        && (!SourceAccess.isAccessFailure(failure.code())
+            || (failure.code() == ErrorCode.INPUT_NOT_READY
+                && requirement.inputVersion() != null))) {
       return false;
     }
     // The copies of a healthy worker are alternative sources, so it is awaited for a while.
@@ -230,6 +249,7 @@ final class WorkerPartListing {
 
   private boolean isProvenRedundant(WorkerState worker) {
     return !workers.isMember(worker)
+        || markers.hasAllShards()
         || evidence.isProvenByLog(worker.getInfo().id(), table.getSha256());
   }
 
@@ -241,14 +261,17 @@ final class WorkerPartListing {
     if (!worker.isResponsive() || worker.isDegraded()) {
       String workerId = worker.getInfo().id();
       String remedy =
-          "restart or remove it, or set --min-records to the exact record count to load without it";
+          requirement.inputVersion() == null
+              ? "restart or remove it, or set --min-records to the exact record count to load"
+                  + " without it"
+              : "restart it, because the other workers lack a sealed shard";
       try {
         context.reportWait(
             ErrorCode.INPUT_INCOMPLETE,
             "worker %s to list its parts of %s; %s".formatted(workerId, location, remedy));
       } catch (WinnowException timeout) {
         // The job returns to its wait for input, whose deadline may be later.
-        throw markerRequired
+        throw requirement.waiting()
             ? SuccessMarker.createNotReady(
                 "the marker of worker %s, which does not answer; %s".formatted(workerId, remedy))
             : timeout;

@@ -97,6 +97,7 @@ public final class LoadPhase implements Phase {
                     offer.forced(),
                     ListingPurpose.LOAD),
             null);
+    mainLoader.getLocator().addClientMarker(offer.marker());
     capacity = new LoadCapacity(job, mainLoader, machineCount);
     identifier = new SourceIdentifier(offer);
     sideLoader = null;

@@ -4,15 +4,13 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ChangeTimes;
+import com.bilwater.winnow.core.job.ExportLister;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
-import com.bilwater.winnow.core.job.SuccessMarker;
-import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -123,19 +121,9 @@ final class InputLister {
   }
 
   private byte[] encodeListing(TaskWork.ListInput work, long maxListingBytes) {
-    if (work.minMarkerMillis() != null) {
-      store.requireMarker(work.location(), 0);
-      Path marker =
-          SuccessMarker.resolvePath(
-              Path.of(work.location().substring(WorkerPartMode.SCHEME.length())));
-      if (marker.toFile().lastModified() < work.minMarkerMillis()) {
-        throw SuccessMarker.createNotReady(marker.toString());
-      }
-    }
-    List<InputFile> files =
-        store.listFiles(work.location(), maxListingBytes, work.markerRequired()).stream()
-            .map(ChangeTimes::addToVersion)
-            .toList();
+    ExportLister.Export export =
+        ExportLister.listExport(store, work.location(), maxListingBytes, work.requirement());
+    List<InputFile> files = export.files().stream().map(ChangeTimes::addToVersion).toList();
     if (work.changeTimeSum() != null
         && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))) {
       throw new WinnowException(
@@ -145,6 +133,6 @@ final class InputLister {
               + " are not the client's, or have changed; put them on shared storage, and submit the"
               + " job again");
     }
-    return RecordCodec.encode(FileListing.class, FileListing.compressFiles(files));
+    return RecordCodec.encode(FileListing.class, FileListing.compressFiles(files, export.marker()));
   }
 }

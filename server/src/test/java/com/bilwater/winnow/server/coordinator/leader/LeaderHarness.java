@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.MarkerIdentity;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
@@ -75,7 +76,7 @@ final class LeaderHarness implements LeaderEnvironment {
     /** The failure of a marker check, or null if the worker sees the marker. */
     Reason markerFailure = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
 
-    Message markerReply = new Message.Ack();
+    MarkerIdentity marker = new MarkerIdentity("0:1", null, false);
     List<InputFile> listedFiles = List.of();
 
     FakeWorker(WorkerInfo info, FakeBlockStore store) {
@@ -301,7 +302,7 @@ final class LeaderHarness implements LeaderEnvironment {
           message, address -> workers.get(address.split(":", 2)[0]).store);
     }
     if (request instanceof TaskMessage.ListParts) {
-      return new TaskMessage.PartList(worker.listedFiles);
+      return new TaskMessage.PartList(worker.listedFiles, null);
     }
     if (request instanceof TaskMessage.CleanUpExport cleanup) {
       cleanupRequests.add(cleanup);
@@ -309,7 +310,7 @@ final class LeaderHarness implements LeaderEnvironment {
     }
     if (request instanceof TaskMessage.CheckMarker) {
       return worker.markerFailure == null
-          ? worker.markerReply
+          ? new TaskMessage.MarkerReport(worker.marker)
           : new Message.Failure(worker.markerFailure);
     }
     if (worker.rejectingDrivers) {

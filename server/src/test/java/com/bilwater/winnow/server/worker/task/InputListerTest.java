@@ -11,6 +11,8 @@ import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.job.MarkerFile;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
@@ -119,7 +121,7 @@ class InputListerTest {
     FileTime modificationTime = Files.getLastModifiedTime(path);
     List<InputFile> files = LocalInputFiles.listFiles(path.toString());
     Long sum = ChangeTimes.computeSum(files);
-    var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, false, sum, null);
+    var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, null, sum);
     lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
     byte[] summary = lister.listInput(work, () -> false);
     assertThat(RecordCodec.decode(FileListing.class, summary).decompressFiles())
@@ -133,22 +135,6 @@ class InputListerTest {
     assertThat(LocalInputFiles.listFiles(path.toString())).isEqualTo(files);
     assertThatThrownBy(() -> lister.listInput(work, () -> false))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_NOT_FOUND);
-  }
-
-  @Test
-  void ignoresAMarkerBeforeTheGivenTime(@TempDir Path directory) throws Exception {
-    long millis = Files.createFile(directory.resolve("_SUCCESS")).toFile().lastModified();
-    lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
-
-    Map.of(millis, ErrorCode.INPUT_NOT_FOUND, millis + 1, ErrorCode.INPUT_NOT_READY)
-        .forEach(
-            (minMillis, code) -> {
-              var work =
-                  new TaskWork.ListInput(
-                      "worker://" + directory, MAX_LISTING_BYTES, true, null, minMillis);
-              assertThatThrownBy(() -> lister.listInput(work, () -> false))
-                  .hasFieldOrPropertyWithValue("code", code);
-            });
   }
 
   @Test
@@ -172,14 +158,16 @@ class InputListerTest {
 
   private String listLocation(String location, long maxListingBytes) {
     byte[] summary =
-        lister.listInput(new TaskWork.ListInput(location, maxListingBytes, false), () -> false);
+        lister.listInput(new TaskWork.ListInput(location, maxListingBytes), () -> false);
     return RecordCodec.decode(FileListing.class, summary).decompressFiles().getFirst().location();
   }
 
   /** A location that starts with "large" exceeds the small limit, and its full listing blocks. */
   private final class BlockingStore implements InputStore {
     @Override
-    public void requireMarker(String location, long maxEntryCount) {}
+    public MarkerFile requireMarker(String location, boolean partsCompared) {
+      throw SuccessMarker.createNotReady(location);
+    }
 
     @Override
     public List<InputFile> listFiles(String location, long maxListingBytes) {

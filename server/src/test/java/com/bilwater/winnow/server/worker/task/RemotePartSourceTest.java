@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.MarkerFile;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.InputStore;
@@ -120,7 +121,7 @@ class RemotePartSourceTest {
     }
 
     @Override
-    public void requireMarker(String location, long maxEntryCount) {
+    public MarkerFile requireMarker(String location, boolean partsCompared) {
       throw new AssertionError("A read required the marker of " + location);
     }
 

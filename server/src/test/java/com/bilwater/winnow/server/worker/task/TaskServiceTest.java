@@ -132,7 +132,7 @@ class TaskServiceTest {
   @Test
   void startsAnAttemptWhileS3AttemptsAreBlocked() throws InterruptedException {
     for (long attemptId = 1; attemptId < 90; attemptId++) {
-      startAttempt(attemptId, 0, new TaskWork.ListInput("s3://bucket/hung", 0, false));
+      startAttempt(attemptId, 0, new TaskWork.ListInput("s3://bucket/hung", 0));
     }
     assertThat(List.of(startedIds.take(), startedIds.take(), startedIds.take()))
         .containsExactlyInAnyOrder(1L, 2L, 3L);
@@ -262,7 +262,7 @@ class TaskServiceTest {
   }
 
   private AttemptStatus startAttempt(long attemptId, long memoryBytes) {
-    return startAttempt(attemptId, memoryBytes, new TaskWork.ListInput("unused", 0, false));
+    return startAttempt(attemptId, memoryBytes, new TaskWork.ListInput("unused", 0));
   }
 
   private AttemptStatus startAttempt(long attemptId, long memoryBytes, TaskWork work) {
