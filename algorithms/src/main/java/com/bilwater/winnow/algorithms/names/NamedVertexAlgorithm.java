@@ -284,7 +284,8 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         limits.slotCount(),
         limits.taskMemoryBytes() - GraphTask.EXTRA_MEMORY_BYTES,
         Math.max(1, limits.slotMemoryBytes() - GraphTask.EXTRA_MEMORY_BYTES),
-        limits.maxInputFraction());
+        limits.maxInputFraction(),
+        limits.reservedMachineCount());
   }
 
   private static InputStatistics getGraphStatistics(InputStatistics statistics, boolean hasNames) {

@@ -6,6 +6,7 @@ package com.bilwater.winnow.core.job;
  * @param slotCount the number of tasks that the cluster runs at once, one per core
  * @param taskMemoryBytes the largest reservation of one task, reader buffers included
  * @param slotMemoryBytes the largest reservation that still lets every core run a task
+ * @param reservedMachineCount the machines, of {@code machineCount}, whose capacity no plan counts
  */
 public record ClusterLimits(
     int workerCount,
@@ -13,10 +14,29 @@ public record ClusterLimits(
     int slotCount,
     long taskMemoryBytes,
     long slotMemoryBytes,
-    double maxInputFraction) {
+    double maxInputFraction,
+    int reservedMachineCount) {
+  /** Creates limits without a reserved machine. */
+  public ClusterLimits(
+      int workerCount,
+      int machineCount,
+      int slotCount,
+      long taskMemoryBytes,
+      long slotMemoryBytes,
+      double maxInputFraction) {
+    this(
+        workerCount,
+        machineCount,
+        slotCount,
+        taskMemoryBytes,
+        slotMemoryBytes,
+        maxInputFraction,
+        0);
+  }
+
   /** Returns the input-fraction cap of an input of {@code recordCount} records. */
   public RecordCap getRecordCap(long recordCount) {
-    return RecordCap.create(maxInputFraction, recordCount, machineCount);
+    return RecordCap.create(maxInputFraction, recordCount, machineCount, reservedMachineCount);
   }
 
   public NetworkModel getNetworkModel() {
@@ -32,7 +52,13 @@ public record ClusterLimits(
   public ClusterLimits withTaskMemory(long bytes) {
     long slotBytes = slotMemoryBytes == taskMemoryBytes ? bytes : Math.min(bytes, slotMemoryBytes);
     return new ClusterLimits(
-        workerCount, machineCount, slotCount, bytes, slotBytes, maxInputFraction);
+        workerCount,
+        machineCount,
+        slotCount,
+        bytes,
+        slotBytes,
+        maxInputFraction,
+        reservedMachineCount);
   }
 
   /** Returns these limits with at most {@code count} slots, on at most as many workers. */
@@ -43,7 +69,8 @@ public record ClusterLimits(
         Math.min(slotCount, count),
         taskMemoryBytes,
         slotMemoryBytes,
-        maxInputFraction);
+        maxInputFraction,
+        reservedMachineCount);
   }
 
   /** Returns these limits with at most {@code count} machines. */
@@ -54,12 +81,31 @@ public record ClusterLimits(
         slotCount,
         taskMemoryBytes,
         slotMemoryBytes,
-        maxInputFraction);
+        maxInputFraction,
+        reservedMachineCount);
   }
 
   /** Returns these limits with another input fraction. */
   public ClusterLimits withInputFraction(double fraction) {
     return new ClusterLimits(
-        workerCount, machineCount, slotCount, taskMemoryBytes, slotMemoryBytes, fraction);
+        workerCount,
+        machineCount,
+        slotCount,
+        taskMemoryBytes,
+        slotMemoryBytes,
+        fraction,
+        reservedMachineCount);
+  }
+
+  /** Returns these limits with {@code count} reserved machines. */
+  public ClusterLimits withReservedMachines(int count) {
+    return new ClusterLimits(
+        workerCount,
+        machineCount,
+        slotCount,
+        taskMemoryBytes,
+        slotMemoryBytes,
+        maxInputFraction,
+        count);
   }
 }

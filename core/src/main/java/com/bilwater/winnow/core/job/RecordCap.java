@@ -44,6 +44,15 @@ public record RecordCap(
 
   /** Returns the cap for an input of {@code recordCount} records. */
   public static RecordCap create(double fraction, long recordCount, int machineCount) {
+    return create(fraction, recordCount, machineCount, 0);
+  }
+
+  /**
+   * Returns the cap whose {@code clusterStoredRecords} omits at least {@code reservedMachineCount}
+   * machines. The shares of a machine, which determine a job's rounds, do not depend on that count.
+   */
+  public static RecordCap create(
+      double fraction, long recordCount, int machineCount, int reservedMachineCount) {
     if (fraction >= 1) {
       return UNLIMITED;
     }
@@ -62,6 +71,6 @@ public record RecordCap(
         writeBuffer,
         stored,
         block,
-        (stored - block) * (machineCount - machineCount / 32));
+        (stored - block) * (machineCount - Math.max(machineCount / 32, reservedMachineCount)));
   }
 }

@@ -62,12 +62,15 @@ public final class Admission {
     if (plan.storedRecords() > capacity) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
-          "Job stores up to %d records with replicas, but %d machines hold %d at input fraction %s"
+          "Job stores up to %d records with replicas, but %d machines hold %d at input fraction %s%s"
               .formatted(
                   plan.storedRecords(),
                   limits.machineCount(),
                   capacity,
-                  limits.maxInputFraction()));
+                  limits.maxInputFraction(),
+                  limits.reservedMachineCount() == 0
+                      ? ""
+                      : ", with one in reserve because machines have several workers"));
     }
     return plan;
   }

@@ -10,12 +10,13 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of the holders of a result whose export takes a minute or more. */
 class ExportReplicaTest extends ScriptedScenario {
@@ -89,18 +90,21 @@ class ExportReplicaTest extends ScriptedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void usesTheMachineOfAStoppedWorkerOnlyForASecondReplica(boolean hasInput) {
-    assertSecondReplicaBesideStoppedWorker(hasInput, hasInput);
+    assertSecondReplicaBesideStoppedWorker(hasInput, worker -> cluster.restartWorker(worker));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its input exhausts the machine's share of the cap",
-      withExceptions = AssertionError.class)
-  void addsASecondReplicaWhileAWorkerWithInputStaysDown() {
-    assertSecondReplicaBesideStoppedWorker(true, false);
+  void addsASecondReplicaOnceAWorkerWithInputIsRemoved() {
+    assertSecondReplicaBesideStoppedWorker(
+        true,
+        worker -> {
+          worker.disk.restoreSnapshot(List.of());
+          faults.setWorkerMode(worker, WorkerEntry.Mode.REMOVED);
+        });
   }
 
-  private void assertSecondReplicaBesideStoppedWorker(boolean hasInput, boolean restarted) {
+  private void assertSecondReplicaBesideStoppedWorker(
+      boolean hasInput, Consumer<SimulatedWorker> releaseInput) {
     startCluster(4, 2, LARGE_DISK_BYTES);
     cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? 600_000 : 0;
     submitJob(new JobShape(1, 4, 16, 10, false, 8), 300_000, 0.99);
@@ -134,9 +138,10 @@ class ExportReplicaTest extends ScriptedScenario {
     assertThat(getHolders(block)).noneMatch(isNeighbor);
 
     killMachine(machineIds.get(1));
-    if (restarted) {
-      // Its record count can exhaust the machine's share of the cap until it deletes its input.
-      cluster.restartWorker(stoppedWorker);
+    if (hasInput) {
+      // Its input exhausts the machine's share of the cap, which outranks a second replica.
+      assertThat(getHolders(block)).noneMatch(isNeighbor);
+      releaseInput.accept(stoppedWorker);
       loop.advanceTime(10_000);
     }
     assertThat(getHolders(block)).anyMatch(isNeighbor);

@@ -53,8 +53,7 @@ final class FaultInjector {
             .limit(loop.drawLogUniform(1, 8))
             .toList();
     for (int index = 0; index < faultCount; index++) {
-      // The cap does not cover a worker that is down for over 30 s on a machine that is up.
-      boolean prolonged = cluster.topology.workersPerMachine() == 1 && loop.drawBoolean(0.03);
+      boolean prolonged = loop.drawBoolean(0.03);
       int durationMillis = loop.drawLogUniform(20, prolonged ? 70_000 : 15_000);
       scheduleAction(
           loop.random.nextInt(windowMillis),

@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A worker with input stops before a planned change of driver. {@link InvariantChecker} fails a
@@ -17,23 +16,35 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PlannedDriverCapTest extends ScriptedScenario {
   private SimulatedWorker stoppedWorker;
 
-  @Nested
-  class NewPlan {
-    @BeforeEach
-    void waitForNewPlan() {
-      stopWorkerAfterAcceptance(0.77);
-      waitUntil(
-          "the job is planned again",
-          () -> getEntry().events().stream().anyMatch(event -> event.type().equals("REPLANNED")));
-    }
+  /**
+   * Release 3.0.0 admitted this job from fraction 0.77, and then planned it again above the cap.
+   */
+  @Test
+  void roundsStayWithinTheCapAtTheSmallestFraction() {
+    stopWorkerAfterAcceptance(0.871);
+    waitUntil("the job succeeds", () -> getEntry().getState() == JobState.SUCCEEDED);
+    loop.advanceTime(60_000);
+  }
 
-    @Test
-    @ExpectedToFail(
-        value = "The job does not fit beside the stopped worker's files, so it ignores them",
-        withExceptions = AssertionError.class)
-    void roundsStayWithinTheCap() {
-      loop.advanceTime(60_000);
-    }
+  @Test
+  void newPlanStaysWithinTheCap() {
+    stopWorkerAfterAcceptance(0.871);
+    // Four further machines have no record count, which exhausts the reserve.
+    List<SimulatedWorker> emptiestWorkers =
+        cluster.getWorkers().stream()
+            .filter(worker -> worker.isAlive() && !worker.equals(getDriverHost()))
+            .sorted(Comparator.comparingLong(this::countInputRecords))
+            .limit(4)
+            .toList();
+    emptiestWorkers.forEach(SimulatedWorker::killProcess);
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    waitUntil(
+        "the job is planned again",
+        () -> getEntry().events().stream().anyMatch(event -> event.type().equals("REPLANNED")));
+    loop.advanceTime(60_000);
+    emptiestWorkers.forEach(cluster::restartWorker);
+
+    waitUntil("the job succeeds", () -> getEntry().getState() == JobState.SUCCEEDED);
   }
 
   @Nested

@@ -35,7 +35,12 @@ final class Simulation {
      */
     DEGRADED_WORKERS,
     /** Workers lose their input parts around the submission of jobs. No seed selects it. */
-    REPLACED_DISKS;
+    REPLACED_DISKS,
+    /**
+     * A worker that shares its machine stays down with its files, while a job with a result as
+     * large as its input runs at the smallest fraction. No seed selects it.
+     */
+    SHARED_MACHINES;
 
     static Scenario selectScenario(long seed) {
       return switch (Math.floorMod(seed, 20)) {
@@ -51,6 +56,7 @@ final class Simulation {
   /** How a run ended: the state or reason code of each job, and a hash of all events. */
   record Outcome(List<String> jobOutcomes, long traceHash) {}
 
+  private static final int JOB_TIMEOUT_MILLIS = 600_000;
   private static final long LARGE_DISK_BYTES = 1L << 40;
   private static final long SMALL_DISK_BYTES = 64 << 20;
 
@@ -76,13 +82,16 @@ final class Simulation {
           case WIDE_CLUSTER -> loop.drawLogUniform(72, 100);
           case ROUND_FOUR_FAILURE, SMALL_DISKS -> loop.drawLogUniform(4, 16);
           case FULL_DISKS -> loop.drawLogUniform(3, 10);
+          case SHARED_MACHINES -> loop.drawLogUniform(8, 16);
           case DEGRADED_WORKERS, REPLACED_DISKS -> loop.drawLogUniform(4, 24);
           default -> loop.drawLogUniform(2, 20);
         };
     SimulatedCluster.Topology topology =
         new SimulatedCluster.Topology(
             machineCount,
-            machineCount <= 10 && loop.drawBoolean(0.25) ? 2 : 1,
+            scenario == Scenario.SHARED_MACHINES || (machineCount <= 10 && loop.drawBoolean(0.25))
+                ? 2
+                : 1,
             loop.random.nextInt(5),
             loop.drawLogUniform(1, 3),
             switch (scenario) {
@@ -112,6 +121,7 @@ final class Simulation {
       case FULL_DISKS -> simulation.runFullDisks();
       case DEGRADED_WORKERS -> simulation.runDegradedWorkers();
       case REPLACED_DISKS -> simulation.runReplacedDisks();
+      case SHARED_MACHINES -> simulation.runSharedMachines();
     }
     return new Outcome(
         simulation.cluster.catalog.getJobs().stream()
@@ -332,6 +342,38 @@ final class Simulation {
     awaitTermination();
   }
 
+  private void runSharedMachines() {
+    JobShape shape =
+        new JobShape(1, loop.drawLogUniform(8, 32), loop.drawLogUniform(4, 16), 100, false, 8);
+    long rowCount = loop.drawLogUniform(100_000, 3_000_000);
+    SimulatedJob job =
+        cluster.submitJob(shape, drawInput(rowCount), findFraction(shape, rowCount, 1, 0), 0);
+    if (loop.drawBoolean(0.3)) {
+      job.spec = job.spec.toBuilder().output("s3://bucket/result.csv").build();
+    }
+    int delayMillis = loop.drawLogUniform(1, 3000);
+    cluster.attemptDelayMillis =
+        attempt -> SyntheticTask.findTask(attempt) == null ? 0 : delayMillis;
+    loop.runUntil(() -> job.input.accepted, JOB_TIMEOUT_MILLIS);
+    loop.advanceTime(loop.random.nextInt(2 * delayMillis));
+    SimulatedWorker worker = faults.drawWorker();
+    worker.killProcess();
+    if (loop.drawBoolean(0.5)) {
+      // A successor may or may not find the worker's record count in the log.
+      loop.advanceTime(loop.drawLogUniform(1, 3000));
+      cluster
+          .getWorkers()
+          .forEach(host -> List.copyOf(host.drivers.values()).forEach(HostedDriver::stopDriver));
+    }
+    InvariantChecker.checkInvariant(
+        loop.runUntil(() -> cluster.catalog.getJob(1).isFinished(), JOB_TIMEOUT_MILLIS),
+        "P1: the job does not end without %s",
+        worker.address);
+    loop.advanceTime(60_000);
+    cluster.restartWorker(worker);
+    awaitTermination();
+  }
+
   private void awaitTermination() {
     loop.runUntil(faults::isFinished, Integer.MAX_VALUE);
     cluster.checker.checkTermination();
@@ -346,14 +388,23 @@ final class Simulation {
   /** Submits a job, often at the smallest input fraction that fits without the spare machines. */
   private void submitJob(JobShape shape, int spareMachineCount, long delayMillis) {
     long rowCount = loop.drawLogUniform(loop.drawBoolean(0.3) ? 10 : 100_000, 10_000_000);
+    double fraction =
+        findFraction(shape, rowCount, loop.drawElement(List.of(1, 1, 50, 100)), spareMachineCount);
+    cluster.submitJob(shape, drawInput(rowCount), fraction, delayMillis);
+  }
+
+  private double findFraction(
+      JobShape shape, long rowCount, int minPercent, int spareMachineCount) {
     long storedRecords = SyntheticAlgorithm.planJob(shape, rowCount).storedRecords();
     int machineCount = cluster.topology.machineCount() - spareMachineCount;
-    int percent = loop.drawElement(List.of(1, 1, 50, 100));
-    while (RecordCap.create(percent / 100.0, rowCount, machineCount).clusterStoredRecords()
+    int percent = minPercent;
+    int reservedCount = cluster.topology.workersPerMachine() > 1 ? 1 : 0;
+    while (RecordCap.create(percent / 100.0, rowCount, machineCount, reservedCount)
+            .clusterStoredRecords()
         < Math.max(storedRecords, 4 * rowCount) * (1 + 0.3 * spareMachineCount)) {
       percent++;
     }
-    cluster.submitJob(shape, drawInput(rowCount), percent / 100.0, delayMillis);
+    return percent / 100.0;
   }
 
   private JobShape drawShape(int roundCount) {

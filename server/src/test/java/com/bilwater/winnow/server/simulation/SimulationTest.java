@@ -44,6 +44,11 @@ class SimulationTest {
     checkSeeds(200, _ -> Simulation.Scenario.REPLACED_DISKS);
   }
 
+  @Test
+  void stoppedWorkersOfSharedMachinesKeepTheCap() throws InterruptedException {
+    checkSeeds(60, _ -> Simulation.Scenario.SHARED_MACHINES);
+  }
+
   private static void checkSeeds(
       int defaultSeedCount, LongFunction<Simulation.Scenario> scenarioBySeed)
       throws InterruptedException {

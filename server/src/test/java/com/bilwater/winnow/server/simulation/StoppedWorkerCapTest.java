@@ -2,9 +2,15 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A worker stays down with a job's records, while another worker of its machine is up. {@link
@@ -13,9 +19,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class StoppedWorkerCapTest extends ScriptedScenario {
   private static final JobShape SHAPE = new JobShape(1, 16, 16, 100, false, 8);
 
+  /** The smallest fraction that admits the job with one machine in reserve. */
+  private static final double MIN_FRACTION = 0.871;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.77, 0.79, 0.82, 0.86, 0.87})
+  void refusesAJobThatNeedsEveryMachine(double fraction) {
+    startJob(SimulatedInput.Location.SHARED, fraction, 0);
+    job.allowedRefusals.add(ErrorCode.INPUT_FRACTION_EXCEEDED);
+    cluster.checker.checkTermination();
+
+    assertThat(getEntry().getState()).isEqualTo(JobState.REFUSED);
+    assertThat(getEntry().getReason().message())
+        .contains("one in reserve", "--max-input-fraction " + MIN_FRACTION);
+  }
+
   @Test
   void successorUsesTheRemainingCapacityOfTheMachine() {
-    startJob(SimulatedInput.Location.SHARED, 0.79, 2000);
+    startJob(SimulatedInput.Location.SHARED, MIN_FRACTION, 2000);
     waitForAcceptance();
     findFullestWorker().killProcess();
     loop.advanceTime(1500);
@@ -81,21 +102,36 @@ class StoppedWorkerCapTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No record count is logged for a worker that stops together with the driver",
-      withExceptions = AssertionError.class)
   void successorChargesAWorkerThatStoppedTogetherWithTheDriver() {
-    startJob(SimulatedInput.Location.SHARED, 0.82, 2000);
+    startJob(SimulatedInput.Location.SHARED, MIN_FRACTION, 2000);
     waitForAcceptance();
     findFullestWorker().killProcess();
     getDriverHost().killProcess();
 
-    loop.advanceTime(120_000);
+    waitForSuccess();
+  }
+
+  @Test
+  void successorWaitsForUnknownCountsUntilTheWorkersAreRemoved() {
+    startJob(SimulatedInput.Location.SHARED, MIN_FRACTION, 2000);
+    waitUntil(
+        "the job has a driver",
+        () -> cluster.catalog.getLastJobId() > 0 && getEntry().driver().host() != null);
+    List<SimulatedWorker> workers = new ArrayList<>(List.of(getDriverHost()));
+    for (int machineIndex = 0; machineIndex < 4; machineIndex++) {
+      workers.add(cluster.getWorker(cluster.addresses.get(2 * machineIndex)));
+    }
+    workers.forEach(faults::destroyWorker);
+    loop.advanceTime(90_000);
+    assertThat(getEntry().isFinished()).isFalse();
+    workers.forEach(worker -> faults.setWorkerMode(worker, WorkerEntry.Mode.REMOVED));
+
+    waitForSuccess();
   }
 
   @Test
   void chargesTheChunksOfAnUpload() {
-    startJob(SimulatedInput.Location.CLIENT, 0.86, 35_000);
+    startJob(SimulatedInput.Location.CLIENT, MIN_FRACTION, 35_000);
     waitForAcceptance();
     SimulatedWorker worker =
         cluster.getWorkers().stream()
@@ -117,7 +153,8 @@ class StoppedWorkerCapTest extends ScriptedScenario {
 
   private void waitForSuccess() {
     assertThat(loop.runUntil(() -> getEntry().getResult() != null, 300_000)).isTrue();
-    assertThat(loop.getTimeMillis()).isGreaterThan(30_000);
+    // Repairs must keep the cap too.
+    loop.advanceTime(60_000);
   }
 
   private SimulatedWorker findFullestWorker() {

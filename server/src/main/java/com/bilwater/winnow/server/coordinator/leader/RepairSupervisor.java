@@ -55,7 +55,6 @@ final class RepairSupervisor {
 
     boolean running;
     boolean retryRequired;
-    long requestMillis;
     long endMillis = Long.MIN_VALUE;
     long nextRetryMillis = Long.MIN_VALUE;
     long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
@@ -315,7 +314,6 @@ final class RepairSupervisor {
     JobLease lease = new JobLease(job.id(), catalog.getHistory().getNextEpoch(job));
     state.running = true;
     if (job.driver().repairRequested() || state.endMillis == Long.MIN_VALUE) {
-      state.requestMillis = environment.getTimeMillis();
       state.listedProcesses = Set.of();
       state.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
     }
@@ -357,7 +355,6 @@ final class RepairSupervisor {
             lease,
             manifest,
             mode,
-            environment.getTimeMillis() - state.requestMillis >= LOSS_TIMEOUT_MILLIS,
             catalog.getJob(lease.jobId()).driver().stoppedWorkers(),
             environment,
             targets,

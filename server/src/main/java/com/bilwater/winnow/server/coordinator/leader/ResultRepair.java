@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -109,7 +110,6 @@ final class ResultRepair {
   private final JobLease lease;
   private final ResultManifest manifest;
   private final Mode mode;
-  private final boolean assumingCollected;
   private final List<StoppedWorker> stoppedWorkers;
   private final boolean racksAvailable;
   private final LeaderEnvironment environment;
@@ -135,15 +135,12 @@ final class ResultRepair {
   /**
    * Prepares a repair.
    *
-   * @param assumingCollected whether a silent worker is taken to hold only blocks of the result. It
-   *     may also have uncollected blocks that count against its machine's cap
-   * @param stoppedWorkers the workers that are known to have stopped before that collection
+   * @param stoppedWorkers the record counts of the workers that stopped before the job ended
    */
   ResultRepair(
       JobLease lease,
       ResultManifest manifest,
       Mode mode,
-      boolean assumingCollected,
       List<StoppedWorker> stoppedWorkers,
       LeaderEnvironment environment,
       ReplicaTargets targets,
@@ -151,7 +148,6 @@ final class ResultRepair {
     this.lease = lease;
     this.manifest = manifest;
     this.mode = mode;
-    this.assumingCollected = assumingCollected;
     this.stoppedWorkers = stoppedWorkers;
     this.environment = environment;
     this.targets = targets;
@@ -299,7 +295,9 @@ final class ResultRepair {
       boolean listed = holder != null && isAnswering(holder);
       boolean silent =
           !listed && (isListed(neighbor) || targets.findAnsweringWorker(neighbor.id()) == null);
-      if (silent && !assumingCollected) {
+      OptionalLong loggedCount = StoppedWorker.findRecordCount(stoppedWorkers, neighbor);
+      if (silent && loggedCount.isEmpty()) {
+        // It may have stopped before it collected the job's other blocks.
         return false;
       }
       // Earlier repairs have removed a silent worker from the manifest, but not its files.
@@ -313,7 +311,7 @@ final class ResultRepair {
       recordCount +=
           Math.max(
               blocks.stream().filter(BlockInfo::capped).mapToLong(BlockInfo::recordCount).sum(),
-              silent ? StoppedWorker.findRecordCount(stoppedWorkers, neighbor).orElse(0) : 0);
+              silent ? loggedCount.orElseThrow() : 0);
       recordCount += holder != null && listed ? countUnusableRecords(holder) : 0;
     }
     return recordCount <= manifest.maxStoredRecords();

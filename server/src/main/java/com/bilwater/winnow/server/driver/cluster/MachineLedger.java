@@ -5,9 +5,6 @@ import java.util.List;
 
 /** The capped records of one job on one machine. */
 public final class MachineLedger {
-  /** How long a machine is avoided because an unaccounted worker of it is down. */
-  public static final long UNACCOUNTED_TIMEOUT_MILLIS = 30_000;
-
   /** Records in replicas, from the request that creates one until its deletion is confirmed. */
   private long storedRecords;
 
@@ -20,14 +17,11 @@ public final class MachineLedger {
   /** The bytes of raw blocks, which during loading are the uploaded chunks. */
   private long rawBytes;
 
-  /**
-   * The workers that may hold records beyond the counts above: one entry per missing first
-   * inventory, and per uploaded chunk whose deletion is unconfirmed.
-   */
-  private final List<WorkerState> unaccountedWorkers = new ArrayList<>();
+  /** The workers that have yet to report what earlier drivers left on them. */
+  final List<WorkerState> unlistedWorkers = new ArrayList<>();
 
-  /** When the last entry was added to {@link #unaccountedWorkers}. */
-  private long unaccountedMillis;
+  /** The raw replicas whose deletion is unconfirmed, and whose record count is unknown. */
+  int uncountedChunkCount;
 
   /** Its workers that were usable when {@link SpareWorkerCounter} last scanned them. */
   int usableWorkerCount;
@@ -72,36 +66,21 @@ public final class MachineLedger {
     rawBytes += byteCount;
   }
 
-  public void addUnaccountedWorker(WorkerState worker, long nowMillis) {
-    unaccountedWorkers.add(worker);
-    unaccountedMillis = Math.max(unaccountedMillis, nowMillis);
+  /** Returns whether {@link #getChargedRecords} is an upper bound of the records on its disks. */
+  public boolean areStoredRecordsKnown() {
+    return uncountedChunkCount == 0
+        && (unlistedWorkers.isEmpty()
+            || unlistedWorkers.stream().allMatch(WorkerState::isRecordCountKnown));
   }
 
-  public void removeUnaccountedWorker(WorkerState worker) {
-    unaccountedWorkers.remove(worker);
+  /** Returns whether no worker can still run the attempts of an earlier driver. */
+  public boolean areBufferedRecordsKnown() {
+    return unlistedWorkers.isEmpty()
+        || unlistedWorkers.stream().allMatch(WorkerState::hasEarlierProcessExited);
   }
 
-  void moveUnaccountedWorker(WorkerState worker, MachineLedger target) {
-    while (unaccountedWorkers.remove(worker)) {
-      target.addUnaccountedWorker(worker, unaccountedMillis);
-    }
-  }
-
-  /** Returns whether the counts include all records, even those of workers that stay down. */
-  public boolean isFullyAccounted() {
-    return unaccountedWorkers.isEmpty();
-  }
-
-  /** Returns whether every unaccounted worker is charged an upper bound of its records. */
-  public boolean areRecordCountsKnown() {
-    return unaccountedWorkers.isEmpty()
-        || unaccountedWorkers.stream().allMatch(WorkerState::isRecordCountKnown);
-  }
-
-  /** Returns whether the counts include all records, apart from those of workers that stay down. */
-  public boolean isAccounted(long nowMillis) {
-    return isFullyAccounted()
-        || (nowMillis - unaccountedMillis > UNACCOUNTED_TIMEOUT_MILLIS
-            && unaccountedWorkers.stream().allMatch(WorkerState::isDown));
+  /** Returns whether every worker has reported its blocks to this driver. */
+  public boolean isListed() {
+    return unlistedWorkers.isEmpty();
   }
 }

@@ -30,6 +30,7 @@ public final class WorkerState {
   private long reservedRecords;
   private long bufferedRecords;
   private long rawBytes;
+  private int uncountedChunkCount;
 
   private WorkerInfo info;
   private int ringIndex;
@@ -67,8 +68,8 @@ public final class WorkerState {
   /** The count that an earlier driver has logged, until the first inventory replaces it. */
   private OptionalLong loggedRecords = OptionalLong.empty();
 
-  /** The part of {@link #loggedRecords} that is no longer charged to the machine. */
-  private long releasedRecords;
+  /** Whether it refused a connection while it was down, so that it runs no earlier attempt. */
+  private boolean earlierProcessExited;
 
   WorkerState(
       int index,
@@ -84,7 +85,7 @@ public final class WorkerState {
     disk = new WorkerDisk(info.diskBytes());
     firstInventoryMissing = !inventoried;
     if (firstInventoryMissing) {
-      machine.addUnaccountedWorker(this, 0);
+      machine.unlistedWorkers.add(this);
     }
   }
 
@@ -114,7 +115,9 @@ public final class WorkerState {
   /** Transfers this worker's charges to {@code newMachine}. */
   void moveToMachine(MachineLedger newMachine) {
     chargeMachine(-1);
-    machine.moveUnaccountedWorker(this, newMachine);
+    if (machine.unlistedWorkers.remove(this)) {
+      newMachine.unlistedWorkers.add(this);
+    }
     machine = newMachine;
     chargeMachine(1);
   }
@@ -124,6 +127,7 @@ public final class WorkerState {
     machine.addReservedRecords(sign * reservedRecords);
     machine.addBufferedRecords(sign * bufferedRecords);
     machine.addRawBytes(sign * rawBytes);
+    machine.uncountedChunkCount += sign * uncountedChunkCount;
   }
 
   void chargeLoggedRecords(long recordCount) {
@@ -131,12 +135,17 @@ public final class WorkerState {
     addReservedRecords(recordCount);
   }
 
-  /** Removes the charge for the logged count, and returns whether there was one. */
-  public boolean releaseLoggedRecords() {
-    long recordCount = loggedRecords.orElse(0) - releasedRecords;
-    releasedRecords += recordCount;
-    addReservedRecords(-recordCount);
-    return recordCount > 0;
+  /** Returns whether it is down, and may still run the attempts of an earlier driver. */
+  public boolean mayRunEarlierAttempts() {
+    return isDown() && firstInventoryMissing && !earlierProcessExited;
+  }
+
+  boolean hasEarlierProcessExited() {
+    return earlierProcessExited;
+  }
+
+  public void recordRefusedConnection() {
+    earlierProcessExited |= isDown();
   }
 
   /** Returns whether {@link #getRecordCount} includes what earlier drivers left on it. */
@@ -145,7 +154,7 @@ public final class WorkerState {
   }
 
   public long getRecordCount() {
-    return storedRecords + reservedRecords + releasedRecords;
+    return storedRecords + reservedRecords;
   }
 
   public void addStoredRecords(long recordCount) {
@@ -166,6 +175,15 @@ public final class WorkerState {
   public void addRawBytes(long byteCount) {
     rawBytes += byteCount;
     machine.addRawBytes(byteCount);
+  }
+
+  public boolean hasRawBlocks() {
+    return rawBytes > 0;
+  }
+
+  public void addUncountedChunks(int chunkCount) {
+    uncountedChunkCount += chunkCount;
+    machine.uncountedChunkCount += chunkCount;
   }
 
   /** Applies what the leader knows of its disk. After damage its blocks must be listed again. */
@@ -311,12 +329,16 @@ public final class WorkerState {
   /** Records a listing that was requested when the worker had reported {@code damageCount}. */
   public void recordInventory(long damageCount) {
     inventoried = damageCount == diskFault.damageCount();
+    releaseEarlierRecords();
+  }
+
+  /** Stops charging what earlier drivers left on it, after its first inventory or its removal. */
+  void releaseEarlierRecords() {
     if (firstInventoryMissing) {
       firstInventoryMissing = false;
-      var _ = releaseLoggedRecords();
+      addReservedRecords(-loggedRecords.orElse(0));
       loggedRecords = OptionalLong.empty();
-      releasedRecords = 0;
-      machine.removeUnaccountedWorker(this);
+      machine.unlistedWorkers.remove(this);
     }
   }
 

@@ -32,8 +32,6 @@ public final class WorkerTable {
   /** Shorter than the stall after which a job discards its later stages. */
   private static final long MAX_DRAIN_WAIT_MILLIS = 3000;
 
-  private static final long MAX_UNCOUNTED_WAIT_MILLIS = 3000;
-
   private final DriverContext context;
   private final Map<String, WorkerState> workersById = new HashMap<>();
   private final Map<String, MachineLedger> machines = new HashMap<>();
@@ -48,13 +46,13 @@ public final class WorkerTable {
   private Set<String> degradedWorkerIds = Set.of();
   private DiskView disks = DiskView.EMPTY;
   private boolean degradedWorkersRequired;
-  private boolean uncountedMachinesRequired;
   private int upMachineCount;
   private int storageMachineCount;
   private int degradedWorkerCount;
   private int degradationCount;
   private int moveCount;
   private boolean severalRacks;
+  private boolean sharedMachines;
   private boolean fullPass;
   private long nextFullPassMillis;
   private double meanLatencyMillis;
@@ -85,10 +83,6 @@ public final class WorkerTable {
       applyMembership(view.workers());
     }
     degradedWorkersRequired |= context.getWaitMillis() > MAX_EXCLUSION_WAIT_MILLIS;
-    uncountedMachinesRequired |=
-        context.getTimeMillis() > MachineLedger.UNACCOUNTED_TIMEOUT_MILLIS
-            && Math.max(context.getWaitMillis(), context.getDiskStallMillis())
-                > Math.min(MAX_UNCOUNTED_WAIT_MILLIS, context.settings.waitTimeoutMillis() / 2);
     if (membershipChanged || disksChanged || !degradedWorkerIds.equals(view.degradedWorkerIds())) {
       degradedWorkerIds = view.degradedWorkerIds();
       upMachineCount =
@@ -126,11 +120,6 @@ public final class WorkerTable {
             ? countUpMachines(
                 worker -> isFaulty(worker) && (!worker.isFallbackTarget() || worker.isLost()))
             : upMachineCount;
-  }
-
-  /** Returns whether the job has stalled without the machines whose record count is unknown. */
-  public boolean areUncountedMachinesRequired() {
-    return uncountedMachinesRequired;
   }
 
   /** Returns whether the leader finds {@code worker} degraded, or its disk failing. */
@@ -220,6 +209,8 @@ public final class WorkerTable {
       }
     }
     severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;
+    sharedMachines =
+        workers.values().stream().map(WorkerInfo::machineId).distinct().count() < workers.size();
     ring.sort(Comparator.comparing(WorkerState::getInfo, WorkerInfo.RING_ORDER));
     for (int index = 0; index < ring.size(); index++) {
       WorkerInfo known = ring.get(index).getInfo();
@@ -228,6 +219,9 @@ public final class WorkerTable {
           .updateMembership(
               info == null ? known.withState(WorkerInfo.State.DOWN) : ignoreDrainIfRequired(info),
               index);
+      if (info == null) {
+        ring.get(index).releaseEarlierRecords();
+      }
     }
   }
 
@@ -356,11 +350,25 @@ public final class WorkerTable {
     return tiers.getFirst().machineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS ? List.of() : tiers;
   }
 
-  /** Returns the tiers of the workers that match {@code filter}. */
+  /** Returns whether some machine has several workers. */
+  public boolean hasSharedMachines() {
+    return sharedMachines;
+  }
+
+  /**
+   * Returns the tiers of the workers that match {@code filter}. A stopped worker's files can fill a
+   * machine that is otherwise up, so one machine is reserved if any has several workers.
+   */
   public List<ClusterLimits> listMemoryTiers(Predicate<WorkerState> filter) {
     return MemoryTiers.listLimits(
-        ring.stream().filter(filter).map(WorkerState::getInfo).toList(),
-        Objects.requireNonNullElse(context.assignment.spec().taskMemoryBytes(), Long.MAX_VALUE),
-        context.assignment.maxInputFraction());
+            ring.stream().filter(filter).map(WorkerState::getInfo).toList(),
+            Objects.requireNonNullElse(context.assignment.spec().taskMemoryBytes(), Long.MAX_VALUE),
+            context.assignment.maxInputFraction())
+        .stream()
+        .map(
+            limits ->
+                limits.withReservedMachines(
+                    sharedMachines && limits.maxInputFraction() < 1 ? 1 : 0))
+        .toList();
   }
 }

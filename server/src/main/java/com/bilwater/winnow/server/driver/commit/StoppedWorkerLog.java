@@ -6,6 +6,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.BlockTable;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,13 +26,15 @@ public final class StoppedWorkerLog {
 
   private final DriverContext context;
   private final WorkerTable workers;
+  private final BlockTable blocks;
   private List<StoppedWorker> sentWorkers;
   private boolean commitPending;
   private long nextCommitMillis;
 
-  public StoppedWorkerLog(DriverContext context, WorkerTable workers) {
+  public StoppedWorkerLog(DriverContext context, WorkerTable workers, BlockTable blocks) {
     this.context = context;
     this.workers = workers;
+    this.blocks = blocks;
     sentWorkers = context.assignment.stoppedWorkers();
   }
 
@@ -80,7 +83,7 @@ public final class StoppedWorkerLog {
         // A machine whose workers have all stopped takes no records, so the limit omits it first.
         .sorted(Comparator.comparing(machineWorkers -> machineWorkers.stream().allMatch(isStopped)))
         .flatMap(List::stream)
-        .filter(isStopped.and(WorkerState::isRecordCountKnown))
+        .filter(isStopped.and(WorkerState::isRecordCountKnown).and(blocks::areChunksCharged))
         .limit(MAX_WORKER_COUNT)
         .map(
             worker ->

@@ -145,11 +145,6 @@ public final class Upload {
         cap.clusterStoredRecords());
   }
 
-  /** Charges the chunks that stopped workers keep, for an input of {@code recordCount} records. */
-  public void chargeUndeletedChunks(long recordCount) {
-    storage.blocks.chargeRetiredChunks((double) recordCount / Math.max(1, totalBytes));
-  }
-
   /** Returns whether every chunk was readable at the last {@link #refreshChunks}. */
   public boolean isComplete() {
     return complete;

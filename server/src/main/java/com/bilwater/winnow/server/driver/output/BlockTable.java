@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -51,6 +52,9 @@ public final class BlockTable {
       return blocks.isEmpty() && reservations.isEmpty();
     }
   }
+
+  /** The density of an uploaded chunk, once the input is loaded. */
+  private OptionalDouble recordsPerRawByte = OptionalDouble.empty();
 
   BlockTable(DriverContext context) {
     this.context = context;
@@ -157,6 +161,7 @@ public final class BlockTable {
   /** Deletes every replica of {@code block}, including those that a later inventory finds. */
   public void retireBlock(Block block) {
     block.retired = true;
+    chargeRetiredChunk(block);
     for (Replica replica : block.replicas) {
       deleteReplica(block, replica);
     }
@@ -165,14 +170,36 @@ public final class BlockTable {
     }
   }
 
-  /** Charges the retired chunks of an upload to the cap until their deletion is confirmed. */
-  public void chargeRetiredChunks(double recordsPerByte) {
+  /**
+   * From now on charges retired raw blocks, which may be uploaded chunks, to the cap until their
+   * deletion is confirmed. Until this call their record count is unknown.
+   */
+  public void chargeRetiredChunks(long inputRecordCount, long inputBytes) {
+    recordsPerRawByte = OptionalDouble.of((double) inputRecordCount / Math.max(1, inputBytes));
     for (Block block : blocks.values()) {
-      if (block.retired && block.isRaw()) {
-        block.replicas.forEach(replica -> chargeMachine(block, replica, -1));
-        block.chunkRecords = (long) Math.ceil(recordsPerByte * block.info.byteCount());
-        block.replicas.forEach(replica -> chargeMachine(block, replica, 1));
-      }
+      block.replicas.forEach(replica -> setUncounted(replica, false));
+      chargeRetiredChunk(block);
+    }
+  }
+
+  private void chargeRetiredChunk(Block block) {
+    if (block.retired && block.isRaw() && recordsPerRawByte.isPresent()) {
+      block.replicas.forEach(replica -> chargeMachine(block, replica, -1));
+      block.chunkRecords =
+          (long) Math.ceil(recordsPerRawByte.getAsDouble() * block.info.byteCount());
+      block.replicas.forEach(replica -> chargeMachine(block, replica, 1));
+    }
+  }
+
+  /** Returns whether {@link WorkerState#getRecordCount} includes the chunks on {@code worker}. */
+  public boolean areChunksCharged(WorkerState worker) {
+    return recordsPerRawByte.isPresent() || !worker.hasRawBlocks();
+  }
+
+  private static void setUncounted(Replica replica, boolean uncounted) {
+    if (replica.uncounted != uncounted) {
+      replica.uncounted = uncounted;
+      replica.worker.addUncountedChunks(uncounted ? 1 : -1);
     }
   }
 
@@ -188,9 +215,7 @@ public final class BlockTable {
   void deleteReplica(Block block, Replica replica) {
     if (replica.state != Replica.State.DELETING) {
       replica.state = Replica.State.DELETING;
-      if (block.isRaw()) {
-        replica.worker.getMachine().addUnaccountedWorker(replica.worker, context.getTimeMillis());
-      }
+      setUncounted(replica, block.isRaw() && recordsPerRawByte.isEmpty());
       getDeletions(replica.worker).blocks().add(block);
       changedBlocks.add(block);
     }
@@ -346,10 +371,7 @@ public final class BlockTable {
   private void removeReplica(Block block, WorkerState worker) {
     Replica replica = Objects.requireNonNull(block.findReplica(worker));
     block.replicas.remove(replica);
-
-    if (block.isRaw()) {
-      worker.getMachine().removeUnaccountedWorker(worker);
-    }
+    setUncounted(replica, false);
     chargeMachine(block, replica, -1);
     if (block.retired && block.replicas.isEmpty()) {
       blocks.remove(block.getId(), block);

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.output;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -71,12 +72,19 @@ public final class Inventory {
     for (WorkerState worker : workers.getRing()) {
       if (!worker.isInventoried()
           && !requests.getValue(worker).pending
-          && !worker.isDown()
+          && (!worker.isDown() || blocksItsMachine(worker))
           && now >= requests.getValue(worker).nextMillis
-          && requestCount++ < context.getRequestLimits().getInventoryCount()) {
+          && (worker.isDown() || requestCount++ < context.getRequestLimits().getInventoryCount())) {
         sendRequest(worker);
       }
     }
+  }
+
+  /** Returns whether only a reply or a refused connection lets its machine run tasks. */
+  private boolean blocksItsMachine(WorkerState worker) {
+    return worker.mayRunEarlierAttempts()
+        && context.assignment.maxInputFraction() < 1
+        && workers.hasSharedMachines();
   }
 
   private void sendRequest(WorkerState worker) {
@@ -126,6 +134,9 @@ public final class Inventory {
             }
           } else {
             worker.recordReachability(false);
+            if (reply.equals(new Message.Unreachable(false))) {
+              worker.recordRefusedConnection();
+            }
           }
         });
   }

@@ -57,7 +57,8 @@ public final class Placement {
   }
 
   public long getFreeRecords(WorkerState worker) {
-    return cap.storedRecords() - worker.getMachine().getChargedRecords();
+    MachineLedger machine = worker.getMachine();
+    return isAccounted(machine) ? cap.storedRecords() - machine.getChargedRecords() : 0;
   }
 
   public boolean canStore(WorkerState worker, long cappedRecords) {
@@ -67,13 +68,13 @@ public final class Placement {
   private boolean hasCapacity(WorkerState worker, long cappedRecords) {
     return !worker.getDiskFault().failing()
         && context.getTimeMillis() >= worker.disk.getUnwritableUntilMillis()
-        && (cappedRecords == 0
-            || (getFreeRecords(worker) >= cappedRecords && isAccounted(worker.getMachine())));
+        && (cappedRecords == 0 || getFreeRecords(worker) >= cappedRecords);
   }
 
   public boolean canBuffer(WorkerState worker, long recordCount) {
     return worker.getMachine().getBufferedRecords() + recordCount <= cap.bufferedRecords()
-        && isAccounted(worker.getMachine());
+        && (context.assignment.maxInputFraction() >= 1
+            || worker.getMachine().areBufferedRecordsKnown());
   }
 
   /**
@@ -104,16 +105,9 @@ public final class Placement {
     prefetchExtensible = false;
   }
 
-  /**
-   * Returns whether the ledger of {@code machine} includes all of its records, or the job cannot do
-   * without it. An export reports no wait for replicas, so {@link #isEligible} decides for it.
-   */
+  /** Returns false for a machine whose record count is unknown, which counts as full. */
   public boolean isAccounted(MachineLedger machine) {
-    return context.assignment.maxInputFraction() >= 1
-        || (machine.isAccounted(context.getTimeMillis())
-            && (machine.areRecordCountsKnown()
-                || workers.areUncountedMachinesRequired()
-                || context.assignment.export() != null));
+    return context.assignment.maxInputFraction() >= 1 || machine.areStoredRecordsKnown();
   }
 
   boolean isFull(WorkerState worker) {
@@ -179,18 +173,20 @@ public final class Placement {
   }
 
   /**
-   * Keeps capped replicas off the machine of a worker that this driver has never listed, which may
-   * still hold the job's input, unless their block has a single holder.
+   * Keeps what a worker that this driver has never listed leaves of its machine's cap for the
+   * blocks that have a single holder.
    */
   public void avoidUnaccountedMachines() {
     avoidingUnaccountedMachines = true;
   }
 
-  /** Returns whether the machine of {@code worker} is avoided for its uncounted records. */
+  /**
+   * Returns whether the machine of {@code worker} is avoided for a worker that was never listed.
+   */
   public boolean isMachineAvoided(WorkerState worker) {
     return avoidingUnaccountedMachines
         && context.assignment.maxInputFraction() < 1
-        && !worker.getMachine().isFullyAccounted();
+        && !worker.getMachine().isListed();
   }
 
   private boolean isEligible(WorkerState worker, Block block) {

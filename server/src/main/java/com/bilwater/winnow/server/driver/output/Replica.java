@@ -32,6 +32,9 @@ final class Replica {
   /** Whether it is deleted because enough other replicas exist, and not because it seems lost. */
   boolean surplus;
 
+  /** Whether it is being deleted, and may be an uploaded chunk with an unknown record count. */
+  boolean uncounted;
+
   Replica(WorkerState worker, State state, long sequence) {
     this.sequence = sequence;
     this.worker = worker;

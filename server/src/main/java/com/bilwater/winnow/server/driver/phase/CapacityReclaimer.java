@@ -1,9 +1,7 @@
 package com.bilwater.winnow.server.driver.phase;
 
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerDisk;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -23,9 +21,6 @@ import java.util.List;
 public final class CapacityReclaimer {
   private static final long STALL_MILLIS = 5000;
   private static final int MIN_DISK_FAILURES = 16;
-
-  /** Longer than the wait after which a job does without optional third replicas. */
-  private static final long MAX_STOPPED_WORKER_WAIT_MILLIS = 15_000;
 
   private final JobServices job;
   private long nextReclaimMillis;
@@ -91,26 +86,6 @@ public final class CapacityReclaimer {
     }
     if (job.context.getWaitMillis() > STALL_MILLIS) {
       discardLaterStages();
-    }
-    ignoreStoppedWorkersIfStalled();
-  }
-
-  /**
-   * A plan has no reserve for the files of a stopped worker, which cannot be deleted. A job that
-   * does not fit beside them would fail, so it may exceed the cap on that worker's machine.
-   */
-  private void ignoreStoppedWorkersIfStalled() {
-    if (job.context.getTimeMillis() > MachineLedger.UNACCOUNTED_TIMEOUT_MILLIS + STALL_MILLIS
-        && job.context.hasWaitedFor(
-            ErrorCode.INSUFFICIENT_WORKERS, MAX_STOPPED_WORKER_WAIT_MILLIS)) {
-      job.storage.blocks.chargeRetiredChunks(0);
-      for (WorkerState worker : job.workers.getRing()) {
-        if (worker.releaseLoggedRecords()) {
-          job.context.logEvent(
-              "does not fit the cap, and stops counting the records of worker "
-                  + worker.getInfo().id());
-        }
-      }
     }
   }
 

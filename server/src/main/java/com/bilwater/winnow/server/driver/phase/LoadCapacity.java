@@ -60,10 +60,7 @@ final class LoadCapacity {
 
   /** Charges what is left of an upload, for which the rounds set no share of the cap aside. */
   void chargeUndeletedChunks() {
-    Upload upload = loader.getUpload();
-    if (upload != null) {
-      upload.chargeUndeletedChunks(provenRecordCount);
-    }
+    job.storage.blocks.chargeRetiredChunks(provenRecordCount, loader.getSources().countBytes());
   }
 
   /**

@@ -195,6 +195,8 @@ public final class RecoveryPhase implements Phase {
     loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
     job.reloader.enableReloads(input.sources());
     findChangedLimits().ifPresent(_ -> job.storage.placement.avoidUnaccountedMachines());
+    job.storage.blocks.chargeRetiredChunks(
+        input.statistics().recordCount(), input.statistics().byteCount());
     job.replanner.setRecoveredChoice(choice);
 
     ClusterLimits initialLimits = input.limits();

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +115,7 @@ final class Replanner {
       return false;
     }
     checkedTiers = tiers;
-    Planner.Choice choice = planner.findPlan(tiers).orElse(null);
+    Planner.Choice choice = findPlan(tiers).orElse(null);
     if (choice != null && !choice.limits().equals(limits)) {
       changeLimits(choice, programReplannable && commits.areManifestsAvailable());
     } else if (choice != null && lastKeptStageIndex > 0) {
@@ -172,7 +173,15 @@ final class Replanner {
 
   /** Returns a plan for the registered workers, which may still be restarting after an upgrade. */
   Optional<Planner.Choice> findPlanForMembers() {
-    return Objects.requireNonNull(planner).findPlan(workers.listMemoryTiers());
+    return findPlan(workers.listMemoryTiers());
+  }
+
+  /** An accepted job gives up the reserved machine rather than fail. */
+  private Optional<Planner.Choice> findPlan(List<ClusterLimits> tiers) {
+    Stream<ClusterLimits> unreservedTiers =
+        tiers.stream().map(tier -> tier.withReservedMachines(0));
+    return Objects.requireNonNull(planner)
+        .findPlan(Stream.concat(tiers.stream(), unreservedTiers).distinct().toList());
   }
 
   /** Ends the lease with {@code choice}, which a successor driver then follows. */

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
@@ -20,18 +21,29 @@ class RepairCapTest {
 
   @ParameterizedTest
   @ValueSource(longs = {9, 10})
-  void chargesAMachineForTheFilesOfItsStoppedWorker(long maxStoredRecords) {
+  void avoidsTheMachineOfAStoppedWorkerWithoutARecordCount(long maxStoredRecords) {
     JobLease lease = publishResult(maxStoredRecords);
     cluster.workers.get("a").state = LeaderHarness.ProcessState.KILLED;
     cluster.advanceTime(2_000);
     assertEquals(List.of("b", "c"), cluster.catalog.getResult(lease.jobId()).holderIds());
 
     cluster.advanceTime(120_000);
-    assertEquals(maxStoredRecords == 10, neighborStore.hasIntactReplica(lease.jobId()));
+    assertFalse(neighborStore.hasIntactReplica(lease.jobId()));
 
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
     cluster.advanceTime(120_000);
     assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(lease.jobId()).holderIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9, 10})
+  void chargesAStoppedWorkerAtLeastTheWholeResult(long maxStoredRecords) {
+    long incarnation = cluster.catalog.getWorkers().findWorker("a").getProcess().incarnation();
+    long jobId = publishResult(maxStoredRecords, new StoppedWorker("a", incarnation, 0)).jobId();
+    cluster.workers.get("a").state = LeaderHarness.ProcessState.KILLED;
+    cluster.advanceTime(120_000);
+
+    assertEquals(maxStoredRecords == 10, neighborStore.hasIntactReplica(jobId));
   }
 
   @ParameterizedTest

@@ -17,14 +17,14 @@ class WorkerStateTest {
     worker.addReservedRecords(2);
     worker.addBufferedRecords(4);
     worker.addRawBytes(8);
-    source.addUnaccountedWorker(worker, 0);
+    worker.addUncountedChunks(1);
 
     MachineLedger target = new MachineLedger(new SpareWorkerCounter(List.of()));
     worker.moveToMachine(target);
     assertThat(listCharges(source)).containsExactly(1000L, 0L, 0L);
-    assertThat(source.isAccounted(0)).isTrue();
+    assertThat(source.areStoredRecordsKnown()).isTrue();
     assertThat(listCharges(target)).containsExactly(3L, 4L, 8L);
-    assertThat(target.isAccounted(0)).isFalse();
+    assertThat(target.areStoredRecordsKnown()).isFalse();
 
     worker.addReservedRecords(-2);
     assertThat(target.getChargedRecords()).isEqualTo(1);
