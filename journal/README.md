@@ -51,6 +51,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | [input-listing](input-listing.md) | Which files belong to an input: globs, links and unfinished exports |
 | [input-detection](input-detection.md) | Detecting delimiters, headers and comments without dropping a record |
 | [column-roles](column-roles.md) | Assigning a role to a column only on positive evidence |
+| [tables-and-sentinels](tables-and-sentinels.md) | Obsolete files of tables, Spark vectors, negative latencies and unordered keys |
 | [reader-comparison](reader-comparison.md) | Sample files read by release 2.0.0 and by the stricter readers |
 | [invalid-rows](invalid-rows.md) | Skipping invalid rows in one filter after the readers |
 | [csv-scanner](csv-scanner.md) | The speed of the CSV scanner, with exact rounding |
