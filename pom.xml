@@ -22,6 +22,7 @@
     <module>generator</module>
     <module>cli</module>
     <module>bench</module>
+    <module>simulation</module>
   </modules>
 
   <properties>

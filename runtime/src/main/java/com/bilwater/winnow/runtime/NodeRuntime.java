@@ -114,7 +114,7 @@ public abstract class NodeRuntime {
 
   /**
    * Starts an executor with one platform thread, which therefore has the caller's CPU priority. It
-   * releases a cancelled task at once, and discards tasks that are submitted after its shutdown.
+   * releases a cancelled task at once, and discards tasks that become due after its shutdown.
    */
   public abstract ScheduledExecutorService startEventLoop(String threadName);
 

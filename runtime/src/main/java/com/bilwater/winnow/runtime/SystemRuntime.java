@@ -138,6 +138,7 @@ final class SystemRuntime extends NodeRuntime {
         new ScheduledThreadPoolExecutor(
             1, createThreadFactory(threadName), new ThreadPoolExecutor.DiscardPolicy());
     eventLoop.setRemoveOnCancelPolicy(true);
+    eventLoop.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     eventLoop.prestartCoreThread();
     return eventLoop;
   }

@@ -1,0 +1,159 @@
+package com.bilwater.winnow.simulation.disk;
+
+import com.bilwater.winnow.simulation.scheduler.ProcessState;
+import com.bilwater.winnow.simulation.scheduler.Scheduler;
+import com.bilwater.winnow.simulation.scheduler.SimulatedThread;
+import com.bilwater.winnow.simulation.scheduler.WaitQueue;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file system of one machine, with its timing and faults. Every call on it is a point at which
+ * other threads run. It promises only what POSIX does: an fsync of a file covers its content, and
+ * an fsync of a directory covers its entries.
+ */
+public final class SimulatedDisk {
+  /** A class of system calls. */
+  public enum Operation {
+    /** Opening, listing, renaming, deleting and reading attributes. */
+    METADATA,
+    READ,
+    WRITE,
+    /** As on Linux, a failed fsync marks the pages clean, so a second one falsely succeeds. */
+    SYNC
+  }
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final InodeTable inodes;
+  private final FileSystem fileSystem;
+  private final Map<Operation, Double> failureProbabilities = new EnumMap<>(Operation.class);
+  private final WaitQueue hungThreads = new WaitQueue();
+  private boolean hung;
+  private boolean syncIgnored;
+  private long callLatencyNanos = 20_000;
+  private long syncLatencyNanos = 2_000_000;
+  private long bytesPerSecond = 500_000_000;
+  private long transferEndNanos;
+  private long syncCount;
+
+  /** Creates an empty disk of 1 TiB, whose file times come from {@code wallClockMillis}. */
+  public SimulatedDisk(Scheduler scheduler, LongSupplier wallClockMillis) {
+    this.scheduler = scheduler;
+    random = scheduler.createSource().getRandom();
+    inodes = new InodeTable(wallClockMillis, random.nextLong(1, Integer.MAX_VALUE));
+    fileSystem = new SimulatedFileSystem(this);
+  }
+
+  public FileSystem getFileSystem() {
+    return fileSystem;
+  }
+
+  /** Makes each later {@code operation} fail with an I/O error with {@code probability}. */
+  public void setFailureProbability(Operation operation, double probability) {
+    failureProbabilities.put(operation, probability);
+  }
+
+  /** Makes writes fail that would take the total file size above {@code capacityBytes}. */
+  public void setCapacityBytes(long capacityBytes) {
+    inodes.setCapacityBytes(capacityBytes);
+  }
+
+  /**
+   * Sets the mean latencies, at first 0.02 ms and 2 ms, and the rate at which fsyncs write, which
+   * they share, at first 500 MB/s.
+   */
+  public void setSpeed(Duration callLatency, Duration syncLatency, long bytesPerSecond) {
+    callLatencyNanos = callLatency.toNanos();
+    syncLatencyNanos = syncLatency.toNanos();
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** While set, every call blocks, and an interrupt does not end it. */
+  public void setHung(boolean hung) {
+    this.hung = hung;
+    hungThreads.signalThreads();
+  }
+
+  /** While set, an fsync has no effect, as on a disk whose write cache ignores flushes. */
+  public void setSyncIgnored(boolean syncIgnored) {
+    this.syncIgnored = syncIgnored;
+  }
+
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  /**
+   * Keeps a random subset of the unsynced pages, file sizes and directory changes, regardless of
+   * their order. The processes that used the disk must have been killed.
+   */
+  public void losePower() {
+    inodes.losePower(random);
+  }
+
+  InodeTable getInodes() {
+    return inodes;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Nullable ProcessState findCallingProcess() {
+    SimulatedThread thread = scheduler.findCurrentThread();
+    return thread == null ? null : thread.getProcess();
+  }
+
+  /** Takes the time of a call, and throws if it fails. Its effect follows atomically. */
+  void beginOperation(Operation operation) throws IOException {
+    delayCaller(drawLatencyNanos(callLatencyNanos));
+    if (drawFailure(operation)) {
+      throw createIoError();
+    }
+  }
+
+  /** Covers only the changes before the call, not those that other threads make during it. */
+  void syncInode(Inode inode) throws IOException {
+    delayCaller(drawLatencyNanos(callLatencyNanos));
+    syncCount++;
+    if (drawFailure(Operation.SYNC)) {
+      inode.failSync();
+      throw createIoError();
+    }
+    long byteCount = syncIgnored ? 0 : inodes.syncInode(inode);
+    long nowNanos = scheduler.getTimeNanos();
+    transferEndNanos =
+        Math.max(nowNanos, transferEndNanos) + byteCount * 1_000_000_000L / bytesPerSecond;
+    delayCaller(transferEndNanos - nowNanos + drawLatencyNanos(syncLatencyNanos));
+  }
+
+  private boolean drawFailure(Operation operation) {
+    return random.nextDouble() < failureProbabilities.getOrDefault(operation, 0.0);
+  }
+
+  private long drawLatencyNanos(long meanNanos) {
+    return meanNanos / 2 + random.nextLong(meanNanos + 1);
+  }
+
+  private void delayCaller(long nanos) {
+    SimulatedThread thread = scheduler.findCurrentThread();
+    if (thread != null) {
+      long endNanos = scheduler.getTimeNanos() + nanos;
+      SimulatedThread.repeatUninterruptibly(
+          () ->
+              thread.sleepNanos(endNanos - scheduler.getTimeNanos())
+                  && hungThreads.waitUntil(() -> !hung));
+    }
+  }
+
+  private static IOException createIoError() {
+    return new IOException("Input/output error");
+  }
+}
