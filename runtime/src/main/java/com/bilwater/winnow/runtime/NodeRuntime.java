@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.FileSystem;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -25,7 +26,7 @@ import java.util.random.RandomGenerator;
  * <p>Every thread belongs to one runtime, that of the factory which created it. Untimed waits, such
  * as {@code Lock.lock} and {@code Future.get}, need no runtime. Code must not wait, or access a
  * file or a socket, while it holds a monitor: the JVM wakes a monitor's contenders in real time.
- * Use a {@code ReentrantLock} there. See journal/node-runtime.md.
+ * Use a {@link ScopedLock} there. See journal/node-runtime.md.
  */
 public abstract class NodeRuntime {
   private static final ScopedValue<NodeRuntime> BINDING = ScopedValue.newInstance();
@@ -73,6 +74,10 @@ public abstract class NodeRuntime {
   /** Like {@link Future#get(long, java.util.concurrent.TimeUnit)}. */
   public abstract <T> T awaitResult(Future<T> future, Duration timeout)
       throws ExecutionException, InterruptedException, TimeoutException;
+
+  /** Like {@link CompletableFuture#orTimeout}. */
+  public abstract <T> CompletableFuture<T> failAfterTimeout(
+      CompletableFuture<T> future, Duration timeout);
 
   /** Returns whether {@code thread} ended within {@code timeout}. */
   public abstract boolean joinThread(Thread thread, Duration timeout) throws InterruptedException;
@@ -129,6 +134,12 @@ public abstract class NodeRuntime {
    * {@code FileChannel} then reach it through the path, fsync and direct I/O included.
    */
   public abstract FileSystem getFileSystem();
+
+  /**
+   * Returns whether threads and sockets are the kernel's, so that native calls and {@code /proc}
+   * apply to them. Otherwise callers act as on a system that lacks those.
+   */
+  public abstract boolean hasNativeAccess();
 
   /** Resolves {@code address} and listens on it. Port 0 selects a free port. */
   public abstract StreamListener openListener(InetSocketAddress address) throws IOException;

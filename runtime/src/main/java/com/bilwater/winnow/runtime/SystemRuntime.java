@@ -9,6 +9,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +32,7 @@ import java.util.random.RandomGenerator;
  * compiler inlines its methods.
  */
 final class SystemRuntime extends NodeRuntime {
-  private static final long ORIGIN_NANOS = System.nanoTime();
+  private static final long ORIGIN_NANOS = Math.min(0, System.nanoTime());
   static final SystemRuntime INSTANCE = new SystemRuntime();
 
   private SystemRuntime() {}
@@ -77,6 +78,11 @@ final class SystemRuntime extends NodeRuntime {
   public <T> T awaitResult(Future<T> future, Duration timeout)
       throws ExecutionException, InterruptedException, TimeoutException {
     return future.get(NANOSECONDS.convert(timeout), NANOSECONDS);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> failAfterTimeout(CompletableFuture<T> future, Duration timeout) {
+    return future.orTimeout(NANOSECONDS.convert(timeout), NANOSECONDS);
   }
 
   @Override
@@ -156,6 +162,11 @@ final class SystemRuntime extends NodeRuntime {
   @Override
   public FileSystem getFileSystem() {
     return FileSystems.getDefault();
+  }
+
+  @Override
+  public boolean hasNativeAccess() {
+    return true;
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.nio.file.FileSystem;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -148,6 +149,25 @@ public final class SimulatedProcess extends NodeRuntime {
   }
 
   @Override
+  public <T> CompletableFuture<T> failAfterTimeout(CompletableFuture<T> future, Duration timeout) {
+    Thread timer =
+        startVirtualThread(
+            () -> {
+              if (scheduler.getCurrentThread().sleepNanos(NANOSECONDS.convert(timeout))) {
+                future.completeExceptionally(new TimeoutException());
+              }
+            });
+    var _ =
+        future.whenComplete(
+            (_, _) -> {
+              if (!timer.equals(Thread.currentThread())) {
+                timer.interrupt();
+              }
+            });
+    return future;
+  }
+
+  @Override
   public boolean joinThread(Thread thread, Duration timeout) throws InterruptedException {
     return completeWait(thread::join, timeout);
   }
@@ -227,6 +247,11 @@ public final class SimulatedProcess extends NodeRuntime {
   @Override
   public FileSystem getFileSystem() {
     return machine.getDisk().getFileSystem();
+  }
+
+  @Override
+  public boolean hasNativeAccess() {
+    return false;
   }
 
   @Override

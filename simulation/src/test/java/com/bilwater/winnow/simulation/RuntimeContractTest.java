@@ -74,8 +74,11 @@ class RuntimeContractTest {
           assertThat(runtime.awaitCondition(lock.newCondition(), SHORT_TIMEOUT)).isFalse();
           assertThatThrownBy(() -> runtime.awaitResult(new CompletableFuture<>(), SHORT_TIMEOUT))
               .isInstanceOf(TimeoutException.class);
+          assertThatThrownBy(
+                  runtime.failAfterTimeout(new CompletableFuture<>(), SHORT_TIMEOUT)::get)
+              .hasCauseInstanceOf(TimeoutException.class);
           assertThat(runtime.getTimeNanos() - startNanos)
-              .isGreaterThanOrEqualTo(5 * SHORT_TIMEOUT.toNanos());
+              .isGreaterThanOrEqualTo(6 * SHORT_TIMEOUT.toNanos());
           assertThat(lock.isHeldByCurrentThread()).isTrue();
           assertThat(Thread.interrupted()).isFalse();
         });

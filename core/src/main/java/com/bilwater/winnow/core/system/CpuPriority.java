@@ -32,13 +32,13 @@ public final class CpuPriority {
   public static ThreadFactory createLowPriorityFactory(String namePrefix) {
     // Starts the thread while it still inherits the normal priority.
     var _ = NORMAL_THREAD.getValue();
-    int niceValue = NativeFunctions.LINUX ? addNiceValue(0) + NICE_INCREMENT : 0;
+    boolean supported = NativeFunctions.LINUX && NodeRuntime.getCurrent().hasNativeAccess();
+    int niceValue = supported ? addNiceValue(0) + NICE_INCREMENT : 0;
     ThreadFactory factory = NodeRuntime.getCurrent().createThreadFactory(namePrefix);
     return action ->
         factory.newThread(
             () -> {
-              // A simulated thread is virtual, and must not change the priority of its carrier.
-              if (NativeFunctions.LINUX && !Thread.currentThread().isVirtual()) {
+              if (supported) {
                 var _ = addNiceValue(niceValue - addNiceValue(0));
               }
               ScopedValue.where(LOW_PRIORITY, true).run(action);

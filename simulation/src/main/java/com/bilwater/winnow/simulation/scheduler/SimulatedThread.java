@@ -25,6 +25,8 @@ public final class SimulatedThread {
   /** The real time within which a thread of the JDK, such as the cleaner, releases a monitor. */
   private static final Duration MONITOR_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final long MONITOR_POLL_NANOS = 50_000;
+
   private final Scheduler scheduler;
   private final ProcessState process;
   private final EventSource source;
@@ -186,10 +188,10 @@ public final class SimulatedThread {
     } else if (state == Thread.State.BLOCKED || state == Thread.State.RUNNABLE) {
       long startNanos = System.nanoTime();
       while (!resubmitted && System.nanoTime() - startNanos < MONITOR_TIMEOUT.toNanos()) {
-        Thread.yield();
+        LockSupport.parkNanos(MONITOR_POLL_NANOS);
       }
       if (!resubmitted) {
-        var _ = reportViolation("needs a monitor whose owner is waiting; use a ReentrantLock");
+        var _ = reportViolation("needs a monitor whose owner is waiting; use a ScopedLock");
       }
     }
     return resubmitted;
