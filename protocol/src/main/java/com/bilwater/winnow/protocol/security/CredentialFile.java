@@ -1,12 +1,12 @@
 package com.bilwater.winnow.protocol.security;
 
 import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.HexFormat;
 
 /** The text files of a credentials directory. */
@@ -39,7 +39,7 @@ enum CredentialFile {
 
   static String generateSecret() {
     byte[] secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
+    NodeRuntime.getCurrent().getSecureRandom().nextBytes(secret);
     return HexFormat.of().formatHex(secret);
   }
 

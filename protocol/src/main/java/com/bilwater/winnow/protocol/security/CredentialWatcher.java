@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.security;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -28,13 +29,13 @@ final class CredentialWatcher implements AutoCloseable {
     this.credentials = credentials;
     appliedSets = sets;
     lastReadSets = sets;
-    thread = Thread.ofPlatform().daemon().name("credential-watcher").start(this::pollFiles);
+    thread = NodeRuntime.getCurrent().startThread("credential-watcher", this::pollFiles);
   }
 
   private void pollFiles() {
     try {
       while (true) {
-        Thread.sleep(POLL_INTERVAL);
+        NodeRuntime.getCurrent().sleep(POLL_INTERVAL);
         checkFiles();
       }
     } catch (InterruptedException _) {

@@ -3,16 +3,15 @@ package com.bilwater.winnow.server.node;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,7 +102,7 @@ public final class DataDirectory implements AutoCloseable {
           throw new IOException(message, e);
         }
         LOG.warn("{}", message);
-        LockSupport.parkNanos(WRITE_RETRY_INTERVAL.toNanos());
+        NodeRuntime.getCurrent().parkNanos(WRITE_RETRY_INTERVAL.toNanos());
       }
     }
   }
@@ -115,7 +114,7 @@ public final class DataDirectory implements AutoCloseable {
   private static void checkIdentity(Path directory, List<String> expectedLines) throws IOException {
     Path path = directory.resolve(IDENTITY_FILE_NAME);
     if (Files.notExists(path)) {
-      long directoryId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+      long directoryId = NodeRuntime.getCurrent().getSecureRandom().nextLong(1, Long.MAX_VALUE);
       writeIdentity(directory, formatIdentity(expectedLines, directoryId));
     }
     List<String> lines =

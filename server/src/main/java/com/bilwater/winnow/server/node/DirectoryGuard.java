@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.node;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,14 +43,13 @@ public final class DirectoryGuard {
    * Checks the directory once per {@code interval}, until that fails or the thread is interrupted.
    */
   public Thread startWatcher(Duration interval, Consumer<Throwable> failureHandler) {
-    return Thread.ofPlatform()
-        .daemon()
-        .name("directory-guard")
-        .start(
+    return NodeRuntime.getCurrent()
+        .startThread(
+            "directory-guard",
             () -> {
               try {
                 while (true) {
-                  Thread.sleep(interval);
+                  NodeRuntime.getCurrent().sleep(interval);
                   requireSameDirectory();
                 }
               } catch (IOException exception) {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.node;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.util.concurrent.TimeUnit;
 
 /** The time of this process for timeouts and intervals. Its origin is arbitrary. */
@@ -7,6 +8,6 @@ public final class MonotonicClock {
   private MonotonicClock() {}
 
   public static long getTimeMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return TimeUnit.NANOSECONDS.toMillis(NodeRuntime.getCurrent().getTimeNanos());
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.WorkThreadName;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -54,7 +55,7 @@ public final class CrashRecord {
       for (int attempt = 1;
           !(callLeader.apply(report) instanceof Message.Ack) && attempt < MAX_ATTEMPT_COUNT;
           attempt++) {
-        Thread.sleep(RETRY_DELAY);
+        NodeRuntime.getCurrent().sleep(RETRY_DELAY);
       }
     } catch (NoSuchFileException _) {
       LOG.debug("The previous process left no crash record");

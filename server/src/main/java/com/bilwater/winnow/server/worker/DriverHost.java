@@ -12,6 +12,7 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.driver.JobDriver;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
 import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
@@ -29,13 +30,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +46,7 @@ final class DriverHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriverHost.class);
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 1000;
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final WorkerInfo host;
   private final AlgorithmRegistry algorithms;
   private final DriverSettings settings;
@@ -58,11 +58,7 @@ final class DriverHost implements AutoCloseable {
   private final ListingBudget listingBudget =
       new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   private final ColumnBudget columnBudget = new ColumnBudget(Runtime.getRuntime().maxMemory() / 5);
-  private final ScheduledThreadPoolExecutor eventLoop =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().daemon().name("driver").factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ScheduledExecutorService eventLoop = runtime.startEventLoop("driver");
   private final NotificationQueue notifications =
       new NotificationQueue(eventLoop, Runtime.getRuntime().maxMemory());
 
@@ -81,7 +77,6 @@ final class DriverHost implements AutoCloseable {
     this.coordinators = coordinators;
     this.membership = membership;
     this.fences = fences;
-    eventLoop.setRemoveOnCancelPolicy(true);
   }
 
   /** Starts a driver unless its lease has already started one. */
@@ -140,18 +135,28 @@ final class DriverHost implements AutoCloseable {
    * Tells the leader that the drivers are about to be stopped on purpose, if it answers in time.
    */
   void announceShutdown() {
-    List<Callable<Message>> calls =
-        drivers.keySet().stream()
-            .<Callable<Message>>map(
-                lease -> () -> coordinators.callLeader(new CatalogMessage.ResetAttempts(lease)))
+    List<JobLease> leases = List.copyOf(drivers.keySet());
+    CountDownLatch replies = new CountDownLatch(leases.size());
+    List<Thread> threads =
+        leases.stream()
+            .map(
+                lease ->
+                    runtime.startVirtualThread(
+                        () -> {
+                          try {
+                            var _ =
+                                coordinators.callLeader(new CatalogMessage.ResetAttempts(lease));
+                          } finally {
+                            replies.countDown();
+                          }
+                        }))
             .toList();
     try {
-      var _ =
-          Executors.newVirtualThreadPerTaskExecutor()
-              .invokeAll(calls, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = runtime.awaitLatch(replies, Duration.ofMillis(SHUTDOWN_TIMEOUT_MILLIS));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    threads.forEach(Thread::interrupt);
   }
 
   @Override
@@ -257,7 +262,7 @@ final class DriverHost implements AutoCloseable {
 
     @Override
     public void callCoordinator(Message request, Consumer<Message> onReply) {
-      Thread.startVirtualThread(
+      runtime.startVirtualThread(
           () -> {
             Message reply =
                 coordinators.callLeader(Message.ForCatalog.wrapRequest(catalogId, request));

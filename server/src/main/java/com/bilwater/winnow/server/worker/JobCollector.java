@@ -2,17 +2,16 @@ package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.membership.HeldJobSelector;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,20 +27,17 @@ final class JobCollector implements AutoCloseable {
   private final StorageService storage;
   private final HeldJobSelector selector;
   private final Set<Long> queuedJobIds = ConcurrentHashMap.newKeySet();
-  private final ExecutorService executor =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().daemon().name("job-collector").factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ThreadPoolExecutor executor;
   private long generationId;
 
   JobCollector(EpochFences fences, StorageService storage) {
     this.fences = fences;
     this.storage = storage;
+    NodeRuntime runtime = NodeRuntime.getCurrent();
+    executor =
+        runtime.createFixedPool(
+            runtime.createThreadFactory("job-collector"), 1, Duration.ofMinutes(1));
+    executor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     selector =
         new HeldJobSelector(fences::getActiveJobIds, storage::getJobIds, storage::countReplicas);
   }

@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.http.MetricsPage;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerReporter implements MembershipAgent.Participant {
   private static final Duration CREDENTIALS_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final WorkerInfo worker;
   private final StorageService storage;
   private final TaskService tasks;
@@ -31,7 +33,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   private final ClusterCredentials credentials;
   private final CatalogPositionFile catalogPosition;
   private final boolean startedWithBlocks;
-  private long credentialsRefreshNanos = System.nanoTime();
+  private long credentialsRefreshNanos = runtime.getTimeNanos();
 
   WorkerReporter(
       WorkerInfo worker,
@@ -110,9 +112,10 @@ final class WorkerReporter implements MembershipAgent.Participant {
   /** The files of a running worker may miss the promotion too. */
   @Override
   public void refreshCredentials(CoordinatorClient coordinators) {
-    if (System.nanoTime() - credentialsRefreshNanos >= CREDENTIALS_REFRESH_INTERVAL.toNanos()) {
+    if (runtime.getTimeNanos() - credentialsRefreshNanos
+        >= CREDENTIALS_REFRESH_INTERVAL.toNanos()) {
       var _ = prepareRegistration(coordinators);
-      credentialsRefreshNanos = System.nanoTime();
+      credentialsRefreshNanos = runtime.getTimeNanos();
     }
   }
 

@@ -4,9 +4,9 @@ import com.bilwater.winnow.protocol.message.DispatchMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
 import com.bilwater.winnow.server.node.MonotonicClock;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -37,6 +35,7 @@ public final class DispatchService implements AutoCloseable {
 
   private static final long DIRECT_CALL_INTERVAL_MILLIS = 250;
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final String address;
   private final RpcClient<Message> client;
   private final CallBatcher batcher;
@@ -48,13 +47,10 @@ public final class DispatchService implements AutoCloseable {
   private final Set<Long> forwardedCallIds = ConcurrentHashMap.newKeySet();
 
   /** Starts at random, so that a reply for an earlier process matches no call. */
-  private final AtomicLong nextCallId = new AtomicLong(new SecureRandom().nextLong(1L << 62));
+  private final AtomicLong nextCallId =
+      new AtomicLong(runtime.getSecureRandom().nextLong(1L << 62));
 
-  private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().daemon().name("dispatch-timer").factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ScheduledExecutorService timer = runtime.startEventLoop("dispatch-timer");
   private long intervalEndMillis = Long.MIN_VALUE;
   private int directCallCount;
 
@@ -66,9 +62,6 @@ public final class DispatchService implements AutoCloseable {
     batcher = new CallBatcher(client);
     driverClient = new DriverClient(client, batcher, timer, suspectFilter);
     selector = new DispatcherSelector(address);
-    timer.setRemoveOnCancelPolicy(true);
-    // A thread that a task started would inherit its low CPU priority.
-    timer.prestartCoreThread();
   }
 
   /** Returns the client for all direct calls, and for requests to drivers. */
@@ -195,7 +188,7 @@ public final class DispatchService implements AutoCloseable {
 
   private static Message awaitReply(Future<Message> reply)
       throws InterruptedException, ExecutionException, TimeoutException {
-    return reply.get(2 * CallBatcher.TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    return NodeRuntime.getCurrent().awaitResult(reply, CallBatcher.TIMEOUT.multipliedBy(2));
   }
 
   private Future<Message> startRequest(

@@ -3,12 +3,13 @@ package com.bilwater.winnow.server.worker.health;
 import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.ProbePlan;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class DiskProber implements AutoCloseable {
     }
   }
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final ProbeFile file;
   private final LongSupplier clock;
   private final Runnable heartbeatRequest;
@@ -67,7 +69,7 @@ final class DiskProber implements AutoCloseable {
     file = new ProbeFile(directory, memoryBytes);
     this.clock = clock;
     this.heartbeatRequest = heartbeatRequest;
-    thread = Thread.ofPlatform().daemon().name("disk-probe").start(this::probeUntilClosed);
+    thread = runtime.startThread("disk-probe", this::probeUntilClosed);
   }
 
   void applyPlan(ProbePlan newPlan) {
@@ -127,7 +129,7 @@ final class DiskProber implements AutoCloseable {
   public void close() {
     thread.interrupt();
     try {
-      thread.join(CLOSE_TIMEOUT_MILLIS);
+      var _ = runtime.joinThread(thread, Duration.ofMillis(CLOSE_TIMEOUT_MILLIS));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
@@ -166,7 +168,7 @@ final class DiskProber implements AutoCloseable {
         heartbeatRequest.run();
         pauseMillis = REPEAT_DELAY_MILLIS;
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+      runtime.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
     }
   }
 }

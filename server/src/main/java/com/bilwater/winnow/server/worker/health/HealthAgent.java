@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.MonotonicClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,8 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,19 +36,15 @@ public final class HealthAgent implements AutoCloseable {
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(CHUNK_BYTES);
   private static final ByteBuffer DISCARDED_BYTES = ByteBuffer.allocateDirect(CHUNK_BYTES);
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final RpcClient<Message> client;
   private final Runnable heartbeatRequest;
   private final StallDetector stallDetector = new StallDetector();
   private final LoadMeter loadMeter = new LoadMeter();
   private final PeerProber peerProber = new PeerProber(new ProbeEnvironment());
   private final ElasticExecutor probeThreads = new ElasticExecutor("peer-probe");
-  private final ScheduledExecutorService timer =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().daemon().name("probe-timer").factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
-  private final ScheduledExecutorService fileScanThread =
-      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name("file-scan").factory());
+  private final ScheduledExecutorService timer = runtime.startEventLoop("probe-timer");
+  private final ScheduledExecutorService fileScanThread = runtime.startEventLoop("file-scan");
   private final RelayingClient relayingClient;
   private final LossMeter lossMeter = new LossMeter();
   private volatile int intervalMillis = ProbePlan.MIN_INTERVAL_MILLIS;

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.health;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -50,6 +51,9 @@ final class KernelCounters {
   }
 
   private static List<String[]> readRows(String path, String prefix, int maxCount) {
+    if (!NodeRuntime.getCurrent().hasNativeAccess()) {
+      return List.of();
+    }
     try (Stream<String> lines = Files.lines(Path.of(path), StandardCharsets.ISO_8859_1)) {
       return lines
           .filter(line -> line.startsWith(prefix))

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.health;
 
 import com.bilwater.winnow.core.io.DirectIo;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.BlockDirectory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,7 +14,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,9 +137,10 @@ final class ProbeFile {
           position < fileBytes;
           position += chunk.capacity()) {
         // Storage below the file system may not store zeros.
+        RandomGenerator random = NodeRuntime.getCurrent().getRandom();
         chunk.clear();
         while (chunk.hasRemaining()) {
-          chunk.putLong(ThreadLocalRandom.current().nextLong());
+          chunk.putLong(random.nextLong());
         }
         channel.write(chunk.flip(), position);
         onCallReturned.run();

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.server.worker.health;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 
 /** Measures the fraction of recent time in which this process could not run at all. */
 final class StallDetector implements AutoCloseable {
@@ -12,10 +12,10 @@ final class StallDetector implements AutoCloseable {
 
   private static final double DECAY_NANOS = 700e6;
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private volatile double stalledFraction;
   private final AtomicLong runningNanos = new AtomicLong();
-  private final Thread thread =
-      Thread.ofPlatform().daemon().name("stall-detector").start(this::measureStalls);
+  private final Thread thread = runtime.startThread("stall-detector", this::measureStalls);
 
   /** Returns a coarse clock that stops during a stall, such as a pause or a long collection. */
   long getRunningMillis() {
@@ -33,11 +33,11 @@ final class StallDetector implements AutoCloseable {
   }
 
   private void measureStalls() {
-    long previousNanos = System.nanoTime();
+    long previousNanos = runtime.getTimeNanos();
     double fraction = 0;
     while (!Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
-      long elapsedNanos = System.nanoTime() - previousNanos;
+      runtime.parkNanos(SAMPLE_INTERVAL_NANOS);
+      long elapsedNanos = runtime.getTimeNanos() - previousNanos;
       previousNanos += elapsedNanos;
       runningNanos.addAndGet(Math.min(elapsedNanos, SAMPLE_INTERVAL_NANOS + MIN_STALL_NANOS));
       double sample = elapsedNanos - SAMPLE_INTERVAL_NANOS > MIN_STALL_NANOS ? 1 : 0;

@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import com.bilwater.winnow.core.system.NativeFunctions;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.File;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -61,7 +62,10 @@ final class TcpCounters {
 
   /** Returns the established connections, or none on another system than Linux. */
   static List<Connection> readConnections() {
-    String[] descriptors = NativeFunctions.LINUX ? new File("/proc/self/fd").list() : null;
+    String[] descriptors =
+        NativeFunctions.LINUX && NodeRuntime.getCurrent().hasNativeAccess()
+            ? new File("/proc/self/fd").list()
+            : null;
     List<Connection> connections = new ArrayList<>();
     try (Arena arena = Arena.ofConfined()) {
       Query query = new Query(arena.allocate(INFO_BYTES, Long.BYTES), arena.allocate(JAVA_INT));

@@ -1,6 +1,8 @@
 package com.bilwater.winnow.server.worker.membership;
 
 import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.ScopedLock;
 import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
@@ -25,9 +27,11 @@ public final class CatalogPositionFile implements AutoCloseable {
   private static final String FILE_NAME = "catalog-id";
   private static final Duration MIN_WRITE_INTERVAL = Duration.ofMillis(500);
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Path file;
   private final DirectoryGuard guard;
   private final Semaphore writeRequests = new Semaphore(0);
+  private final ScopedLock lock = new ScopedLock();
   private final Thread writer;
   private volatile long catalogId;
   private volatile long version;
@@ -53,7 +57,7 @@ public final class CatalogPositionFile implements AutoCloseable {
     } catch (NumberFormatException exception) {
       throw new IOException(file + " is corrupt; copy it from another worker", exception);
     }
-    writer = Thread.ofPlatform().daemon().name("catalog-position").start(this::writeUntilClosed);
+    writer = runtime.startThread("catalog-position", this::writeUntilClosed);
   }
 
   public long getCatalogId() {
@@ -96,11 +100,13 @@ public final class CatalogPositionFile implements AutoCloseable {
   }
 
   /** Durably replaces the id. The directory must have no blocks. */
-  public synchronized void writeCatalogId(long newCatalogId) throws IOException {
-    writeFile(newCatalogId, 0, 0);
-    catalogId = newCatalogId;
-    version = 0;
-    upgradeId = 0;
+  public void writeCatalogId(long newCatalogId) throws IOException {
+    try (var _ = lock.acquireLock()) {
+      writeFile(newCatalogId, 0, 0);
+      catalogId = newCatalogId;
+      version = 0;
+      upgradeId = 0;
+    }
   }
 
   private void writeUntilClosed() {
@@ -119,16 +125,18 @@ public final class CatalogPositionFile implements AutoCloseable {
           failureLogged = true;
           writeRequests.release();
         }
-        Thread.sleep(MIN_WRITE_INTERVAL);
+        runtime.sleep(MIN_WRITE_INTERVAL);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private synchronized void writeVersion() throws IOException {
-    if (!closed) {
-      writeFile(catalogId, version, upgradeId);
+  private void writeVersion() throws IOException {
+    try (var _ = lock.acquireLock()) {
+      if (!closed) {
+        writeFile(catalogId, version, upgradeId);
+      }
     }
   }
 
@@ -159,7 +167,7 @@ public final class CatalogPositionFile implements AutoCloseable {
     closed = true;
     writer.interrupt();
     try {
-      var _ = writer.join(MIN_WRITE_INTERVAL);
+      var _ = runtime.joinThread(writer, MIN_WRITE_INTERVAL);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +30,7 @@ public final class CoordinatorClient implements AutoCloseable {
   private static final long MAX_BACKOFF_MILLIS = 500;
   private static final long RELAY_PERIOD_MILLIS = 30_000;
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Map<String, Long> timeoutNanosByAddress = new ConcurrentHashMap<>();
   private final CoordinatorConnections connections;
   private final List<String> addresses;
@@ -64,7 +65,7 @@ public final class CoordinatorClient implements AutoCloseable {
 
   /** Blocks for a bounded time; returns {@link Message.Unreachable} if no leader answers. */
   public Message callLeader(Message request) {
-    long startNanos = System.nanoTime();
+    long startNanos = runtime.getTimeNanos();
     long extraMillis = extraTimeoutMillis;
     String address = Objects.requireNonNull(leaderAddress.get());
     int addressIndex = addresses.indexOf(address);
@@ -105,7 +106,7 @@ public final class CoordinatorClient implements AutoCloseable {
       }
       if (attemptCount % (addresses.size() + 1) == 0) {
         long backoffMillis = Math.clamp(elapsedMillis / 8, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
-        LockSupport.parkNanos(
+        runtime.parkNanos(
             TimeUnit.MILLISECONDS.toNanos(
                 Math.max(backoffMillis, getMinRetryIntervalMillis(request))));
       }
@@ -162,14 +163,14 @@ public final class CoordinatorClient implements AutoCloseable {
       return reply;
     } catch (TransportException e) {
       if (e.getKind() == TransportException.Kind.TIMEOUT) {
-        timeoutNanosByAddress.put(address, System.nanoTime());
+        timeoutNanosByAddress.put(address, runtime.getTimeNanos());
       }
       throw e;
     }
   }
 
-  private static long getMillisSince(long startNanos) {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  private long getMillisSince(long startNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(runtime.getTimeNanos() - startNanos);
   }
 
   /** Returns {@code reply} as the expected type, or throws the failure that it stands for. */

@@ -3,13 +3,13 @@ package com.bilwater.winnow.server.worker.membership;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.MonotonicClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -52,6 +52,7 @@ final class LeaderMonitor implements AutoCloseable {
     }
   }
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final CoordinatorConnections connections;
   private final List<String> addresses;
   private final AtomicReference<String> leaderAddress;
@@ -69,7 +70,7 @@ final class LeaderMonitor implements AutoCloseable {
     this.connections = connections;
     this.addresses = addresses;
     this.leaderAddress = leaderAddress;
-    thread = Thread.ofVirtual().name("leader-monitor").start(this::monitorUntilClosed);
+    thread = runtime.startVirtualThread(this::monitorUntilClosed);
   }
 
   /** Queries the other coordinators every {@code queryIntervalMillis} until the call is closed. */
@@ -96,7 +97,7 @@ final class LeaderMonitor implements AutoCloseable {
   private void monitorUntilClosed() {
     try {
       while (true) {
-        Thread.sleep(CHECK_INTERVAL_MILLIS);
+        runtime.sleep(Duration.ofMillis(CHECK_INTERVAL_MILLIS));
         long nowMillis = MonotonicClock.getTimeMillis();
         for (MonitoredCall call : calls) {
           if (nowMillis >= call.nextQueryMillis) {
@@ -117,7 +118,7 @@ final class LeaderMonitor implements AutoCloseable {
   private void scheduleStandbyQueries(long minDelayMillis, long maxDelayMillis) {
     nextStandbyQueryMillis =
         MonotonicClock.getTimeMillis()
-            + ThreadLocalRandom.current().nextLong(minDelayMillis, maxDelayMillis);
+            + runtime.getRandom().nextLong(minDelayMillis, maxDelayMillis);
   }
 
   private void redirectCall(MonitoredCall call, String successorAddress) {
@@ -133,7 +134,7 @@ final class LeaderMonitor implements AutoCloseable {
   private void queryCoordinators(String excludedAddress, Consumer<String> onLeaderFound) {
     for (String address : addresses) {
       if (!address.equals(excludedAddress) && queriedAddresses.add(address)) {
-        Thread.startVirtualThread(() -> queryCoordinator(address, onLeaderFound));
+        runtime.startVirtualThread(() -> queryCoordinator(address, onLeaderFound));
       }
     }
   }

@@ -5,15 +5,16 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class MembershipAgent implements AutoCloseable {
     void joinCatalog(long catalogId) throws IOException, InterruptedException;
   }
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final CoordinatorClient coordinators;
   private final Semaphore heartbeatRequests = new Semaphore(0);
   private final Queue<Runnable> pendingActions = new ConcurrentLinkedQueue<>();
@@ -74,11 +76,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   public void start(
       Supplier<MembershipMessage.RegisterWorker> registration, Participant participant) {
-    thread =
-        Thread.ofPlatform()
-            .daemon()
-            .name("heartbeat")
-            .start(() -> runHeartbeatLoop(registration, participant));
+    thread = runtime.startThread("heartbeat", () -> runHeartbeatLoop(registration, participant));
   }
 
   /**
@@ -107,7 +105,7 @@ public final class MembershipAgent implements AutoCloseable {
     CountDownLatch received = new CountDownLatch(1);
     runWithFreshView(received::countDown);
     try {
-      var _ = received.await(VIEW_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      var _ = runtime.awaitLatch(received, Duration.ofSeconds(VIEW_TIMEOUT_SECONDS));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
@@ -165,7 +163,7 @@ public final class MembershipAgent implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
           LOG.error("Heartbeat failed", e);
         }
-        if (heartbeatRequests.tryAcquire(delayMillis, TimeUnit.MILLISECONDS)) {
+        if (runtime.tryAcquire(heartbeatRequests, 1, Duration.ofMillis(delayMillis))) {
           heartbeatRequests.drainPermits();
         }
       }

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.worker.task;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
+
 /**
  * Interrupts the creating thread without blocking the caller. {@link Thread#interrupt} closes the
  * channel that a thread is using, and waits until that thread's system call returns.
@@ -9,7 +11,7 @@ final class AsyncInterrupter implements AutoCloseable {
   private boolean closed;
 
   void requestInterrupt() {
-    Thread.ofPlatform().daemon().name("task-interrupter").start(this::interruptThread);
+    NodeRuntime.getCurrent().startThread("task-interrupter", this::interruptThread);
   }
 
   private synchronized void interruptThread() {

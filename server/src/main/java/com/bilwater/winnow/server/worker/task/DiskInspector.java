@@ -1,16 +1,18 @@
 package com.bilwater.winnow.server.worker.task;
 
 import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link DiskIdentity} of a starting worker. */
@@ -24,10 +26,17 @@ public final class DiskInspector {
     CompletableFuture<@Nullable Map<String, DiskIdentity.Mount>> mounts =
         CompletableFuture.supplyAsync(
             () -> findMounts(inputRoots, MountTable.readMounts()),
-            Thread.ofPlatform().daemon().name("disk-inspector")::start);
+            action -> NodeRuntime.getCurrent().startThread("disk-inspector", action));
     return new DiskIdentity(
         readBirthMillis(dataDirectory),
-        mounts.completeOnTimeout(null, TIMEOUT_SECONDS, TimeUnit.SECONDS).join());
+        NodeRuntime.getCurrent()
+            .failAfterTimeout(mounts, Duration.ofSeconds(TIMEOUT_SECONDS))
+            .exceptionallyCompose(
+                failure ->
+                    failure instanceof TimeoutException
+                        ? CompletableFuture.completedFuture(null)
+                        : mounts)
+            .join());
   }
 
   /** Returns the mount of each root, and the local ones below it, by their path under that root. */
@@ -35,10 +44,11 @@ public final class DiskInspector {
       List<String> inputRoots, List<MountTable.Entry> table) {
     Map<String, DiskIdentity.Mount> mountsByPath = new LinkedHashMap<>();
     for (String rootName : inputRoots.stream().filter(root -> !root.contains("://")).toList()) {
-      Path root = Path.of(rootName).toAbsolutePath().normalize();
+      Path root =
+          NodeRuntime.getCurrent().getFileSystem().getPath(rootName).toAbsolutePath().normalize();
       Path realRoot = resolveLinks(root);
       for (MountTable.Entry entry : table) {
-        Path mountPoint = Path.of(entry.mountPoint());
+        Path mountPoint = NodeRuntime.getCurrent().getFileSystem().getPath(entry.mountPoint());
         if (entry.isLocal() && mountPoint.startsWith(realRoot)) {
           mountsByPath.put(
               root.resolve(realRoot.relativize(mountPoint)).toString(), describeMount(entry));
@@ -57,7 +67,10 @@ public final class DiskInspector {
 
   private static DiskIdentity.Mount describeMount(MountTable.Entry entry) {
     return new DiskIdentity.Mount(
-        entry.mountPoint(), entry.isLocal() ? readBirthMillis(Path.of(entry.mountPoint())) : 0);
+        entry.mountPoint(),
+        entry.isLocal()
+            ? readBirthMillis(NodeRuntime.getCurrent().getFileSystem().getPath(entry.mountPoint()))
+            : 0);
   }
 
   private static Path resolveLinks(Path root) {

@@ -5,16 +5,15 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.formats.source.LocalInputStore;
 import com.bilwater.winnow.formats.source.S3Location;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,6 +39,7 @@ public final class InputCallExecutor implements AutoCloseable {
   private static final int LONG_TIMEOUT_FACTOR = 6;
   private static final ScopedValue<ThreadStateProbe> THREAD_PROBE = ScopedValue.newInstance();
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Duration shortTimeout;
   private final Semaphore permits;
   private final ExecutorService threads;
@@ -52,16 +52,17 @@ public final class InputCallExecutor implements AutoCloseable {
   InputCallExecutor(int coreCount, Duration shortTimeout) {
     this.shortTimeout = shortTimeout;
     permits = new Semaphore(MAX_TASKS_PER_CORE * coreCount + REQUEST_CALL_COUNT, true);
-    ThreadFactory factory = Thread.ofPlatform().daemon().name("input-", 0).factory();
+    ThreadFactory factory = runtime.createThreadFactory("input-");
     threads =
-        Executors.newCachedThreadPool(
+        runtime.createCachedPool(
             action ->
                 factory.newThread(
                     () -> {
                       try (ThreadStateProbe probe = new ThreadStateProbe()) {
                         ScopedValue.where(THREAD_PROBE, probe).run(action);
                       }
-                    }));
+                    }),
+            Duration.ofMinutes(1));
   }
 
   static boolean isLocal(String location) {
@@ -92,7 +93,7 @@ public final class InputCallExecutor implements AutoCloseable {
     BiConsumer<Path, Path> linkListener =
         (requestedPath, resolvedPath) -> {
           target.recordResolution(requestedPath, resolvedPath);
-          if (blockedCalls.isRejected(target, System.nanoTime())) {
+          if (blockedCalls.isRejected(target, runtime.getTimeNanos())) {
             throw createUnresponsive(location);
           }
         };
@@ -101,7 +102,7 @@ public final class InputCallExecutor implements AutoCloseable {
     CompletableFuture<T> result;
     permits.acquireUninterruptibly();
     try {
-      if (blockedCalls.isRejected(target, System.nanoTime())) {
+      if (blockedCalls.isRejected(target, runtime.getTimeNanos())) {
         throw abandonCall(location, CompletableFuture.completedFuture(location), cleanup);
       }
       result =
@@ -114,7 +115,7 @@ public final class InputCallExecutor implements AutoCloseable {
               },
               threads);
       if (!awaitCall(result, probe, lookupCount, urgent)) {
-        BlockedInputCalls.Call blocked = blockedCalls.addCall(target, System.nanoTime());
+        BlockedInputCalls.Call blocked = blockedCalls.addCall(target, runtime.getTimeNanos());
         throw abandonCall(
             location, result.whenComplete((_, _) -> blockedCalls.removeCall(blocked)), cleanup);
       }
@@ -158,7 +159,7 @@ public final class InputCallExecutor implements AutoCloseable {
     try {
       while (true) {
         try {
-          result.get(shortTimeout.toNanos() / POLLS_PER_SHORT_TIMEOUT, TimeUnit.NANOSECONDS);
+          var _ = runtime.awaitResult(result, shortTimeout.dividedBy(POLLS_PER_SHORT_TIMEOUT));
           return true;
         } catch (ExecutionException _) {
           return true;

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.task;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -44,6 +45,9 @@ final class MountTable {
 
   /** Returns the entries in the order of mounting, or none on a system without the table. */
   static List<Entry> readMounts() {
+    if (!NodeRuntime.getCurrent().hasNativeAccess()) {
+      return List.of();
+    }
     try {
       return new String(Files.readAllBytes(MOUNTS_FILE), StandardCharsets.UTF_8)
           .lines()

@@ -1,10 +1,10 @@
 package com.bilwater.winnow.server.worker.task;
 
 import com.bilwater.winnow.core.system.CpuPriority;
-import java.util.concurrent.LinkedBlockingQueue;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import java.time.Duration;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
@@ -22,14 +22,11 @@ final class ParallelLoops {
     this.coreCount = coreCount;
     int helperCount = Math.max(1, coreCount - 1);
     helpers =
-        new ThreadPoolExecutor(
-            helperCount,
-            helperCount,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            CpuPriority.createLowPriorityFactory("task-helper-"));
-    helpers.allowCoreThreadTimeOut(true);
+        NodeRuntime.getCurrent()
+            .createFixedPool(
+                CpuPriority.createLowPriorityFactory("task-helper-"),
+                helperCount,
+                Duration.ofSeconds(10));
   }
 
   int getThreadCount(int maxThreadCount) {

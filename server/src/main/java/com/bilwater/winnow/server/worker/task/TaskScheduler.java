@@ -4,12 +4,13 @@ import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.system.CpuPriority;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.ScopedLock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ final class TaskScheduler implements AutoCloseable {
   }
 
   private static final class RunningTask {
-    private final long startNanos = System.nanoTime();
+    private final long startNanos = NodeRuntime.getCurrent().getTimeNanos();
     private final boolean expectedShort;
     private final int threadCount;
     private final boolean usesS3;
@@ -63,70 +64,84 @@ final class TaskScheduler implements AutoCloseable {
     }
   }
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final int coreCount;
   private final MemoryPool pool;
   private final TaskQueue<Task> queue;
   private final List<RunningTask> runningTasks = new ArrayList<>();
   private final ExecutorService longTaskThreads =
-      Executors.newCachedThreadPool(CpuPriority.createLowPriorityFactory("task-"));
+      runtime.createCachedPool(
+          CpuPriority.createLowPriorityFactory("task-"), Duration.ofMinutes(1));
   private final ExecutorService shortTaskThreads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-short-", 0).factory());
+      runtime.createCachedPool(runtime.createThreadFactory("task-short-"), Duration.ofMinutes(1));
+  private final ScopedLock lock = new ScopedLock();
+  private final Condition taskQueued = lock.newCondition();
   private final Thread samplerThread;
 
   TaskScheduler(MemoryPool pool, long sharedBytes, int coreCount) {
     this.coreCount = coreCount;
     this.pool = pool;
     this.queue = new TaskQueue<>(pool, sharedBytes, 2 * coreCount + 2, this::hasHeapFor);
-    samplerThread = Thread.ofPlatform().daemon().name("task-sampler").start(this::runSampler);
+    samplerThread = runtime.startThread("task-sampler", this::runSampler);
   }
 
   /** Queues {@code task}; call {@link #startTasks} after the last task of a batch. */
-  synchronized void enqueueTask(Task task, TaskDemand demand) {
-    queue.addTask(task, demand);
+  void enqueueTask(Task task, TaskDemand demand) {
+    try (var _ = lock.acquireLock()) {
+      queue.addTask(task, demand);
+    }
   }
 
-  synchronized boolean isQueued(Task task) {
-    return queue.containsTask(task);
+  boolean isQueued(Task task) {
+    try (var _ = lock.acquireLock()) {
+      return queue.containsTask(task);
+    }
   }
 
   /** Returns whether {@code task} was still queued, and so will never run. */
-  synchronized boolean dequeueTask(Task task) {
-    return queue.removeTask(task);
+  boolean dequeueTask(Task task) {
+    try (var _ = lock.acquireLock()) {
+      return queue.removeTask(task);
+    }
   }
 
   /** Starts every queued task that has a core and its memory. */
-  synchronized void startTasks() {
-    for (var admission = admitTask(); admission != null; admission = admitTask()) {
-      RunningTask running = new RunningTask(admission.expectedShort(), admission.task());
-      runningTasks.add(running);
-      TaskQueue.Admission<Task> admitted = admission;
-      Runnable action = () -> runTask(admitted, running);
-      if (running.expectedShort) {
-        CpuPriority.runAtNormalPriority(() -> shortTaskThreads.execute(action));
-      } else {
-        longTaskThreads.execute(action);
+  void startTasks() {
+    try (var _ = lock.acquireLock()) {
+      for (var admission = admitTask(); admission != null; admission = admitTask()) {
+        RunningTask running = new RunningTask(admission.expectedShort(), admission.task());
+        runningTasks.add(running);
+        TaskQueue.Admission<Task> admitted = admission;
+        Runnable action = () -> runTask(admitted, running);
+        if (running.expectedShort) {
+          CpuPriority.runAtNormalPriority(() -> shortTaskThreads.execute(action));
+        } else {
+          longTaskThreads.execute(action);
+        }
       }
-    }
-    if (queue.getSize() > 0) {
-      notifyAll();
+      if (queue.getSize() > 0) {
+        taskQueued.signal();
+      }
     }
   }
 
-  synchronized TaskLoad getLoad() {
-    return new TaskLoad(runningTasks.size(), queue.getSize(), pool.getReservedBytes());
+  TaskLoad getLoad() {
+    try (var _ = lock.acquireLock()) {
+      return new TaskLoad(runningTasks.size(), queue.getSize(), pool.getReservedBytes());
+    }
   }
 
   /** Interrupts the running tasks and waits for them. */
   @Override
   public void close() {
     samplerThread.interrupt();
-    synchronized (this) {
+    try (var _ = lock.acquireLock()) {
       longTaskThreads.shutdownNow();
       shortTaskThreads.shutdownNow();
     }
     try {
-      if (longTaskThreads.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-          && shortTaskThreads.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      if (runtime.awaitTermination(longTaskThreads, Duration.ofSeconds(STOP_TIMEOUT_SECONDS))
+          && runtime.awaitTermination(shortTaskThreads, Duration.ofSeconds(STOP_TIMEOUT_SECONDS))) {
         pool.close();
       }
     } catch (InterruptedException e) {
@@ -140,7 +155,7 @@ final class TaskScheduler implements AutoCloseable {
     int computingCount = 0;
     int s3Count = 0;
     int blockedS3Count = 0;
-    long nowNanos = System.nanoTime();
+    long nowNanos = runtime.getTimeNanos();
     for (RunningTask task : runningTasks) {
       threadCount += task.threadCount;
       s3Count += task.usesS3 ? task.threadCount : 0;
@@ -179,7 +194,7 @@ final class TaskScheduler implements AutoCloseable {
       running.probe = probe;
       admission.task().runTask(memory);
     } finally {
-      synchronized (this) {
+      try (var _ = lock.acquireLock()) {
         runningTasks.remove(running);
         startTasks();
       }
@@ -190,7 +205,7 @@ final class TaskScheduler implements AutoCloseable {
   private void runSampler() {
     try {
       while (true) {
-        Thread.sleep(Duration.ofNanos(sampleTasks()));
+        runtime.sleep(Duration.ofNanos(sampleTasks()));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -198,20 +213,22 @@ final class TaskScheduler implements AutoCloseable {
   }
 
   /** Returns the delay before the next sample, in nanoseconds. */
-  private synchronized long sampleTasks() throws InterruptedException {
-    while (queue.getSize() == 0) {
-      runningTasks.forEach(task -> task.blockedSampleCount = 0);
-      wait();
-    }
-    long delayNanos = SAMPLE_INTERVAL_NANOS;
-    for (RunningTask task : runningTasks) {
-      boolean blocked = task.isBlocked();
-      task.blockedSampleCount = blocked ? task.blockedSampleCount + 1 : 0;
-      if (blocked && task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
-        delayNanos = CONFIRMATION_INTERVAL_NANOS;
+  private long sampleTasks() throws InterruptedException {
+    try (var _ = lock.acquireLock()) {
+      while (queue.getSize() == 0) {
+        runningTasks.forEach(task -> task.blockedSampleCount = 0);
+        taskQueued.await();
       }
+      long delayNanos = SAMPLE_INTERVAL_NANOS;
+      for (RunningTask task : runningTasks) {
+        boolean blocked = task.isBlocked();
+        task.blockedSampleCount = blocked ? task.blockedSampleCount + 1 : 0;
+        if (blocked && task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
+          delayNanos = CONFIRMATION_INTERVAL_NANOS;
+        }
+      }
+      startTasks();
+      return delayNanos;
     }
-    startTasks();
-    return delayNanos;
   }
 }

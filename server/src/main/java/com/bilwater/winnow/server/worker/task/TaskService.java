@@ -19,6 +19,7 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.WorkThreadName;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.time.Duration;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -53,6 +53,7 @@ public final class TaskService implements AutoCloseable {
   private static final Duration STATUS_RETENTION = Duration.ofMinutes(3);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final AttemptExecutor executor;
   private final Consumer<JobLease> leaseChecker;
   private final RpcClient<Message> client;
@@ -91,7 +92,7 @@ public final class TaskService implements AutoCloseable {
     freeColumnKib = new Semaphore(columnCapacityKib);
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
-    expiryThread = Thread.ofPlatform().daemon().name("task-expiry").start(this::runExpiryLoop);
+    expiryThread = runtime.startThread("task-expiry", this::runExpiryLoop);
   }
 
   /** Takes the page faults of task memory now. Call it before the first attempt. */
@@ -203,8 +204,8 @@ public final class TaskService implements AutoCloseable {
 
   private void runExpiryLoop() {
     while (!Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(EXPIRY_INTERVAL.toNanos());
-      expireAttempts(System.nanoTime());
+      runtime.parkNanos(EXPIRY_INTERVAL.toNanos());
+      expireAttempts(runtime.getTimeNanos());
     }
   }
 
@@ -227,7 +228,7 @@ public final class TaskService implements AutoCloseable {
 
     TrackedAttempt(long attemptId) {
       this.attemptId = attemptId;
-      lastRequestNanos = System.nanoTime();
+      lastRequestNanos = runtime.getTimeNanos();
     }
 
     synchronized void enqueueOnce(AttemptContext newContext) {
@@ -293,7 +294,7 @@ public final class TaskService implements AutoCloseable {
     }
 
     synchronized AttemptStatus reportStatus() {
-      lastRequestNanos = System.nanoTime();
+      lastRequestNanos = runtime.getTimeNanos();
       boolean admitted = state == AttemptStatus.State.QUEUED && !scheduler.isQueued(this);
       return finalStatus != null
           ? finalStatus
@@ -361,7 +362,7 @@ public final class TaskService implements AutoCloseable {
       state = AttemptStatus.State.RUNNING;
       interrupter = threadInterrupter;
       thread = Thread.currentThread();
-      startNanos = System.nanoTime();
+      startNanos = runtime.getTimeNanos();
       return requireNonNull(context);
     }
 
@@ -380,7 +381,9 @@ public final class TaskService implements AutoCloseable {
       return new AttemptStatus(
           attemptId,
           reportedState,
-          state == AttemptStatus.State.RUNNING ? (System.nanoTime() - startNanos) / 1_000_000 : -1,
+          state == AttemptStatus.State.RUNNING
+              ? (runtime.getTimeNanos() - startNanos) / 1_000_000
+              : -1,
           context == null ? 0 : context.getProgress(),
           output,
           failure,

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.task;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -62,6 +63,9 @@ final class ThreadStateProbe implements AutoCloseable {
   }
 
   private static @Nullable RandomAccessFile openStatusFile() {
+    if (!NodeRuntime.getCurrent().hasNativeAccess()) {
+      return null;
+    }
     try {
       return new RandomAccessFile("/proc/thread-self/stat", "r");
     } catch (FileNotFoundException e) {
