@@ -26,6 +26,7 @@ public sealed interface CatalogMessage extends Message {
    * Moves a job from LOADING to ACCEPTED.
    *
    * @param sources null before release 4.0.0
+   * @param markerFingerprints identify the markers of the export that the job consumes
    */
   record AcceptJob(
       JobLease lease,
@@ -34,7 +35,8 @@ public sealed interface CatalogMessage extends Message {
       JobPlan plan,
       long taskMemoryBytes,
       JobCounters counters,
-      DriverMessage.@Nullable ListedSources sources)
+      DriverMessage.@Nullable ListedSources sources,
+      List<Long> markerFingerprints)
       implements DriverRequest {
     public AcceptJob(
         JobLease lease,
@@ -43,7 +45,7 @@ public sealed interface CatalogMessage extends Message {
         JobPlan plan,
         long taskMemoryBytes,
         JobCounters counters) {
-      this(lease, manifest, input, plan, taskMemoryBytes, counters, null);
+      this(lease, manifest, input, plan, taskMemoryBytes, counters, null, List.of());
     }
   }
 

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -54,7 +55,8 @@ public final class Catalog {
       int batchCount,
       @Nullable Long workerOutageStartMillis,
       long settingsVersion,
-      @Nullable FragmentBuffer fragments) {}
+      @Nullable FragmentBuffer fragments,
+      List<ConsumedMarkerTable.Entry> consumedMarkers) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -62,6 +64,7 @@ public final class Catalog {
 
   private final WorkerTable workers = new WorkerTable();
   private final BatchTable batches = new BatchTable();
+  private final ConsumedMarkerTable consumedMarkers = new ConsumedMarkerTable();
   private final Map<Long, JobEntry> jobs = new TreeMap<>();
   private final Map<String, Long> jobIdsByRequestId = new HashMap<>();
   private double maxInputFraction;
@@ -132,11 +135,15 @@ public final class Catalog {
         if (!jobs.containsKey(jobId)) {
           throw new WinnowException(ErrorCode.STALE_EPOCH, "Job " + jobId + " was deleted");
         }
+        boolean loading = getJob(jobId).getState() == JobState.LOADING;
         updateJob(
             jobId,
             job ->
                 InputTransitions.retainSideOffer(
                     job, JobTransitions.applyDriverRequest(job, request, time)));
+        if (loading) {
+          consumedMarkers.applyRequest(getJob(jobId), request);
+        }
         if (request instanceof CatalogMessage.RecordListing listing) {
           updateJob(
               jobId, job -> InputTransitions.reportRemovedWorkers(job, listing, workers, time));
@@ -385,6 +392,10 @@ public final class Catalog {
     return batches.findEntry(batchId) != null || !listBatchJobs(batchId).isEmpty();
   }
 
+  public ConsumedMarkerTable getConsumedMarkers() {
+    return consumedMarkers;
+  }
+
   public BatchTable getBatches() {
     return batches;
   }
@@ -592,7 +603,8 @@ public final class Catalog {
         batches.getEntries().size(),
         workerOutageStartMillis,
         settingsVersion,
-        fragments);
+        fragments,
+        consumedMarkers.getEntries());
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -610,6 +622,7 @@ public final class Catalog {
     workerOutageStartMillis = header.workerOutageStartMillis();
     workers.clear();
     batches.clear();
+    consumedMarkers.replaceEntries(header.consumedMarkers());
     jobs.clear();
     jobIdsByRequestId.clear();
   }

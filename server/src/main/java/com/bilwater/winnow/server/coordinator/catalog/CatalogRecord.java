@@ -108,7 +108,10 @@ public sealed interface CatalogRecord {
   record ConfirmWorkers() implements CatalogRecord {}
 
   /** Ends a job's wait for its input, whose marker {@code observer} has found. */
-  record ReleaseJob(long jobId, String observer) implements CatalogRecord {}
+  record ReleaseJob(long jobId, String observer) implements CatalogRecord {
+    /** The observer of a release for the last listing, which needs no marker. */
+    public static final String DEADLINE = "";
+  }
 
   /** Grants {@code lease} if its epoch exceeds the job's, which fences the previous driver. */
   record AssignDriver(JobLease lease, WorkerProcess host, String cause) implements CatalogRecord {}

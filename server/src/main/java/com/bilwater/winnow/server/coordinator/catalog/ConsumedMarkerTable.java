@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.MarkerIdentity;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.InputPolicy.ConsumedExport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,8 +20,8 @@ import java.util.Set;
  * the oldest.
  */
 public final class ConsumedMarkerTable {
-  static final long MAX_BYTES = 2 << 20;
-  static final int MAX_BATCHES_PER_INPUT = 4;
+  public static final long MAX_BYTES = 2 << 20;
+  private static final int MAX_BATCHES_PER_INPUT = 4;
 
   /** The heap of an entry without its fingerprints. */
   private static final int ENTRY_BYTES = 96;
@@ -42,7 +43,16 @@ public final class ConsumedMarkerTable {
 
   private long byteCount;
 
-  void recordAcceptance(JobEntry job, List<Long> fingerprints) {
+  /** Applies a request that the driver of a LOADING job has committed. */
+  void applyRequest(JobEntry job, CatalogMessage.DriverRequest request) {
+    if (request instanceof CatalogMessage.CommitBatch batch) {
+      batch.requests().forEach(member -> applyRequest(job, member));
+    } else if (request instanceof CatalogMessage.AcceptJob accept) {
+      recordAcceptance(job, accept.markerFingerprints());
+    }
+  }
+
+  private void recordAcceptance(JobEntry job, List<Long> fingerprints) {
     if (fingerprints.isEmpty()) {
       return;
     }
@@ -81,7 +91,7 @@ public final class ConsumedMarkerTable {
    * Returns the exports that cannot end the wait of a job: those of other batches, without the
    * markers that its own batch has consumed too, so that a retry can read them again.
    */
-  List<ConsumedExport> listConsumedExports(String requestId, JobSpec spec) {
+  public List<ConsumedExport> listConsumedExports(String requestId, JobSpec spec) {
     if (spec.waitForInputSeconds() == null || spec.reuseInput()) {
       return List.of();
     }
@@ -107,7 +117,7 @@ public final class ConsumedMarkerTable {
   }
 
   /** Returns {@code request} without its offer's files if their marker cannot end its wait. */
-  SubmitRequest removeConsumedFiles(SubmitRequest request) {
+  public SubmitRequest removeConsumedFiles(SubmitRequest request) {
     UploadOffer offer = request.upload();
     MarkerIdentity marker = offer == null ? null : offer.marker();
     boolean consumed =

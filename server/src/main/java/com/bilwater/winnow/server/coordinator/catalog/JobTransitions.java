@@ -83,10 +83,14 @@ final class JobTransitions {
   /** Ends the wait for input. {@code observer} names who found the marker. */
   static JobEntry releaseJob(
       JobEntry job, @Nullable UploadOffer offer, String observer, LogTime time) {
-    return job.isWaitingForInput()
-        ? job.withInput(time, offer)
-            .withEvent(time, "INPUT_READY", SuccessMarker.NAME + " was found by " + observer)
-        : job;
+    if (!job.isWaitingForInput()) {
+      return job;
+    }
+    JobEntry released = job.withInput(time, offer);
+    return observer.equals(CatalogRecord.ReleaseJob.DEADLINE)
+        ? released.withEvent(
+            time, "INPUT_DEADLINE", "The wait has ended, so the next listing is the last")
+        : released.withEvent(time, "INPUT_READY", SuccessMarker.NAME + " was found by " + observer);
   }
 
   static JobEntry assignDriver(JobEntry job, CatalogRecord.AssignDriver assign, LogTime time) {
@@ -420,7 +424,7 @@ final class JobTransitions {
       // The export has started again, or the listing reached a worker that lacks the marker.
       return job.withInput(null, null)
           .withEvent(
-              time, "INPUT_NOT_READY", "The listing did not find " + fail.reason().message());
+              time, "INPUT_NOT_READY", SuccessMarker.NOT_READY_PREFIX + fail.reason().message());
     }
     return job.isFinished()
         ? finishRepair(

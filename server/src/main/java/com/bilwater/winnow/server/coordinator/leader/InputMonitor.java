@@ -12,7 +12,6 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -130,7 +129,7 @@ final class InputMonitor {
   private void scheduleListing(JobEntry job, WaitState state, boolean expired) {
     MarkerPoll poll = Objects.requireNonNull(state.poll);
     if (expired && !state.listedAtDeadline) {
-      releaseJob(job, state, "the deadline");
+      releaseJob(job, state, CatalogRecord.ReleaseJob.DEADLINE);
     } else if (!poll.pollWorkers(catalog.getWorkers().getEntries())) {
       if (expired && poll.getMissingSubject() != null) {
         refuseJob(job);
@@ -186,7 +185,9 @@ final class InputMonitor {
     return new InputPolicy(
         submission.spec().strictInput() || catalog.getSettings().strictInput(),
         submission.isWaitExpired(submission.getStartTime().clusterMillis()),
-        List.of());
+        catalog
+            .getConsumedMarkers()
+            .listConsumedExports(submission.requestId(), submission.spec()));
   }
 
   /** Returns what a waiting job waits for. */

@@ -139,7 +139,8 @@ public final class Leader {
    *
    * @throws WinnowException if the request exceeds a limit or the cluster is not ready
    */
-  public void submitJob(SubmitRequest request, Consumer<@Nullable Reason> onApplied) {
+  public void submitJob(SubmitRequest submission, Consumer<@Nullable Reason> onApplied) {
+    SubmitRequest request = catalog.getConsumedMarkers().removeConsumedFiles(submission);
     if (!catalog.isInitialized()) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE, "The cluster is initializing; retry");

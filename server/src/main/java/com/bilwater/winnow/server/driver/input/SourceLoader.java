@@ -485,6 +485,13 @@ public final class SourceLoader {
         groups.stream().map(group -> SourceExtent.describeRanges(getSources(), group)).toList());
   }
 
+  /** Returns what the finished load has assumed about the input. */
+  public List<String> listNotes() {
+    return locator.listMarkerFingerprints().isEmpty()
+        ? List.of("The input has no _SUCCESS, so nothing shows that its export is complete")
+        : List.of();
+  }
+
   public SourceLocator getLocator() {
     return locator;
   }

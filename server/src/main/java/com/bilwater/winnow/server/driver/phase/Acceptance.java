@@ -34,6 +34,8 @@ final class Acceptance implements CommitQueue.Commit {
   private final Stage loadStage;
   private final List<LoadedSource> sources;
   private final DriverMessage.ListedSources listedSources;
+  private final List<Long> markerFingerprints;
+  private final List<String> notes;
   private final int fileCount;
   private final long uploadBytes;
   private final List<String> columns;
@@ -63,6 +65,8 @@ final class Acceptance implements CommitQueue.Commit {
     SourceLoader loader = loaders.getFirst();
     sources = loaders.stream().map(SourceLoader::describeLoad).toList();
     columns = loader.getSourceColumns();
+    markerFingerprints = loader.getLocator().listMarkerFingerprints();
+    notes = loader.listNotes();
     fileCount = loader.getSources().parts().size();
     uploadBytes = loader.getUploadBytes();
     statistics = combineStatistics(collector, sideCollector, loader.getSources().countBytes());
@@ -167,7 +171,8 @@ final class Acceptance implements CommitQueue.Commit {
             fileCount,
             statistics.byteCount(),
             statistics.countSourceRows(),
-            statistics.schema().getMetricName());
+            statistics.schema().getMetricName(),
+            notes);
     return new CatalogMessage.AcceptJob(
         job.context.lease,
         manifest,
@@ -175,7 +180,8 @@ final class Acceptance implements CommitQueue.Commit {
         getChoice().plan(),
         getChoice().limits().taskMemoryBytes(),
         job.context.getCounters(),
-        listedSources);
+        listedSources,
+        markerFingerprints);
   }
 
   @Override
