@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Runs a night from a scheduler such as cron or Airflow.
 
-    WINNOW_CLUSTER=URL,URL,URL WINNOW_CREDENTIALS=DIRECTORY nightly.py MANIFEST OUTPUT_ROOT DATE
+    WINNOW_CLUSTER=URL,URL,URL WINNOW_CREDENTIALS=DIRECTORY nightly.py MANIFEST OUTPUT_ROOT DATE [--retry-failed]
 
 Results go to OUTPUT_ROOT/DATE. With a root s3://BUCKET/PREFIX, the workers write them.
-Request ids contain the date, so a rerun after a crash attaches to the same jobs.
+Request ids contain the date, so a rerun after a crash attaches to the same jobs. --retry-failed
+replaces those that did not succeed or whose input has changed.
 """
 
 import json
@@ -17,7 +18,7 @@ from typing import Any
 
 from winnow import Client, WinnowError
 from winnow.selection import InputMatcher, list_aliases
-from winnow.tables import EXTRA_TABLE_NAMES
+from winnow.tables import EXTRA_TABLE_NAMES, rename_earlier_tables, restore_earlier_tables
 from winnow.upload import resolve_location
 
 MAX_CONCURRENT_JOBS = 128
@@ -27,7 +28,7 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
     """Exits if a job would write what another job writes or reads. A job may start from its own result."""
     get_matcher = cache(InputMatcher)
     readers = [
-        (entry, get_matcher(resolve_location(entry[key], input_directory)))
+        (entry, key, get_matcher(resolve_location(entry[key], input_directory)))
         for entry in entries
         for key in ("input", "initial_centers", "initial-centers")
         if entry.get(key)
@@ -41,30 +42,39 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
                 sys.exit(f"Two jobs would write {location}; rename job '{name}'")
             locations.add(location)
             aliases = list_aliases(location)
-            for reader, matcher in readers:
-                if reader is not entry and matcher.can_select(aliases):
+            for reader, key, matcher in readers:
+                if (reader is not entry or key == "input") and matcher.can_select(aliases):
                     sys.exit(f"Job '{reader.get('name')}' reads {location} of job '{name}'; give it a copy")
 
 
-def run_job(client: Client, entry: dict[str, Any], input_directory: Path, output_directory: str, date: str) -> bool:
+def run_job(client: Client, entry: dict[str, Any], input_directory: Path, output_directory: str, date: str, retry_failed: bool) -> bool:
     name = entry.get("name")
     output = f"{output_directory}/{name}.csv"
     if output.startswith("s3://") and entry.get("output") is None:
         entry = dict(entry, output=output)
+    local_output = entry.get("output") is None
     try:
-        job = client.submit_manifest_entry(entry, input_directory, request_id=f"night-{date}/{name}")
+        if local_output:
+            restore_earlier_tables(Path(output))
+        job = client.submit_manifest_entry(entry, input_directory, request_id=f"night-{date}/{name}", retry_failed=retry_failed)
         job = client.wait_for_job(job.id)
-        if job.state == "SUCCEEDED" and job.tables["result"].location is None:
+        if job.state == "SUCCEEDED" and local_output:
             Path(output_directory).mkdir(parents=True, exist_ok=True)
             client.download_tables(job, output)
+        sys.stdout.write(f"{name}: {job.state} {job.reason.message if job.reason else ''}\n")
+        succeeded = job.state == "SUCCEEDED"
     except (WinnowError, OSError) as error:
         sys.stdout.write(f"{name}: ERROR {error}\n")
-        return False
-    sys.stdout.write(f"{name}: {job.state} {job.reason.message if job.reason else ''}\n")
-    return job.state == "SUCCEEDED"
+        if not (isinstance(error, WinnowError) and error.code.startswith(("INPUT_", "CANCELLED"))):
+            # The job may be active, and still need its earlier result as initial centers.
+            return False
+        succeeded = False
+    if local_output and not succeeded:
+        rename_earlier_tables(Path(output))
+    return succeeded
 
 
-def run_night(manifest_file: Path, output_root: str, date: str) -> bool:
+def run_night(manifest_file: Path, output_root: str, date: str, retry_failed: bool = False) -> bool:
     client = Client(os.environ["WINNOW_CLUSTER"], os.environ["WINNOW_CREDENTIALS"])
     output_directory = f"{output_root.rstrip('/')}/{date}"
     entries = json.loads(manifest_file.read_bytes())["jobs"]
@@ -74,11 +84,11 @@ def run_night(manifest_file: Path, output_root: str, date: str) -> bool:
     except WinnowError as error:
         sys.exit(str(error))
     with ThreadPoolExecutor(MAX_CONCURRENT_JOBS) as executor:
-        futures = [executor.submit(run_job, client, entry, manifest_file.parent, output_directory, date) for entry in entries]
+        futures = [executor.submit(run_job, client, entry, manifest_file.parent, output_directory, date, retry_failed) for entry in entries]
     return all([future.result() for future in futures])
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 4:
+    if len(sys.argv) < 4 or sys.argv[4:] not in ([], ["--retry-failed"]):
         sys.exit(__doc__)
-    sys.exit(0 if run_night(Path(sys.argv[1]), sys.argv[2], sys.argv[3]) else 1)
+    sys.exit(0 if run_night(Path(sys.argv[1]), sys.argv[2], sys.argv[3], len(sys.argv) > 4) else 1)

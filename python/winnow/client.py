@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import filecmp
 import math
+import tempfile
 import time
 import uuid
 from collections.abc import Mapping, Sequence
@@ -12,6 +14,7 @@ from typing import NamedTuple, cast
 from urllib.parse import quote, urlencode
 
 from .download import download_table
+from .listing import list_parts
 from .model import Job, WinnowError
 from .tables import replace_tables, require_outside_input
 from .transport import RetrySchedule, TransientError, Transport
@@ -73,6 +76,7 @@ class Client:
         *,
         name: str | None = None,
         request_id: str | None = None,
+        retry_failed: bool = False,
         parameters: Mapping[str, str | int | float | bool] | None = None,
         options: Mapping[str, object] | None = None,
         **manifest_keys: object,
@@ -80,7 +84,9 @@ class Client:
         """Submits a job and returns when it is accepted or refused.
 
         A local file, directory or glob is uploaded if the workers cannot read it. A repeated call
-        with the same request_id returns the same job. Any key of a manifest is a keyword argument,
+        with the same request_id returns the same job, or raises INPUT_CHANGED if its input has changed.
+        retry_failed replaces such a job, and one that did not succeed; a result stays downloadable.
+        Any key of a manifest is a keyword argument,
         such as k=5000 or wait_for_input="2h". parameters and options set the same values by their
         API names: the algorithm's parameters, and the other members of the job object.
         """
@@ -100,15 +106,15 @@ class Client:
             further_parameters = manifest_keys.get("parameter") or {}
             if isinstance(spec["parameters"], Mapping) and isinstance(further_parameters, Mapping):
                 entry["parameter"] = {**spec["parameters"], **further_parameters}
-            return self.submit_manifest_entry(entry, Path(), request_id=request_id)
+            return self.submit_manifest_entry(entry, Path(), request_id=request_id, retry_failed=retry_failed)
         side_location = None
         if spec.get("side_input") is not None:
             spec["side_input"] = side_location = resolve_location(spec["side_input"], Path())
         local_input = LocalInput(location, side_location, spec.get("wait_for_input_seconds") is not None)
-        return self._submit_request({"job": spec}, request_id, local_input)
+        return self._submit_or_replace({"job": spec}, request_id, local_input, retry_failed)
 
     def submit_manifest_entry(
-        self, entry: Mapping[str, object], base_directory: str | Path, *, request_id: str | None = None
+        self, entry: Mapping[str, object], base_directory: str | Path, *, request_id: str | None = None, retry_failed: bool = False
     ) -> Job:
         """Submits an element of a manifest's jobs, with paths relative to base_directory; see submit_job."""
         directory = Path(base_directory).absolute()
@@ -118,7 +124,8 @@ class Client:
             resolve_location(values.get("initial_centers", ""), directory),
             "wait_for_input" in values,
         )
-        return self._submit_request({"manifest_entry": entry, "base_directory": str(directory)}, request_id, local_input)
+        members: dict[str, object] = {"manifest_entry": entry, "base_directory": str(directory)}
+        return self._submit_or_replace(members, request_id, local_input, retry_failed)
 
     def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
         """Returns the job once it is terminal, or as it is after timeout seconds."""
@@ -174,19 +181,75 @@ class Client:
             raise WinnowError("INVALID_PARAMETER", f"Job {job.id} is {job.state} and has no table '{table}'")
         download_table(self._transport, _get_job_path(job.id), table, job.tables[table], output_file)
 
+    def _find_job(self, request_id: str | None) -> Job | None:
+        jobs = self.list_jobs(request_id) if request_id else []
+        return next((job for job in jobs if job.document["request_id"] == request_id), None)
+
+    def _submit_or_replace(self, members: dict[str, object], request_id: str | None, local_input: LocalInput, retry_failed: bool) -> Job:
+        earlier_job = self._find_job(request_id) if retry_failed else None
+        if earlier_job and (not earlier_job.is_terminal or earlier_job.state == "SUCCEEDED"):
+            try:
+                job = self._submit_request(members, request_id, local_input)
+                # An offer of other files ends a job that is still uploading.
+                if job.id != earlier_job.id or not job.reason or job.reason.code != "INPUT_CHANGED":
+                    return job
+            except WinnowError as error:
+                if error.code != "INPUT_CHANGED":
+                    raise
+        if earlier_job:
+            self._free_request_id(earlier_job)
+        return self._submit_request(members, request_id, local_input)
+
+    def _free_request_id(self, job: Job) -> None:
+        try:
+            if not job.is_terminal:
+                # An export cannot be cancelled, and must not overtake the new job's.
+                job = self.wait_for_job(self.cancel_job(job.id).id)
+            if job.tables:
+                self._transport.request_json("POST", f"{_get_job_path(job.id)}/detach")
+            else:
+                self.delete_job(job.id)
+        except WinnowError as error:
+            if error.code != "JOB_NOT_FOUND":
+                raise
+
+    def _send_first_submission(self, request: dict[str, object]) -> Job:
+        """A job that starts from its own earlier result has changed its side input itself."""
+        try:
+            return self._request_job("POST", "/v1/jobs", request)
+        except WinnowError as error:
+            job = self._find_job(str(request["request_id"])) if error.code == "INPUT_CHANGED" else None
+            if not job or not self._is_side_input_own_result(job):
+                raise
+        return self._request_job("POST", "/v1/jobs", dict(request, side_input_result_job_id=job.id))
+
+    def _is_side_input_own_result(self, job: Job) -> bool:
+        side_file = Path(job.document.get("side_input_location") or "")
+        if not job.tables or not side_file.is_file():
+            return False
+        with tempfile.TemporaryDirectory() as directory:
+            # The name selects the format.
+            result_file = Path(directory, side_file.resolve().name)
+            self._download_table(job, result_file, "result")
+            return filecmp.cmp(result_file, side_file, shallow=False)
+
     def _submit_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> Job:
-        request = dict(members, request_id=request_id or str(uuid.uuid4()))
+        request = dict(members, request_id=request_id or str(uuid.uuid4()), submission_id=str(uuid.uuid4()))
         if request_id in self._run_ids_by_request_id:
             request["batch_run_id"] = self._run_ids_by_request_id[request_id]
         try:
             upload = local_input.find_upload()
-        except WinnowError:
-            # A repetition needs no input once its job has left LOADING.
-            jobs = self.list_jobs(request_id) if request_id else []
-            if not any(job.document["request_id"] == request_id and job.state != "LOADING" for job in jobs):
+            offer = upload.offer if upload else None
+        except WinnowError as error:
+            # Once a job has left LOADING, the cluster decides whether its input is gone or changed.
+            earlier_job = self._find_job(request_id)
+            if not earlier_job or earlier_job.state == "LOADING":
                 raise
-            upload = None
-        job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer if upload else None))
+            upload, offer = None, {"files": [], "failure": _describe_failure(error)}
+        request["files_withheld"] = (not (offer and offer["files"]) and _has_local_files(local_input.location)) or bool(
+            offer and "failure" in offer and _has_local_files(local_input.side_location or "")
+        )
+        job = self._send_first_submission(dict(request, upload=offer))
         self._identities_by_job_id[job.id] = _get_identity(job)
         while job.is_waiting_for_input:
             job = self._poll_job(job.id, _get_identity(job), "accepted", POLL_SECONDS)
@@ -207,8 +270,7 @@ class Client:
         """Refuses a LOADING job and raises error. Returns a job whose upload another client has finished."""
         job = self._poll_job(job.id, _get_identity(job), "accepted", 0)
         if job.state == "LOADING":
-            failure = {"code": error.code, "message": str(error).removeprefix(f"{error.code}: ")}
-            job = self._request_job("POST", "/v1/jobs", dict(request, upload=dict(offer, failure=failure)))
+            job = self._request_job("POST", "/v1/jobs", dict(request, upload=dict(offer, failure=_describe_failure(error))))
         if job.state in ("LOADING", "REFUSED"):
             raise error
         return job
@@ -262,6 +324,19 @@ def _convert_to_entry(spec: Mapping[str, object]) -> dict[str, object]:
     entry = {MANIFEST_KEYS_BY_MEMBER.get(member, member): _encode_value(value) for member, value in spec.items()}
     input_options = cast(Mapping[str, object], entry.pop("input_options", None) or {})
     return {**entry, **input_options}
+
+
+def _has_local_files(location: str) -> bool:
+    try:
+        return location.startswith("/") and bool(list_parts(location))
+    except WinnowError as error:
+        return error.code == "INPUT_INCOMPLETE"
+    except OSError:
+        return False
+
+
+def _describe_failure(error: WinnowError) -> dict[str, str]:
+    return {"code": error.code, "message": str(error).removeprefix(f"{error.code}: ")}
 
 
 def _encode_value(value: object) -> object:

@@ -29,18 +29,32 @@ def _is_url(location: str) -> bool:
     return not location.startswith("/") and "://" in location
 
 
-def _resolve_input(location: str) -> tuple[set[str], dict[Path, list[Path]]] | None:
-    """Returns the aliases of a local input and its links by target, or None if its file system fails or hangs."""
-    result: Future[tuple[set[str], dict[Path, list[Path]]]] = Future()
+def _find_newest_link_millis(path: Path, visited_links: set[Path]) -> float:
+    """Visits the links among the ancestors of path, and among those of their targets."""
+    millis = 0.0
+    for entry in filter(os.path.islink, (path, *path.parents)):
+        link = Path(os.path.realpath(entry.parent), entry.name)
+        if link not in visited_links:
+            visited_links.add(link)
+            target_millis = _find_newest_link_millis(link.parent / link.readlink(), visited_links)
+            millis = max(millis, 1000 * link.lstat().st_mtime, target_millis)
+    return millis
+
+
+def _resolve_input(location: str) -> tuple[set[str], dict[Path, list[Path]], float] | None:
+    """Returns the aliases of a local input, its links by target and their newest time, or None if its file system fails or hangs."""
+    result: Future[tuple[set[str], dict[Path, list[Path]], float]] = Future()
     progress = threading.Event()
 
     def resolve_links() -> None:
         try:
             links_by_target: dict[Path, list[Path]] = {}
+            link_millis = _find_newest_link_millis(Path(location), set())
             for link in list_links(location, progress.set):
                 progress.set()
                 links_by_target.setdefault(Path(os.path.realpath(link)), []).append(link)
-            result.set_result((list_aliases(location), links_by_target))
+                link_millis = max(link_millis, _find_newest_link_millis(link, set()))
+            result.set_result((list_aliases(location), links_by_target, link_millis))
         except Exception as error:
             result.set_exception(error)
 
@@ -60,10 +74,11 @@ class InputMatcher:
         location = (location or "").removeprefix("worker://")
         self._input_aliases = {location} if location else set()
         self._links_by_target: dict[Path, list[Path]] = {}
+        self.newest_link_millis = 0.0
         self._unresponsive_location: str | None = None
         if location.startswith("/"):
             if resolution := _resolve_input(location):
-                self._input_aliases, self._links_by_target = resolution
+                self._input_aliases, self._links_by_target, self.newest_link_millis = resolution
             else:
                 self._unresponsive_location = location
         self._states: list[tuple[str, GlobState]] = []

@@ -79,7 +79,52 @@ def require_outside_input(job: Job, files: list[Path], member_name: str = "input
         if job_input.can_select(list_aliases(file)):
             message = f"{file} is an input of job {job.id}, which reads {location}; choose another output_file"
             raise WinnowError("INVALID_PARAMETER", message)
+        if member_name == "input_location" and _may_be_former_target(job, job_input, file):
+            message = f"{file} may have been an input of job {job.id}, because a link of {location} was replaced after that job started"
+            raise WinnowError("INVALID_PARAMETER", f"{message}; choose another output_file, or delete the file")
     return job_input
+
+
+def _may_be_former_target(job: Job, job_input: InputMatcher, file: Path) -> bool:
+    """The cluster records no link targets, so any file of a possible age and size counts."""
+    status, report = job.document, job.document.get("input")
+    if not report or not file.is_file():
+        return False
+    start_millis = status["submitted_at_millis"] + 1000 * status["input_wait_seconds"]
+    end_millis = status["submitted_at_millis"] + 1000 * (status["load_seconds"] + status["compute_seconds"])
+    metadata = file.stat()
+    size_possible = metadata.st_size == report["byte_count"] or (report["file_count"] > 1 and metadata.st_size < report["byte_count"])
+    return bool(job_input.newest_link_millis >= start_millis and size_possible and 1000 * metadata.st_mtime <= end_millis)
+
+
+def rename_earlier_tables(primary_file: Path) -> None:
+    """Renames NAME.csv and its extra tables to NAME.csv.previous and so on, after a job without a result."""
+    if not primary_file.is_file():
+        return
+    with _RENAME_LOCK, _lock_renames(primary_file.parent):
+        _save_manifest(primary_file, None)
+        for file in filter(Path.is_file, _list_files(primary_file)):
+            if os.path.lexists(_get_renamed_file(file)):
+                _save_file(_get_renamed_file(file))
+            file.rename(_get_renamed_file(file))
+
+
+def restore_earlier_tables(primary_file: Path) -> None:
+    """Undoes rename_earlier_tables, because the next job may start from that result."""
+    if os.path.lexists(primary_file) or not _get_renamed_file(primary_file).is_file():
+        return
+    with _RENAME_LOCK, _lock_renames(primary_file.parent):
+        for file in reversed(_list_files(primary_file)):
+            if _get_renamed_file(file).is_file() and not os.path.lexists(file):
+                _get_renamed_file(file).rename(file)
+
+
+def _list_files(primary_file: Path) -> list[Path]:
+    return [_get_file(primary_file, name) for name in ("result", *EXTRA_TABLE_NAMES)]
+
+
+def _get_renamed_file(file: Path) -> Path:
+    return file.with_name(f"{file.name}.previous")
 
 
 def _save_manifest(file: Path, digest: str | None) -> None:

@@ -5,15 +5,19 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.protocol.api.InputReport;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +48,9 @@ public final class InputMatcher {
   /** The symbolic links that a listing of the input encounters. */
   private final Map<Path, List<Path>> linksByTarget = new HashMap<>();
 
+  /** When the newest link was created that leads to the input or to one of its parts. */
+  private long newestLinkMillis = Long.MIN_VALUE;
+
   /** The client may run on a worker's machine, so a {@code worker://} path counts as local. */
   public InputMatcher(String input) {
     this(input, true);
@@ -60,6 +67,7 @@ public final class InputMatcher {
   /** Returns false after an I/O error, such as EIO or ESTALE. */
   private boolean recordLinks(String location) {
     try {
+      recordLinkTimes(Path.of(location).toAbsolutePath(), new HashSet<>());
       LocalInputFiles.listFiles(location, Long.MAX_VALUE, this::recordLink);
       return true;
     } catch (WinnowException e) {
@@ -132,6 +140,25 @@ public final class InputMatcher {
   private void recordLink(Path entry) {
     if (Files.isSymbolicLink(entry)) {
       linksByTarget.computeIfAbsent(resolveLinks(entry), _ -> new ArrayList<>()).add(entry);
+      recordLinkTimes(entry, new HashSet<>());
+    }
+  }
+
+  /** Visits the links among the ancestors of {@code path}, and among those of their targets. */
+  private void recordLinkTimes(Path path, Set<Path> visitedLinks) {
+    for (Path entry = path; entry != null; entry = entry.getParent()) {
+      if (Files.isSymbolicLink(entry) && visitedLinks.add(resolveParent(entry))) {
+        try {
+          newestLinkMillis =
+              Math.max(
+                  newestLinkMillis,
+                  Files.getLastModifiedTime(entry, LinkOption.NOFOLLOW_LINKS).toMillis());
+          recordLinkTimes(entry.resolveSibling(Files.readSymbolicLink(entry)), visitedLinks);
+        } catch (IOException _) {
+          // The link is being replaced.
+          newestLinkMillis = Long.MAX_VALUE;
+        }
+      }
     }
   }
 
@@ -152,6 +179,44 @@ public final class InputMatcher {
       }
     }
     return false;
+  }
+
+  /**
+   * Throws {@code INVALID_PARAMETER} if the input of {@code job} selects one of {@code
+   * outputFiles}, or may have done so through a link that was replaced since.
+   */
+  public static void requireOutsideInput(JobStatus job, List<Path> outputFiles) throws IOException {
+    String input = job.inputLocation();
+    if (input == null) {
+      return;
+    }
+    InputMatcher matcher = createWithTimeout(input);
+    for (Path file : outputFiles) {
+      if (matcher.canSelect(listAliases(file.toString()))) {
+        throw new WinnowException(
+            ErrorCode.INVALID_PARAMETER,
+            "%s is an input of job %s, which reads %s; choose another output file"
+                .formatted(file, job.id(), input));
+      }
+      matcher.requireNoFormerTarget(job, file);
+    }
+  }
+
+  /** The cluster records no link targets, so any file of a possible age and size counts. */
+  private void requireNoFormerTarget(JobStatus job, Path file) throws IOException {
+    InputReport report = job.input();
+    long startMillis = job.submittedAtMillis() + Math.round(1000 * job.inputWaitSeconds());
+    if (report == null || newestLinkMillis < startMillis || !Files.isRegularFile(file)) {
+      return;
+    }
+    long size = Files.size(file);
+    if ((report.fileCount() == 1 ? size == report.byteCount() : size <= report.byteCount())
+        && Files.getLastModifiedTime(file).toMillis() <= job.getEndMillis()) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "%s may have been an input of job %s, because a link of %s was replaced after that job started; choose another output, or delete the file"
+              .formatted(file, job.id(), input));
+    }
   }
 
   public boolean isResolved() {

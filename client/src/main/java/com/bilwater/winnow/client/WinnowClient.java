@@ -22,6 +22,7 @@ import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.api.SettingsVersion;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
@@ -103,7 +104,8 @@ public final class WinnowClient {
    * Submits a job, uploads its input if the workers cannot read it, and waits until it leaves
    * LOADING. That includes its wait for input.
    *
-   * @param requestId a repeated call with the same id attaches to the same job
+   * @param requestId a repeated call with the same id attaches to the same job, or throws {@code
+   *     INPUT_CHANGED} if its input has changed; see {@link JobReplacement}
    * @param forceUpload whether to upload even if the workers see the same files
    * @param listener receives each status
    */
@@ -132,7 +134,16 @@ public final class WinnowClient {
       throws InterruptedException {
     OfferLister offers = new OfferLister(spec, forceUpload);
     UploadOffer offer = offers.findOffer();
-    JobStatus status = sendSubmission(new SubmitRequest(requestId, spec, offer, batchRunId));
+    SubmitRequest request =
+        new SubmitRequest(
+            requestId,
+            spec,
+            null,
+            batchRunId,
+            UUID.randomUUID().toString(),
+            null,
+            SubmissionEvidence.hasWithheldFiles(spec, offer));
+    JobStatus status = sendFirstSubmission(request.withUpload(offer));
     listener.accept(status);
     RetrySchedule schedule = new RetrySchedule();
     while (status.state() == JobState.LOADING) {
@@ -148,7 +159,7 @@ public final class WinnowClient {
         UploadOffer previousOffer = offer;
         offer = offers.findOffer();
         if (offer != null && (!offer.files().isEmpty() || !offer.equals(previousOffer))) {
-          sendSubmission(new SubmitRequest(requestId, spec, offer, batchRunId));
+          sendSubmission(request.withUpload(offer));
         }
       }
       if (offer != null && status.progress() != null && status.progress().uploadRequired()) {
@@ -166,7 +177,7 @@ public final class WinnowClient {
           offer = offers.renewOffer(offer, e.getReason());
           // Another client may have finished the upload. The catalog refuses only a LOADING job.
           if (getJob(status.id()).state() == JobState.LOADING) {
-            sendSubmission(new SubmitRequest(requestId, spec, offer, batchRunId));
+            sendSubmission(request.withUpload(offer));
           }
         }
       }
@@ -174,6 +185,20 @@ public final class WinnowClient {
       listener.accept(status);
     }
     return status;
+  }
+
+  /** A job that starts from its own earlier result has changed its side input itself. */
+  private JobStatus sendFirstSubmission(SubmitRequest request) throws InterruptedException {
+    try {
+      return sendSubmission(request);
+    } catch (WinnowException refusal) {
+      JobStatus job =
+          refusal.getCode() == ErrorCode.INPUT_CHANGED ? findJob(request.requestId()) : null;
+      if (job == null || !SubmissionEvidence.isSideInputOwnResult(this, job)) {
+        throw refusal;
+      }
+      return sendSubmission(request.withSideInputResult(job.id()));
+    }
   }
 
   private JobStatus sendSubmission(SubmitRequest request) throws InterruptedException {
@@ -230,6 +255,14 @@ public final class WinnowClient {
     return coordinators.requestJson(new Request("GET", path), JobList.class).jobs().stream()
         .filter(job -> requestId.equals(job.requestId()) || requestId.equals(job.batchId()))
         .toList();
+  }
+
+  /** Returns the job with exactly this request id, or null. */
+  public @Nullable JobStatus findJob(String requestId) throws InterruptedException {
+    return listJobs(requestId).stream()
+        .filter(job -> requestId.equals(job.requestId()))
+        .findAny()
+        .orElse(null);
   }
 
   /** Declares the jobs of a batch, so that its totals count those that are not yet submitted. */
@@ -290,8 +323,14 @@ public final class WinnowClient {
   /** Changes the settings that {@code overrides} has, and returns all of them. */
   public ReplicatedSettings updateSettings(SettingsOverrides overrides)
       throws InterruptedException {
+    // An attempt that the network delays must not undo a later change.
+    long version =
+        coordinators
+            .requestJson(new Request("GET", "/v1/cluster/settings/version"), SettingsVersion.class)
+            .version();
     return coordinators.requestJson(
-        new Request("POST", "/v1/cluster/settings", overrides, 0), ReplicatedSettings.class);
+        new Request("POST", "/v1/cluster/settings?expected_version=" + version, overrides, 0),
+        ReplicatedSettings.class);
   }
 
   /** Accepts that confirmed writes may be gone, if the cluster has stopped for that reason. */
@@ -368,15 +407,7 @@ public final class WinnowClient {
    */
   public void downloadTable(JobStatus job, String tableName, Path outputFile)
       throws IOException, InterruptedException {
-    String input = job.inputLocation();
-    if (input != null
-        && InputMatcher.createWithTimeout(input)
-            .canSelect(InputMatcher.listAliases(outputFile.toString()))) {
-      throw new WinnowException(
-          ErrorCode.INVALID_PARAMETER,
-          "%s is an input of job %s, which reads %s; choose another outputFile"
-              .formatted(outputFile, job.id(), input));
-    }
+    InputMatcher.requireOutsideInput(job, List.of(outputFile));
     stageTable(job, tableName, outputFile);
   }
 

@@ -5,12 +5,9 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.console.LocalPathConverter;
 import com.bilwater.winnow.cli.console.OutputOptions;
-import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.cli.console.Units;
-import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.client.WinnowClient;
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -25,7 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -34,7 +31,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,13 +71,6 @@ public final class BatchCommand implements Callable<Integer> {
       description = "csv or parquet. Default: csv.")
   private ResultFormat outputFormat = ResultFormat.CSV;
 
-  @Option(
-      names = "--retry-failed",
-      description =
-          "With the same --request-id: keep the jobs that succeeded or are active, and replace the"
-              + " others.")
-  private boolean failedRetried;
-
   @Mixin private final SubmissionOptions submission = new SubmissionOptions();
   @Mixin private final TemporaryClusterOptions cluster = new TemporaryClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
@@ -109,18 +98,14 @@ public final class BatchCommand implements Callable<Integer> {
   private int runBatch(BatchOutput destination)
       throws IOException, InterruptedException, ExecutionException {
     List<JobSpec> jobs = destination.getJobs();
-    if (failedRetried && !submission.hasRequestId()) {
-      throw new UsageException("--retry-failed requires the --request-id of the earlier batch");
-    }
+    submission.validateOptions();
     WinnowClient client = cluster.createClient();
     long startNanos = System.nanoTime();
     client.checkConnection();
     BatchRun run =
         client.startBatch(submission.getRequestId(), jobs.stream().map(JobSpec::name).toList());
     destination.startBatch();
-    if (failedRetried) {
-      deleteFailedJobs(client, jobs);
-    }
+    Map<String, JobStatus> earlierJobs = submission.listEarlierJobsByRequestId(client);
     System.err.println(
         "Submitting " + jobs.size() + " jobs with --request-id " + submission.getRequestId());
 
@@ -137,7 +122,13 @@ public final class BatchCommand implements Callable<Integer> {
                 () -> {
                   try {
                     order.awaitPredecessor(jobIndex);
-                    return runJob(client, run, job, destination, listener);
+                    return runJob(
+                        client,
+                        run,
+                        job,
+                        earlierJobs.get(run.batchId() + "/" + job.name()),
+                        destination,
+                        listener);
                   } finally {
                     order.finishSubmission(jobIndex);
                   }
@@ -159,50 +150,11 @@ public final class BatchCommand implements Callable<Integer> {
         .orElse(ExitStatus.SUCCESS);
   }
 
-  /**
-   * Frees the request ids of the manifest's jobs that did not succeed. A job with {@code
-   * RESULT_LOST} stays, because a worker may return with its replicas.
-   */
-  private void deleteFailedJobs(WinnowClient client, List<JobSpec> jobs)
-      throws InterruptedException {
-    Set<String> names = jobs.stream().map(JobSpec::name).collect(Collectors.toSet());
-    for (JobStatus job : client.listJobs(submission.getRequestId())) {
-      Reason reason = job.reason();
-      if (reason != null
-          && job.state() != JobState.SUCCEEDED
-          && job.batchId() != null
-          && names.contains(job.name())) {
-        System.err.println(
-            TextTable.escapeControlCharacters(
-                "Replacing job %s (%s), which ended with %s"
-                    .formatted(job.id(), job.name(), reason.code())));
-        freeRequestId(client, job);
-      }
-    }
-  }
-
-  private static void freeRequestId(WinnowClient client, JobStatus job)
-      throws InterruptedException {
-    try {
-      if (job.result() == null) {
-        client.deleteJob(job.id());
-      } else {
-        // Only its export failed, and its input may be gone.
-        client.detachJob(job.id());
-        System.err.printf("'winnow result %s' still downloads its result%n", job.id());
-      }
-    } catch (WinnowException e) {
-      // An expiry or another client's deletion frees the request id too.
-      if (e.getCode() != ErrorCode.JOB_NOT_FOUND) {
-        throw e;
-      }
-    }
-  }
-
   private JobOutcome runJob(
       WinnowClient client,
       BatchRun run,
       JobSpec spec,
+      @Nullable JobStatus earlierJob,
       BatchOutput destination,
       Consumer<JobStatus> listener)
       throws InterruptedException {
@@ -214,7 +166,11 @@ public final class BatchCommand implements Callable<Integer> {
             .andThen(job -> endedEarlier.compareAndSet(true, job.state().isTerminal()));
     try {
       destination.checkInputs(spec);
-      JobStatus status = client.submitBatchJob(run, spec, submission.isUploadForced(), recorder);
+      JobStatus status =
+          SubmissionOptions.createReplacement(client)
+              .submitJob(
+                  earlierJob,
+                  () -> client.submitBatchJob(run, spec, submission.isUploadForced(), recorder));
       if (!status.state().isTerminal()) {
         status = client.waitForJob(status.id(), null, recorder);
       }

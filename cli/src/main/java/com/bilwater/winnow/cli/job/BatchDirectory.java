@@ -41,6 +41,10 @@ final class BatchDirectory implements BatchOutput {
   private final ExportedObjects objects;
   private final Map<String, String> versionsByFile = new ConcurrentHashMap<>();
   private final Map<String, List<OutputManifest.Table>> tablesByJobName = new HashMap<>();
+
+  /** The jobs whose initial centers may be links to their earlier files, and those files. */
+  private final Map<String, List<Path>> possibleCentersByJobName = new ConcurrentHashMap<>();
+
   private @Nullable OutputLock lock;
 
   /** Whether an input that cannot be listed may link to an earlier result. */
@@ -73,8 +77,14 @@ final class BatchDirectory implements BatchOutput {
       if (!resolvedInputs.isResolved(job)) {
         linksUnknown = true;
       }
-      if (inputs.hasUnresolvedSideInput(job) && !resolvedInputs.hasUnresolvedSideInput(job)) {
-        saveEarlierFiles(job);
+      if (possibleCentersByJobName.containsKey(job.name())) {
+        for (Path file : possibleCentersByJobName.getOrDefault(job.name(), List.of())) {
+          restoreFile(file);
+        }
+        if (!resolvedInputs.hasUnresolvedSideInput(job)) {
+          possibleCentersByJobName.remove(job.name());
+          saveEarlierFiles(job);
+        }
       }
       requireSeparateOutputs(resolvedInputs);
     }
@@ -101,8 +111,11 @@ final class BatchDirectory implements BatchOutput {
     return path.resolve(BatchOutput.formatFileName(job, format));
   }
 
-  private Path getRenamedCentersFile(JobSpec job) {
-    return Path.of(getResultFile(job) + ".previous");
+  /**
+   * Returns {@code NAME.csv.previous}, the name of an earlier result that may be initial centers.
+   */
+  static Path getRenamedFile(Path file) {
+    return Path.of(file + ".previous");
   }
 
   private List<Path> listFiles(JobSpec job) {
@@ -115,7 +128,8 @@ final class BatchDirectory implements BatchOutput {
 
   /**
    * Moves an earlier run's manifest and results to {@code _previous}, so that even after a killed
-   * batch none is lost or passes for a new one. A file that a job reads stays.
+   * batch none is lost or passes for a new one. A file that a job reads stays, and one that
+   * unresponsive initial centers may link to is only renamed until they respond.
    */
   @Override
   public void startBatch() throws IOException {
@@ -125,21 +139,59 @@ final class BatchDirectory implements BatchOutput {
     manifest.jobs().forEach(entry -> tablesByJobName.put(entry.name(), entry.listTables()));
     previous.saveFiles(List.of(manifestFile));
     for (JobSpec job : jobs) {
-      if (!inputs.hasUnresolvedSideInput(job)) {
+      restoreRenamedFiles(job);
+      if (inputs.hasUnresolvedSideInput(job)) {
+        recordResultVersion(job);
+        List<Path> files = listEarlierFiles(job).stream().filter(Files::isRegularFile).toList();
+        possibleCentersByJobName.put(job.name(), files);
+        renameFiles(files);
+      } else {
         saveEarlierFiles(job);
       }
     }
   }
 
-  private void saveEarlierFiles(JobSpec job) throws IOException {
-    List<OutputManifest.Table> earlierTables = tablesByJobName.getOrDefault(job.name(), List.of());
-    previous.saveFiles(listEarlierFiles(job, earlierTables));
-    if (earlierTables.isEmpty()
-        && Files.exists(getRenamedCentersFile(job))
-        && Files.notExists(getResultFile(job), LinkOption.NOFOLLOW_LINKS)
-        && startsFromOwnResult(job)) {
-      Files.move(getRenamedCentersFile(job), getResultFile(job));
+  /** Takes back the files that an earlier batch has renamed, unless the job has succeeded since. */
+  private void restoreRenamedFiles(JobSpec job) throws IOException {
+    if (!listEarlierTables(job).isEmpty()) {
+      return;
     }
+    for (String name : BatchOutput.listPossibleFileNames(job)) {
+      Path file = path.resolve(name);
+      if (Files.exists(getRenamedFile(file))
+          && (job.name().equals(writtenFiles.findJobName(getRenamedFile(file)))
+              || inputs.hasUnresolvedSideInput(job)
+              || inputs.containsLocation(file.toString()))) {
+        restoreFile(file);
+      }
+    }
+  }
+
+  private static void restoreFile(Path file) throws IOException {
+    if (Files.exists(getRenamedFile(file)) && Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+      Files.move(getRenamedFile(file), file);
+    }
+  }
+
+  private void renameFiles(List<Path> files) throws IOException {
+    for (Path file : files) {
+      if (Files.isRegularFile(file)) {
+        previous.saveFiles(List.of(getRenamedFile(file)));
+        Files.move(file, getRenamedFile(file));
+      }
+    }
+  }
+
+  private List<OutputManifest.Table> listEarlierTables(JobSpec job) {
+    return tablesByJobName.getOrDefault(job.name(), List.of());
+  }
+
+  private void saveEarlierFiles(JobSpec job) throws IOException {
+    previous.saveFiles(listEarlierFiles(job));
+    recordResultVersion(job);
+  }
+
+  private void recordResultVersion(JobSpec job) throws IOException {
     if (Files.exists(getResultFile(job))) {
       versionsByFile.put(
           BatchOutput.formatFileName(job, format), WrittenFiles.readVersion(getResultFile(job)));
@@ -147,11 +199,10 @@ final class BatchDirectory implements BatchOutput {
   }
 
   /** Returns the job's own file names, and its results of another type or format, except inputs. */
-  private List<Path> listEarlierFiles(JobSpec job, List<OutputManifest.Table> earlierTables)
-      throws IOException {
+  private List<Path> listEarlierFiles(JobSpec job) throws IOException {
     Set<Path> files = new LinkedHashSet<>(listFiles(job));
     for (String name : BatchOutput.listPossibleFileNames(job)) {
-      if (earlierTables.stream().anyMatch(table -> table.file().equals(name))
+      if (listEarlierTables(job).stream().anyMatch(table -> table.file().equals(name))
           || job.name().equals(writtenFiles.findJobName(path.resolve(name)))) {
         files.add(path.resolve(name));
       }
@@ -244,13 +295,10 @@ final class BatchDirectory implements BatchOutput {
       JobSpec job = outcome.spec();
       if (outcome.findDeliveredResult() != null) {
         deliveredJobNames.add(job.name());
-      } else if (!outcome.hasClientError()
-          && startsFromOwnResult(job)
-          && Files.exists(getResultFile(job))
-          && !isReplaced(getResultFile(job))) {
-        // After a client error the job may be active, and still need the file.
-        previous.saveFiles(List.of(getRenamedCentersFile(job)));
-        Files.move(getResultFile(job), getRenamedCentersFile(job));
+      } else if (outcome.hasEndedWithoutResult()
+          && !(Files.exists(getResultFile(job)) && isReplaced(getResultFile(job)))) {
+        renameFiles(possibleCentersByJobName.getOrDefault(job.name(), List.of()));
+        renameFiles(startsFromOwnResult(job) ? List.of(getResultFile(job)) : List.of());
       }
     }
     String manifestText =

@@ -5,6 +5,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobEventList;
@@ -81,6 +82,11 @@ public final class JobCommands {
       if (status.result() != null) {
         JobInputs inputs = JobInputs.createForStatus(status);
         inputs.requireSeparateTables(status.result(), outputFile.toString());
+        InputMatcher.requireOutsideInput(
+            status,
+            status.result().tables().stream()
+                .map(table -> ResultFiles.getTableFile(outputFile, table.name()))
+                .toList());
         ResultFiles.downloadTables(client, status, outputFile, inputs);
       }
       JobText.printJob(status, output);

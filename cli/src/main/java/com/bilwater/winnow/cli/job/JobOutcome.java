@@ -34,9 +34,11 @@ record JobOutcome(
     return error != null || status == null ? ERROR_STATE : status.state().name();
   }
 
-  /** Returns whether the client failed, so that the job may be active or have a result. */
-  boolean hasClientError() {
-    return getState().equals(ERROR_STATE);
+  /** After any other client error the job may be active, and still need its initial centers. */
+  boolean hasEndedWithoutResult() {
+    return getState().equals(ERROR_STATE)
+        ? error != null && error.code() == ErrorCode.INPUT_CHANGED
+        : findDeliveredResult() == null;
   }
 
   @Nullable Reason getReason() {

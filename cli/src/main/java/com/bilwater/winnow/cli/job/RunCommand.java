@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +38,7 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     JobSpec spec = job.createSpec(Path.of(""));
+    submission.validateOptions();
     Path outputFile = null;
     if (ObjectOutputOption.isObjectLocation(outputLocation)) {
       spec = ObjectOutputOption.setOutput(spec, outputLocation);
@@ -52,32 +52,15 @@ public final class RunCommand implements Callable<Integer> {
     }
     WinnowClient client = cluster.createClient();
     client.checkConnection();
-    JobStatus status =
-        runJob(
-            client,
-            submission.getRequestId(),
-            spec,
-            submission.isUploadForced(),
-            new ProgressReporter(1));
+    ProgressReporter progress = new ProgressReporter(1);
+    JobStatus status = submission.submitJob(client, spec, progress);
+    if (!status.state().isTerminal()) {
+      status = client.waitForJob(status.id(), null, progress);
+    }
     if (status.state() == JobState.SUCCEEDED && outputFile != null) {
       ResultFiles.downloadTables(client, status, outputFile, inputs);
     }
     JobText.printJob(status, output);
     return ExitStatus.fromJobState(status.state());
-  }
-
-  /** Submits a job and waits until it ends. */
-  private static JobStatus runJob(
-      WinnowClient client,
-      String requestId,
-      JobSpec spec,
-      boolean forceUpload,
-      Consumer<JobStatus> listener)
-      throws IOException, InterruptedException {
-    JobStatus status = client.submitJob(requestId, spec, forceUpload, listener);
-    if (!status.state().isTerminal()) {
-      status = client.waitForJob(status.id(), null, listener);
-    }
-    return status;
   }
 }

@@ -23,14 +23,9 @@ public final class SubmitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     JobSpec spec = objectOutput.applyTo(job.createSpec(Path.of("")));
+    submission.validateOptions();
     JobStatus status =
-        connection
-            .createClient()
-            .submitJob(
-                submission.getRequestId(),
-                spec,
-                submission.isUploadForced(),
-                new ProgressReporter(1));
+        submission.submitJob(connection.createClient(), spec, new ProgressReporter(1));
     JobText.printJob(status, output);
     return status.state().isTerminal()
         ? ExitStatus.fromJobState(status.state())

@@ -42,7 +42,8 @@ final class WrittenFiles {
   }
 
   private static FileIdentity readIdentity(Path file) throws IOException {
-    return new FileIdentity(String.valueOf(file.getFileName()), readVersion(file));
+    String name = String.valueOf(file.getFileName()).replaceFirst("[.]previous$", "");
+    return new FileIdentity(name, readVersion(file));
   }
 
   private static Map<FileIdentity, String> indexFiles(OutputManifest manifest) {
@@ -106,7 +107,10 @@ final class WrittenFiles {
   synchronized void compactLog(OutputManifest manifest, List<Path> savedFiles) throws IOException {
     List<Path> files = new ArrayList<>(savedFiles);
     jobNamesByFile.keySet().removeAll(indexFiles(manifest).keySet());
-    jobNamesByFile.keySet().forEach(file -> files.add(logFile.resolveSibling(file.name())));
+    for (FileIdentity identity : jobNamesByFile.keySet()) {
+      Path file = logFile.resolveSibling(identity.name());
+      files.addAll(List.of(file, BatchDirectory.getRenamedFile(file)));
+    }
     jobNamesByFile.keySet().retainAll(readIdentities(files));
     rewriteLog();
   }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code run} and {@code batch} do to the files that exist at their output. */
 @Timeout(120)
@@ -320,9 +320,6 @@ class LocalOutputTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The unresponsive path could be a link to that result",
-      withExceptions = AssertionError.class)
   void movesTheEarlierResultOfAJobWithOtherUnresponsiveCenters() throws IOException {
     Files.createFile(getFile("caches.csv"));
     JobSpec job =
@@ -336,6 +333,34 @@ class LocalOutputTest {
     }
 
     assertThat(getFile("caches.csv")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {CACHES, WARM_START})
+  void renamesTheEarlierResultOfARefusedJobWithUnreadableCenters(String nextJob)
+      throws IOException {
+    assertThat(runBatch("1", CACHES + ", 'list_assignments': true")).isZero();
+    Files.createSymbolicLink(directory.resolve("mount"), Path.of("mount"));
+    cluster.submissionState = JobState.REFUSED;
+
+    assertThat(runBatch("2", CACHES + ", 'initial_centers': 'mount/centers.csv'"))
+        .isEqualTo(ExitStatus.REFUSED);
+
+    assertThat(listFiles()).doesNotContain("caches.csv", "caches.assignments.csv");
+    assertThat(getFile("caches.csv.previous")).hasContent("result of 1/caches");
+
+    cluster.submissionState = JobState.SUCCEEDED;
+    List<Boolean> centersPresent = new CopyOnWriteArrayList<>();
+    cluster.requestHook =
+        request -> {
+          if (request.equals("POST /v1/jobs")) {
+            centersPresent.add(Files.exists(getFile("caches.csv")));
+          }
+        };
+    assertThat(runBatch("3", nextJob)).isZero();
+
+    assertThat(centersPresent).containsExactly(nextJob.equals(WARM_START));
+    assertThat(listFiles()).containsExactlyInAnyOrder("caches.csv", "_MANIFEST.json");
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param submissionId equal in the retries of one submission, which skip the comparison of the
  *     input
  * @param sideInputResultJobId the job whose result the client has written over the side input
+ * @param filesWithheld whether the client has input files that {@code upload} lacks
  */
 public record SubmitRequest(
     String requestId,
@@ -33,18 +34,25 @@ public record SubmitRequest(
     @Nullable UploadOffer upload,
     @Nullable String batchRunId,
     @Nullable String submissionId,
-    @Nullable String sideInputResultJobId) {
+    @Nullable String sideInputResultJobId,
+    boolean filesWithheld) {
   public SubmitRequest(
       String requestId, JobSpec job, @Nullable UploadOffer upload, @Nullable String batchRunId) {
-    this(requestId, job, upload, batchRunId, null, null);
+    this(requestId, job, upload, batchRunId, null, null, false);
   }
 
   public SubmitRequest(String requestId, JobSpec job, @Nullable UploadOffer upload) {
     this(requestId, job, upload, null);
   }
 
-  public SubmitRequest withUpload(UploadOffer offer) {
-    return new SubmitRequest(requestId, job, offer, batchRunId, submissionId, sideInputResultJobId);
+  public SubmitRequest withUpload(@Nullable UploadOffer offer) {
+    return new SubmitRequest(
+        requestId, job, offer, batchRunId, submissionId, sideInputResultJobId, filesWithheld);
+  }
+
+  public SubmitRequest withSideInputResult(String jobId) {
+    return new SubmitRequest(
+        requestId, job, upload, batchRunId, submissionId, jobId, filesWithheld);
   }
 
   /** Returns B if {@code requestId} is {@code B/NAME} with {@code jobName}. */

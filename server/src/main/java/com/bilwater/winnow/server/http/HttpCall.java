@@ -145,7 +145,7 @@ public final class HttpCall {
         switch (reason.code()) {
           case UNAUTHENTICATED -> 401;
           case JOB_NOT_FOUND -> 404;
-          case JOB_NOT_FINISHED, REQUEST_ID_CONFLICT, STALE_EPOCH -> 409;
+          case JOB_NOT_FINISHED, REQUEST_ID_CONFLICT, INPUT_CHANGED, STALE_EPOCH -> 409;
           case RESULT_LOST -> 410;
           case INPUT_LIMIT_EXCEEDED -> 413;
           case INTERNAL_ERROR -> 500;

@@ -43,6 +43,10 @@ final class JobRoutes {
   private final CoordinatorService service;
   private final RpcClient<Message> workerClient;
   private final ManifestEntryParser entryParser;
+  private final AttachmentCheck attachmentCheck;
+
+  /** {@code attachment} is present if another submission has created the job. */
+  private record SubmittedJob(JobStatus status, Optional<AttachmentCheck.Attachment> attachment) {}
 
   JobRoutes(
       CoordinatorService service,
@@ -50,6 +54,7 @@ final class JobRoutes {
       ManifestEntryParser entryParser) {
     this.entryParser = entryParser;
     this.service = service;
+    attachmentCheck = new AttachmentCheck(service, workerClient);
     this.workerClient = workerClient;
   }
 
@@ -64,14 +69,20 @@ final class JobRoutes {
   }
 
   void submitJob(HttpCall call) throws IOException {
-    JsonBodies.sendValue(
-        call,
+    SubmittedJob job =
         JsonBodies.processBody(
             call,
             Submission.class,
             body -> body.toRequest(entryParser),
             JobRoutes::estimateBytes,
-            this::commitSubmission));
+            this::commitSubmission);
+    if (job.attachment().isEmpty()) {
+      JsonBodies.sendValue(call, job.status());
+    } else {
+      // The request's heap is released by now, because a listing may be slow.
+      attachmentCheck.requireSameInputs(job.attachment().get());
+      sendStatus(call, job.attachment().get().jobId());
+    }
   }
 
   /** Counts the options as they were parsed, which is before their validation and compression. */
@@ -87,22 +98,26 @@ final class JobRoutes {
                 job.parameters()));
   }
 
-  private JobStatus commitSubmission(SubmitRequest request) {
+  private SubmittedJob commitSubmission(SubmitRequest request) {
     // Logged options have passed through the codec, which replaces unpaired surrogates.
     JobSpec spec =
         RecordCodec.decode(JobSpec.class, RecordCodec.encode(JobSpec.class, request.job()));
     for (int attempt = 0; attempt < MAX_SUBMISSION_ATTEMPTS; attempt++) {
       service.commitChange((leader, onApplied) -> leader.submitJob(request, onApplied));
       // Later log entries may have deleted the job, and given its request id to another.
-      Optional<JobStatus> status =
+      Optional<SubmittedJob> submitted =
           service.callLeader(
               leader ->
                   leader
                       .getCatalog()
                       .findSubmittedJob(request.requestId(), spec)
-                      .map(leader::getJobStatus));
-      if (status.isPresent()) {
-        return status.get();
+                      .map(
+                          job ->
+                              new SubmittedJob(
+                                  leader.getJobStatus(job),
+                                  AttachmentCheck.Attachment.find(request, job))));
+      if (submitted.isPresent()) {
+        return submitted.get();
       }
     }
     throw new WinnowException(

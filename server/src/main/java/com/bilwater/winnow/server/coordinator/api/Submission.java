@@ -33,7 +33,8 @@ record Submission(
     @Nullable UploadOffer upload,
     @Nullable String batchRunId,
     @Nullable String submissionId,
-    @Nullable String sideInputResultJobId) {
+    @Nullable String sideInputResultJobId,
+    boolean filesWithheld) {
   private static final int MAX_FAILURE_LENGTH = 1000;
   private static final int MAX_MARKER_VERSION_LENGTH = 200;
 
@@ -56,7 +57,8 @@ record Submission(
                     checkMarker(upload.marker()))),
         batchRunId,
         Objects.requireNonNullElseGet(submissionId, () -> UUID.randomUUID().toString()),
-        sideInputResultJobId);
+        sideInputResultJobId,
+        filesWithheld);
   }
 
   private JobSpec resolveJob(ManifestEntryParser entryParser) {

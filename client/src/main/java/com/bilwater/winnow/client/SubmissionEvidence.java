@@ -1,0 +1,61 @@
+package com.bilwater.winnow.client;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** What only the client can tell a coordinator that compares a submission with an earlier one. */
+final class SubmissionEvidence {
+  private SubmissionEvidence() {}
+
+  /**
+   * Returns whether files exist that the offer lacks, because a marker or other input is absent.
+   */
+  static boolean hasWithheldFiles(JobSpec spec, @Nullable UploadOffer offer) {
+    return ((offer == null || offer.files().isEmpty()) && hasFiles(spec.input()))
+        || (offer != null && offer.failure() != null && hasFiles(spec.sideInput()));
+  }
+
+  private static boolean hasFiles(@Nullable String location) {
+    try {
+      return location != null
+          && !location.contains("://")
+          && !LocalInputFiles.listFiles(location, 0, _ -> {}).isEmpty();
+    } catch (WinnowException failure) {
+      return failure.getCode() == ErrorCode.INPUT_LIMIT_EXCEEDED
+          || failure.getCode() == ErrorCode.INPUT_INCOMPLETE;
+    }
+  }
+
+  /** Returns whether the side input of {@code job} is now a file with the bytes of its result. */
+  static boolean isSideInputOwnResult(WinnowClient client, JobStatus job)
+      throws InterruptedException {
+    String location = job.sideInputLocation();
+    if (location == null || job.result() == null || !Files.isRegularFile(Path.of(location))) {
+      return false;
+    }
+    try {
+      Path directory = Files.createTempDirectory("winnow-");
+      // The name selects the format.
+      Path resultFile = directory.resolve(Path.of(location).toRealPath().getFileName());
+      try {
+        client.stageTable(job, ResultTable.PRIMARY_NAME, resultFile);
+        return Files.mismatch(resultFile, Path.of(location)) < 0;
+      } finally {
+        Files.deleteIfExists(resultFile);
+        Files.delete(directory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,314 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.coordinator.api.SourceComparison.Verdict;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.JobOrigin;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.node.CallFailures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a submission attach to the job of an earlier one only if each input is unchanged or gone.
+ * The client's offer decides if it has files, as it would for a new job; otherwise workers list the
+ * input again. See journal/resubmission.md.
+ */
+final class AttachmentCheck {
+  /** A shared input that this many workers cannot list is itself at fault. */
+  private static final int MAX_TRIED_WORKERS = 8;
+
+  private static final int MAX_CONCURRENT_CALLS = 32;
+  private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration DRIVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(25);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** What the check needs of one submission, without its lists of files. */
+  record Attachment(
+      long jobId,
+      String submissionId,
+      FileSetDigest mainOffer,
+      FileSetDigest sideOffer,
+      @Nullable Reason offerFailure,
+      boolean filesWithheld,
+      boolean sideInputOverwritten) {
+    /** Returns empty if {@code request} has created {@code job}, or is a retry of that one. */
+    static Optional<Attachment> find(SubmitRequest request, JobEntry job) {
+      String submissionId = Objects.requireNonNull(request.submissionId());
+      if (submissionId.equals(job.submission().origin().submissionId())) {
+        return Optional.empty();
+      }
+      UploadOffer offer = Objects.requireNonNullElse(request.upload(), UploadOffer.EMPTY);
+      return Optional.of(
+          new Attachment(
+              job.id(),
+              submissionId,
+              FileSetDigest.ofOffer(offer.files(), offer.changeTimeSum()),
+              FileSetDigest.ofOffer(offer.sideFiles(), offer.sideChangeTimeSum()),
+              offer.failure(),
+              request.filesWithheld(),
+              Long.toString(job.id()).equals(request.sideInputResultJobId())));
+    }
+  }
+
+  private final CoordinatorService service;
+  private final RpcClient<Message> workerClient;
+
+  /** A retry joins its submission's check, so a listing may outlast the client's timeout. */
+  private final Map<Attachment, CompletableFuture<Optional<Reason>>> pendingChecks =
+      new ConcurrentHashMap<>();
+
+  AttachmentCheck(CoordinatorService service, RpcClient<Message> workerClient) {
+    this.service = service;
+    this.workerClient = workerClient;
+  }
+
+  /** Throws {@code INPUT_CHANGED}, or {@code CLUSTER_UNAVAILABLE} while that cannot be decided. */
+  void requireSameInputs(Attachment attachment) {
+    CompletableFuture<Optional<Reason>> check =
+        pendingChecks.computeIfAbsent(
+            attachment,
+            _ ->
+                CompletableFuture.supplyAsync(
+                    () -> findRefusal(attachment), Thread::startVirtualThread));
+    var _ = check.whenComplete((_, _) -> pendingChecks.remove(attachment, check));
+    Optional<Reason> refusal =
+        waitForValue(check, REPLY_TIMEOUT)
+            .orElseGet(() -> Optional.of(describePendingListing(attachment.jobId())));
+    if (refusal.isPresent()) {
+      throw new WinnowException(refusal.get());
+    }
+  }
+
+  private static Reason describePendingListing(long jobId) {
+    return new Reason(
+        ErrorCode.CLUSTER_UNAVAILABLE,
+        "The input of job %d is still being listed; retry with the same submission_id, or follow the job with 'winnow wait %d'"
+            .formatted(jobId, jobId));
+  }
+
+  private Optional<Reason> findRefusal(Attachment attachment) {
+    long deadlineNanos = System.nanoTime() + REPLY_TIMEOUT.toNanos();
+    do {
+      JobEntry job =
+          service
+              .callLeader(
+                  leader -> Optional.ofNullable(leader.getCatalog().findJob(attachment.jobId())))
+              .orElse(null);
+      if (job == null || (job.isFinished() && job.getState() != JobState.SUCCEEDED)) {
+        return Optional.empty();
+      }
+      if (job.getState() != JobState.LOADING) {
+        JobOrigin origin = job.submission().origin();
+        return compareInputs(
+            attachment, job, new ListedSources(origin.mainSource(), origin.sideSource()));
+      }
+      WorkerProcess host = job.driver().host();
+      if (host == null || isCoveredByOffer(attachment, job)) {
+        // The next driver lists the input after this submission.
+        return Optional.empty();
+      }
+      // A listing in progress may have begun before the change.
+      if (callWorker(host, new DriverMessage.GetSources(job.getLease()), DRIVER_TIMEOUT)
+              instanceof ListedSources sources
+          && sources.mainSource() != null) {
+        return compareInputs(attachment, job, sources);
+      }
+      service.waitUntil(_ -> false, POLL_INTERVAL);
+    } while (System.nanoTime() < deadlineNanos);
+    return Optional.of(describePendingListing(attachment.jobId()));
+  }
+
+  /** The catalog compares the offer of a LOADING job, and ends the job if its files differ. */
+  private static boolean isCoveredByOffer(Attachment attachment, JobEntry job) {
+    UploadOffer stored = job.execution().upload();
+    return stored != null
+        && !stored.files().isEmpty()
+        && attachment.mainOffer().fileCount() > 0
+        && (job.submission().spec().sideInput() == null
+            || (!stored.sideFiles().isEmpty() && attachment.sideOffer().fileCount() > 0));
+  }
+
+  private Optional<Reason> compareInputs(
+      Attachment attachment, JobEntry job, ListedSources sources) {
+    JobSpec spec = job.submission().spec();
+    SourceComparison main =
+        compareInput(attachment, spec.input(), sources.mainSource(), attachment.mainOffer());
+    Optional<Reason> refusal = describeRefusal(job, spec.input(), main);
+    String side = spec.sideInput();
+    if (refusal.isPresent()
+        || side == null
+        || (job.getState() == JobState.LOADING && sources.sideSource() == null)
+        || (job.getPublishedResult() != null
+            && (attachment.sideInputOverwritten() || side.equals(spec.output())))) {
+      return refusal;
+    }
+    return describeRefusal(
+        job, side, compareInput(attachment, side, sources.sideSource(), attachment.sideOffer()));
+  }
+
+  private SourceComparison compareInput(
+      Attachment attachment,
+      String location,
+      @Nullable SourceIdentity recorded,
+      FileSetDigest offer) {
+    if (location.startsWith(WorkerPartMode.SCHEME)) {
+      return SourceComparison.compareWorkerParts(recorded, digestWorkerParts(location));
+    }
+    FileSetDigest digest = recorded == null ? null : recorded.listings().getFirst().digest();
+    // A client that sees more files than it may offer sends only their sum.
+    long offeredSum = Objects.requireNonNullElse(offer.changeTimeSum(), 0L);
+    if (offer.fileCount() > 0) {
+      return SourceComparison.compareFiles(digest, offer);
+    } else if (digest != null && offeredSum != 0 && !digest.matchesChangeTimes(offer)) {
+      return SourceComparison.ofChange("the client's files have other change times");
+    }
+    boolean localPath = !location.contains("://");
+    if (recorded == null ? localPath : recorded.uploaded()) {
+      Reason failure = attachment.offerFailure();
+      if (failure != null && failure.code() != ErrorCode.INPUT_NOT_FOUND) {
+        return SourceComparison.classifyFailure(failure);
+      } else if (attachment.filesWithheld()) {
+        return SourceComparison.ofChange("the client has only a part of the job's inputs");
+      }
+    }
+    return compareSharedInput(location, digest, localPath);
+  }
+
+  private SourceComparison compareSharedInput(
+      String location, @Nullable FileSetDigest recorded, boolean localPath) {
+    List<WorkerEntry> workers = new ArrayList<>(listWorkers());
+    workers.removeIf(WorkerEntry::down);
+    Collections.shuffle(workers);
+    List<Message> replies = new ArrayList<>();
+    for (WorkerEntry worker : workers.subList(0, Math.min(workers.size(), MAX_TRIED_WORKERS))) {
+      Message reply = digestInput(worker, location);
+      if (reply instanceof TaskMessage.InputDigest) {
+        return SourceComparison.compareReply(recorded, reply);
+      }
+      replies.add(reply);
+    }
+    return SourceComparison.combineFailures(replies, localPath);
+  }
+
+  private Map<String, Message> digestWorkerParts(String location) {
+    return listWorkers().stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_CALLS,
+                worker -> Map.entry(worker.getId(), digestInput(worker, location))))
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
+  }
+
+  private List<WorkerEntry> listWorkers() {
+    return service.callLeader(
+        leader ->
+            leader.getCatalog().getWorkers().getEntries().stream()
+                .filter(worker -> worker.getState() != WorkerInfo.State.REMOVED)
+                .toList());
+  }
+
+  private Message digestInput(WorkerEntry worker, String location) {
+    return callWorker(worker.getProcess(), new TaskMessage.DigestInput(location), LISTING_TIMEOUT);
+  }
+
+  /** Abandons the call once the process is declared down. */
+  private Message callWorker(WorkerProcess process, Message request, Duration timeout) {
+    WorkerEntry worker = findLiveWorker(process);
+    if (worker == null) {
+      return new Message.Unreachable(false);
+    }
+    WorkerInfo info = worker.getInfo();
+    CompletableFuture<Message> call =
+        workerClient.callAsync(
+            info.address(), Message.ForProcess.wrapRequest(info, request), timeout);
+    CompletableFuture<Message> reply = call.exceptionally(CallFailures::convertFailure);
+    try {
+      Optional<Message> message;
+      do {
+        message = waitForValue(reply, POLL_INTERVAL);
+      } while (message.isEmpty() && findLiveWorker(process) != null);
+      return message.orElse(new Message.Unreachable(true));
+    } finally {
+      call.cancel(true);
+    }
+  }
+
+  private @Nullable WorkerEntry findLiveWorker(WorkerProcess process) {
+    return service
+        .callLeader(
+            leader -> Optional.ofNullable(leader.getCatalog().getWorkers().findLiveWorker(process)))
+        .orElse(null);
+  }
+
+  private static <T> Optional<T> waitForValue(CompletableFuture<T> future, Duration timeout) {
+    try {
+      return Optional.of(future.get(timeout.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (TimeoutException _) {
+      return Optional.empty();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, "The request was interrupted", e);
+    }
+  }
+
+  private static Optional<Reason> describeRefusal(
+      JobEntry job, String location, SourceComparison comparison) {
+    boolean changed = comparison.verdict() == Verdict.CHANGED;
+    if (!changed && comparison.verdict() != Verdict.UNKNOWN) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Reason(
+            changed ? ErrorCode.INPUT_CHANGED : ErrorCode.CLUSTER_UNAVAILABLE,
+            "Request id '%s' belongs to job %d, but %s %s the input that it read: %s. %s. %s"
+                .formatted(
+                    job.submission().requestId(),
+                    job.id(),
+                    location,
+                    changed ? "does not match" : "cannot be compared with",
+                    comparison.detail(),
+                    changed
+                        ? "Pass --retry-failed to replace that job, or use a new request id"
+                        : "Restore access to the input, or restart or remove that worker",
+                    job.getPublishedResult() == null
+                        ? "'winnow wait %d' follows that job".formatted(job.id())
+                        : "'winnow result %d' still downloads its result".formatted(job.id()))));
+  }
+}

@@ -1,0 +1,119 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.server.coordinator.api.SourceComparison.Verdict;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SourceComparisonTest {
+  private static final FileSetDigest RECORDED = digestFile("1#a");
+
+  private static FileSetDigest digestFile(String version) {
+    return FileSetDigest.ofFile(new InputFile("/input/part.csv", 10, version));
+  }
+
+  private static Message createReply(String kind) {
+    return switch (kind) {
+      case "same" -> new TaskMessage.InputDigest(RECORDED);
+      case "rewritten" -> new TaskMessage.InputDigest(digestFile("1#b"));
+      case "down" -> new Message.Unreachable(false);
+      case "empty" -> new Message.Failure(new Reason(ErrorCode.INPUT_NOT_FOUND, kind));
+      default -> new Message.Failure(new Reason(ErrorCode.valueOf(kind), kind));
+    };
+  }
+
+  /** The workers have the ids 0, 1 and so on. One with the reply {@code removed} is omitted. */
+  private static Map<String, Message> createReplies(String kinds) {
+    Map<String, Message> replies = new TreeMap<>();
+    List<String> kindList = List.of(kinds.split(" "));
+    for (int index = 0; index < kindList.size(); index++) {
+      if (!kindList.get(index).equals("removed")) {
+        replies.put(Integer.toString(index), createReply(kindList.get(index)));
+      }
+    }
+    return replies;
+  }
+
+  /** Workers 0 to 2 had parts, worker 3 had none, and worker 4 was skipped. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, same same same empty same, UNCHANGED",
+    "1, same same same down down, UNCHANGED",
+    "1, same rewritten same empty empty, CHANGED",
+    "1, down rewritten same empty empty, CHANGED",
+    "1, same same same same empty, CHANGED",
+    "1, same same empty empty empty, CHANGED",
+    "1, same same removed empty empty, CHANGED",
+    "1, same same same INPUT_INCOMPLETE empty, CHANGED",
+    "1, same same down empty empty, UNKNOWN",
+    "1, same same INPUT_UNREADABLE empty empty, UNKNOWN",
+    "1, empty empty down empty empty, UNKNOWN",
+    "1, empty empty removed empty empty, GONE",
+    "2, same same down empty empty, UNCHANGED",
+    "2, same same empty empty empty, UNCHANGED",
+    "2, same empty down empty empty, UNKNOWN",
+    "2, same empty empty empty empty, CHANGED",
+    "2, empty empty down empty empty, GONE",
+    "2, empty down down empty empty, UNKNOWN"
+  })
+  void comparesWorkerParts(int minCopyCount, String replies, Verdict expected) {
+    SourceIdentity recorded =
+        new SourceIdentity(
+            Stream.of("0", "1", "2").map(id -> new SourceIdentity.Listing(id, RECORDED)).toList(),
+            false,
+            minCopyCount,
+            Set.of("4"));
+
+    assertThat(SourceComparison.compareWorkerParts(recorded, createReplies(replies)).verdict())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"same empty, CHANGED", "empty down, UNKNOWN", "empty empty, GONE"})
+  void findsNoJobOfAnEarlierReleaseUnchanged(String replies, Verdict expected) {
+    assertThat(SourceComparison.compareWorkerParts(null, createReplies(replies)).verdict())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "empty down, false, GONE",
+    "down down, true, UNKNOWN",
+    "empty INPUT_UNRESPONSIVE, true, UNKNOWN",
+    "INPUT_NOT_ALLOWED, true, GONE",
+    "INPUT_NOT_ALLOWED, false, UNKNOWN",
+    "INPUT_NOT_ALLOWED empty, false, GONE",
+    "empty INPUT_INCOMPLETE, false, CHANGED"
+  })
+  void combinesTheFailuresOfASharedInput(String replies, boolean localPath, Verdict expected) {
+    assertThat(
+            SourceComparison.combineFailures(createReplies(replies).values(), localPath).verdict())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void matchesAnOfferWithAListingInAnotherOrder() {
+    FileSetDigest listing =
+        FileSetDigest.ofFiles(
+            List.of(new InputFile("/b", 2, "7#3"), new InputFile("/a", 1, "5#4")));
+    List<InputFile> offered = List.of(new InputFile("/a", 1, "5"), new InputFile("/b", 2, "7"));
+
+    assertThat(listing.matchesFiles(FileSetDigest.ofOffer(offered, 7L))).isTrue();
+    assertThat(listing.matchesFiles(FileSetDigest.ofOffer(offered, null))).isTrue();
+    assertThat(listing.matchesFiles(FileSetDigest.ofOffer(offered, 8L))).isFalse();
+  }
+}
