@@ -1,6 +1,7 @@
 """Replaces the files of an earlier result."""
 
 import json
+import os
 import tempfile
 import threading
 import unittest
@@ -8,6 +9,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from winnow import Client, Job, WinnowError
+from winnow.tables import rename_earlier_tables, restore_earlier_tables
 
 
 class TablesTest(unittest.TestCase):
@@ -52,6 +54,24 @@ class TablesTest(unittest.TestCase):
                 self.download_tables("new", ["result", "components"], input_name=input_name)
         self.download_tables("new", ["result"], input_name="forest.components.csv")
         self.assertEqual(self.read_files(), {"forest.csv": "new", "forest.components.csv": "old"})
+
+    def test_keeps_the_former_target_of_a_relinked_input(self) -> None:
+        target = self.directory / "monday.csv"
+        target.write_text("1,2\n")
+        os.utime(target, (1, 1))
+        (self.directory / "links").symlink_to("tuesday.csv")
+        job = self.create_job(["result"], "links")
+        times = {"submitted_at_millis": 5000, "input_wait_seconds": 0, "load_seconds": 1, "compute_seconds": 1}
+        job = Job.from_json({**job.document, **times, "input": {"file_count": 1, "byte_count": 4}})
+        for download in (self.client.download_result, self.client.download_tables):
+            with self.assertRaisesRegex(WinnowError, "may have been an input of job 7"):
+                download(job, target)
+
+    def test_renames_and_restores_all_earlier_tables(self) -> None:
+        rename_earlier_tables(self.directory / "forest.csv")
+        self.assertEqual(self.read_files(), {"forest.csv.previous": "old", "forest.components.csv.previous": "old"})
+        restore_earlier_tables(self.directory / "forest.csv")
+        self.assertEqual(self.read_files(), {"forest.csv": "old", "forest.components.csv": "old"})
 
     def test_moves_the_files_that_describe_the_replaced_result(self) -> None:
         (self.directory / "forest.unmatched.csv").write_text("old")
