@@ -165,7 +165,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | answers 8 | Forests have the same problem of splits as matchings | covered by the fix of bug 51; not tried before it | copy of the script with msf passes, run |
 | stress 7 | Only drivers hold per-column state | refuted: queued attempts hold as much; fixed with bug 52 | heap dump, run |
 | K7 | A worker of 256 MiB exceeds its budget in an hour with TLS | not shown | run at d512d964: 55 minutes of bug 46's load, 13,336 jobs succeeded, peak 249,640 of 262,144 KiB |
-| tester of the requests | Late duplicates of `cluster configure`, a drain or a submission act like bug 328 | not tried | |
+| tester of the requests | Late duplicates of `cluster configure`, a drain or a submission act like bug 328 | shown and fixed for `configure`; the others are left | run: `ResubmissionIT`; [resubmission](resubmission.md). Only read: a late drain can be undone, and a late submission repeats a job only after its deletion |
 | tester of the core | The output `e 1.csv` is refused beside the input `e [1].csv` | seen once; not analyzed | |
 | last check of the promises | `cluster check` exits with 0 while three blocks have two replicas | seen once in 12 checks; not confirmed | the harness omits files that it has corrupted, and a power loss may have undone that corruption |
 | last check of the promises | 29 uploads stay open after S3 faults; 18 block files stay after all jobs are deleted | seen; not analyzed | the files may be on a removed worker |
@@ -197,7 +197,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | review | A reload accepts an expired certificate | shown and fixed as bug 227 | run |
 | promises tester | Frequent restarts postpone the scrub for ever | refuted | read: every start verifies all pages in the background |
 | history tester | Java's `getJob` gives `JOB_NOT_FOUND` after another client detaches the job | shown and fixed as bug 329 | run with the Python client |
-| outputs tester | `result` overwrites its job's former input once the input's link has been switched | not tried | the cluster records the input's path, not its targets |
+| outputs tester | `result` overwrites its job's former input once the input's link has been switched | shown and fixed | run: `ResubmissionIT`; [resubmission](resubmission.md) |
 | tester of bug 264 | A stale driver opens an upload after `RESULT_LOST` | seen twice; eight targeted runs did not repeat it | run; billed parts only |
 | tester of bug 260 | A restore of a backup from before an export cleans up nothing | not tried | read: that backup has no upload id |
 | tester of bug 250 | With coordinator restarts every 10 s, a job without workers stays LOADING | seen for 240 s; not investigated | run twice |
