@@ -60,6 +60,16 @@ groups:
         for: 2m
         annotations:
           summary: No coordinator leads
+      - alert: WinnowWaitingForResume
+        expr: max(winnow_coordinator_waiting_for_resume) == 1
+        for: 2m
+        annotations:
+          summary: "The coordinators elect no leader until a missing one returns; 'winnow cluster status' prints the command that continues without it"
+      - alert: WinnowCoordinatorMissing
+        expr: max(winnow_coordinator_missing_members) > 0
+        for: 10m
+        annotations:
+          summary: "{{ $value }} coordinators are missing, so the next restart may need 'winnow cluster resume'; start or replace them"
       - alert: WinnowCertificateExpiring
         expr: winnow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:

@@ -66,6 +66,19 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 10m, exp_samples: []}
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="WinnowNodeDown"}', value: 1}]}
+  # Four of five coordinators return after a power cut. The operator resumes, and later replaces the fifth.
+  - interval: 1m
+    input_series:
+      - {series: 'winnow_coordinator_leader', values: '1x5 0x4 1x30'}
+      - {series: 'winnow_coordinator_waiting_for_resume{instance="c0"}', values: '0x5 1x4 0x30'}
+      - {series: 'winnow_coordinator_waiting_for_resume{instance="c1"}', values: '0x5 1x4 0x30'}
+      - {series: 'winnow_coordinator_missing_members{instance="c0"}', values: '0x5 1x19 0x15'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 7m, exp_samples: []}
+      - {expr: *firing, eval_time: 9m, exp_samples: [{labels: '{alertname="WinnowWaitingForResume"}', value: 1}, {labels: '{alertname="WinnowNoLeader"}', value: 1}]}
+      - {expr: *firing, eval_time: 13m, exp_samples: []}
+      - {expr: *firing, eval_time: 20m, exp_samples: [{labels: '{alertname="WinnowCoordinatorMissing"}', value: 1}]}
+      - {expr: *firing, eval_time: 30m, exp_samples: []}
   # The only succeeded job is deleted after an hour.
   - interval: 1m
     input_series:

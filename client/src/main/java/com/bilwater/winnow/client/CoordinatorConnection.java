@@ -13,6 +13,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends idempotent requests to the leading coordinator, with redirects, retries and failover. */
@@ -80,8 +81,18 @@ final class CoordinatorConnection {
   }
 
   <T> T requestJson(Request request, Class<T> responseType) throws InterruptedException {
+    return requestJson(request, responseType, _ -> false);
+  }
+
+  /**
+   * Like {@link #requestJson(Request, Class)}, but by default a failure that {@code needsOperator}
+   * accepts is retried only as long as a wrong address.
+   */
+  <T> T requestJson(Request request, Class<T> responseType, Predicate<IOException> needsOperator)
+      throws InterruptedException {
     return sendRequest(
         request,
+        needsOperator,
         body -> {
           try {
             return ApiJson.GSON
@@ -94,6 +105,12 @@ final class CoordinatorConnection {
   }
 
   <T> T sendRequest(Request request, ResponseReader<T> reader) throws InterruptedException {
+    return sendRequest(request, _ -> false, reader);
+  }
+
+  private <T> T sendRequest(
+      Request request, Predicate<IOException> needsOperator, ResponseReader<T> reader)
+      throws InterruptedException {
     RetrySchedule schedule = new RetrySchedule();
     URI coordinatorUrl = preferredUrl;
     int index = coordinatorUrls.indexOf(coordinatorUrl);
@@ -107,7 +124,9 @@ final class CoordinatorConnection {
       } catch (IOException e) {
         schedule.awaitRetry(
             e,
-            getRetryTimeout(),
+            retryTimeout == null && needsOperator.test(e)
+                ? FIRST_CONTACT_TIMEOUT
+                : getRetryTimeout(),
             request.method() + " " + request.path() + " on " + coordinatorUrls);
         if (!contacted && attemptCount >= coordinatorUrls.size()) {
           schedule.requireAcceptedToken();

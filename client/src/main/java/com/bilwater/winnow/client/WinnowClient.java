@@ -21,6 +21,8 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
+import com.bilwater.winnow.protocol.api.ResumeOutcome;
+import com.bilwater.winnow.protocol.api.ResumeRequest;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.api.SettingsVersion;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -331,6 +333,21 @@ public final class WinnowClient {
     return coordinators.requestJson(
         new Request("POST", "/v1/cluster/settings?expected_version=" + version, overrides, 0),
         ReplicatedSettings.class);
+  }
+
+  /** Like {@link #getClusterStatus}, but throws early while the cluster waits for a resume. */
+  public ClusterStatus inspectCluster() throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("GET", "/v1/cluster"),
+        ClusterStatus.class,
+        failure -> String.valueOf(failure.getMessage()).startsWith(ResumeOutcome.WAITING_STATE));
+  }
+
+  /** Continues without the coordinators at {@code excludedIndexes}, if the others wait for them. */
+  public ResumeOutcome resumeCluster(List<Integer> excludedIndexes) throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("POST", "/v1/cluster/resume", new ResumeRequest(excludedIndexes), 0),
+        ResumeOutcome.class);
   }
 
   /** Accepts that confirmed writes may be gone, if the cluster has stopped for that reason. */

@@ -171,6 +171,18 @@ final class FaultCluster implements AutoCloseable {
     }
   }
 
+  /** Returns whether all coordinators run, and wait for a resume without only {@code node}. */
+  boolean isWaitingForResumeWithout(NodeProcess node) throws InterruptedException {
+    try {
+      var _ = client.getClusterStatus();
+      return false;
+    } catch (WinnowException unavailable) {
+      String message = String.valueOf(unavailable.getMessage());
+      return message.contains("'winnow cluster resume --without %d'".formatted(node.getIndex()))
+          && !message.contains("cannot be reached");
+    }
+  }
+
   /** Kills {@code targets} at the same time, and waits for their exit. */
   static void killNodes(List<NodeProcess> targets) throws InterruptedException {
     targets.forEach(NodeProcess::killProcess);

@@ -104,6 +104,47 @@ final class FaultInjector {
     } finally {
       releaseNodes(targets);
     }
+    if (fault.kind() == Fault.Kind.EMPTY_DISK && fault.target().isCoordinator()) {
+      completeReplacement(targets.getFirst());
+    }
+  }
+
+  /**
+   * Follows the runbook if another coordinator restarts before an emptied one has caught up. No
+   * other state gets the command, so a restart that needs it without cause is a violation.
+   */
+  private void completeReplacement(NodeProcess node) throws Exception {
+    // The checks after the night report a node that is still not up.
+    var _ =
+        Polling.waitUntilEmpty(
+            () -> {
+              if (cluster.isWaitingForResumeWithout(node)) {
+                resumeWithout(node);
+              }
+              return cluster.listNodes(status -> status.state().equals("UP")).contains(node)
+                  ? List.of()
+                  : List.of(node.getId());
+            });
+  }
+
+  private void resumeWithout(NodeProcess node) throws Exception {
+    List<NodeProcess> targets = List.of(node);
+    acquireNodes(targets);
+    try {
+      cluster.getLog().appendNote("resuming without " + node);
+      restartNodes(
+          targets,
+          Duration.ZERO,
+          _ -> {
+            cluster
+                .getAccess()
+                .createClient(Polling.TIMEOUT)
+                .resumeCluster(List.of(node.getIndex()));
+            node.getDisk().eraseData();
+          });
+    } finally {
+      releaseNodes(targets);
+    }
   }
 
   private synchronized void acquireNodes(List<NodeProcess> targets) throws InterruptedException {

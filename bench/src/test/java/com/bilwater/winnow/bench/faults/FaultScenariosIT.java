@@ -335,6 +335,11 @@ class FaultScenariosIT {
     WinnowClient client = cluster.getAccess().createClient(Duration.ofSeconds(15));
     assertThatThrownBy(client::listJobs).isInstanceOf(WinnowException.class);
     leader.startProcess();
+    if (emptyDisk) {
+      Polling.waitUntil(
+          "the coordinators wait for a resume", () -> cluster.isWaitingForResumeWithout(restored));
+      assertThat(client.resumeCluster(List.of(restored.getIndex())).resumed()).isTrue();
+    }
     cluster.awaitReadiness();
 
     assertThat(client.listJobs()).hasSize(100);

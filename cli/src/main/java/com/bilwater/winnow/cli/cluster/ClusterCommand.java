@@ -26,11 +26,12 @@ import picocli.CommandLine.Parameters;
 /** {@code winnow cluster}. */
 @Command(
     name = "cluster",
-    description = "Start, inspect, check, configure, back up, drain and stop clusters.",
+    description = "Start, inspect, check, configure, back up, resume, drain and stop clusters.",
     subcommands = {
       ClusterUpCommand.class,
       ClusterCheckCommand.class,
-      ClusterConfigureCommand.class
+      ClusterConfigureCommand.class,
+      ClusterResumeCommand.class
     })
 public final class ClusterCommand {
   private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(5);
@@ -62,7 +63,7 @@ public final class ClusterCommand {
     if (cluster != null) {
       connection.setCluster(cluster);
     }
-    printStatus(connection.createClient().getClusterStatus(), output);
+    printStatus(connection.createClient().inspectCluster(), output);
   }
 
   @Command(name = "down", description = "Stop the nodes of a local cluster and keep its data.")

@@ -260,7 +260,16 @@ public final class LocalCluster {
     long startNanos = System.nanoTime();
     Set<LocalNode> pendingNodes = new LinkedHashSet<>(nodes);
     while (true) {
-      Set<Long> readyPids = fetchReadyPids(client);
+      Set<Long> readyPids = Set.of();
+      String outage = "";
+      try {
+        readyPids = fetchReadyPids(client);
+      } catch (WinnowException e) {
+        if (e.getCode() != ErrorCode.CLUSTER_UNAVAILABLE) {
+          throw e;
+        }
+        outage = ". " + e.getMessage();
+      }
       for (LocalNode node : List.copyOf(pendingNodes)) {
         Optional<ProcessHandle> process = findProcess(node);
         if (process.isEmpty()) {
@@ -278,28 +287,22 @@ public final class LocalCluster {
       if (System.nanoTime() - startNanos > timeout.toNanos()) {
         throw new WinnowException(
             ErrorCode.CLUSTER_UNAVAILABLE,
-            "Nodes %s are not ready after %d s; see the logs in %s"
+            "Nodes %s are not ready after %d s; see the logs in %s%s"
                 .formatted(
                     pendingNodes.stream().map(LocalNode::getId).toList(),
                     timeout.toSeconds(),
-                    directory.path()));
+                    directory.path(),
+                    outage));
       }
       Thread.sleep(POLL_MILLIS + pendingNodes.size());
     }
   }
 
   private static Set<Long> fetchReadyPids(WinnowClient client) throws InterruptedException {
-    try {
-      return client.getClusterStatus().nodes().stream()
-          .filter(node -> !node.state().equals("DOWN") && !node.state().equals("CATCHING_UP"))
-          .map(ClusterStatus.Node::pid)
-          .collect(Collectors.toSet());
-    } catch (WinnowException e) {
-      if (e.getCode() != ErrorCode.CLUSTER_UNAVAILABLE) {
-        throw e;
-      }
-      return Set.of();
-    }
+    return client.getClusterStatus().nodes().stream()
+        .filter(node -> !node.state().equals("DOWN") && !node.state().equals("CATCHING_UP"))
+        .map(ClusterStatus.Node::pid)
+        .collect(Collectors.toSet());
   }
 
   /** Sends SIGTERM to every node, then SIGKILL after {@code gracePeriod}. Data is kept. */

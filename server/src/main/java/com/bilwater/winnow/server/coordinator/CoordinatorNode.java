@@ -127,18 +127,15 @@ public final class CoordinatorNode implements AutoCloseable {
       BackupFile.restoreMember(raftConfiguration, backupFile, credentials.getClusterId());
       LOG.info("Read backup {}; it takes effect when all coordinators are running", backupFile);
     }
-    Catalog catalog = new Catalog();
+    var stateMachine = new CatalogStateMachine(new Catalog());
     log =
         resources.add(
             new RatisLog(
-                raftConfiguration,
-                network,
-                new CatalogStateMachine(catalog),
-                termination::completeExceptionally));
+                raftConfiguration, network, stateMachine, termination::completeExceptionally));
     service =
         resources.add(
             new CoordinatorService(
-                catalog,
+                stateMachine,
                 log,
                 configuration.settings(),
                 algorithms,
@@ -277,13 +274,15 @@ public final class CoordinatorNode implements AutoCloseable {
         service.isAdmitted(),
         log.findDiskProblem().orElse(null),
         configuration.credentials().getCredentialsId(),
-        service.findRejection().orElse(null));
+        service.findRejection().orElse(null),
+        service.getConfirmedGenerationId());
   }
 
   private void observePeer(PeerMessage.NodeDescription peer, int peerIndex) {
     if (peer.rejection() != null) {
       service.recordPeerRejection(peer.rejection());
     }
+    service.recordPeerGeneration(peer.confirmedGenerationId());
     configuration.credentials().followPromotion(peer.credentialsId());
     checkCoordinatorCount(peer);
     announcer.recordProblem(peerIndex, peer.diskProblem());

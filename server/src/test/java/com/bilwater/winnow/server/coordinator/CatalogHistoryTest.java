@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose data is of different histories of the catalog stop, and delete nothing. */
 @Timeout(120)
@@ -69,6 +68,7 @@ class CatalogHistoryTest {
       cluster.stopNodes();
       cluster.saveDisk(0);
       cluster.startNode(0, SETTINGS, null);
+      cluster.sendAcknowledged(createRegistration(cluster, 0));
       long lostJobId = submitJob(cluster);
       var registration = createRegistration(cluster, lostJobId);
       var heartbeat =
@@ -279,29 +279,26 @@ class CatalogHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The evidence of a loss is only in memory",
-      withExceptions = AssertionError.class)
-  void aRestartedCoordinatorReportsALossBeforeTheWorkerRegistersAgain() throws Exception {
+  void aRestartedCoordinatorConfirmsNothingUntilItsRejectedWorkerIsRemoved() throws Exception {
     try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      cluster.sendAcknowledged(createRegistration(cluster, 0));
       var rejected = createRegistration(cluster, submitJob(cluster) + 1);
-      if (!(cluster.callNodePort(0, rejected) instanceof Message.Failure)) {
-        throw new IllegalStateException("The registration showed no loss");
-      }
+      assertThat(cluster.callNodePort(0, rejected)).isInstanceOf(Message.Failure.class);
 
-      cluster.nodes.remove(0).close();
+      cluster.stopNodes();
       cluster.startNode(0, SettingsOverrides.NONE, null);
-      cluster.waitForLeader();
 
-      assertThat(cluster.callApi("GET", "/metrics", "", 200).body())
-          .contains("\nwinnow_catalog_loss_detected 1");
+      String submission = CoordinatorFixtures.createSubmissionJson("late", "");
+      assertThat(cluster.callApi("POST", "/v1/jobs", submission, 503).body())
+          .contains("must register", "cluster remove");
+      cluster.callApi("POST", "/v1/cluster/settings", "{\"worker_timeout_millis\": 2000}", 200);
+      cluster.waitForResponse(0, "GET", "/metrics", "winnow_workers{state=\"DOWN\"} 1");
+      cluster.callApi("POST", "/v1/workers/remove", "{\"worker_id\": \"a\"}", 200);
+      cluster.callApi("POST", "/v1/jobs", submission, 200);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The leader waits at most 3 s for the worker that can show the loss",
-      withExceptions = AssertionError.class)
   void anOlderCopyConfirmsNoSubmissionBeforeItsWorkerRegisters() throws Exception {
     try (var cluster = new CoordinatorCluster(directory, 1, false)) {
       cluster.sendAcknowledged(createRegistration(cluster, 0));
@@ -309,13 +306,15 @@ class CatalogHistoryTest {
       cluster.saveDisk(0);
       cluster.startNode(0, SETTINGS, null);
       cluster.sendAcknowledged(createRegistration(cluster, 0));
-      cluster.sendAcknowledged(createRegistration(cluster, submitJob(cluster)));
+      var registration = createRegistration(cluster, submitJob(cluster));
+      cluster.sendAcknowledged(registration);
       cluster.stopNodes();
       cluster.startWithSavedDisk(0);
       String submission = CoordinatorFixtures.createSubmissionJson("late", "");
 
       assertThat(cluster.callApi("POST", "/v1/jobs", submission, 503).body())
-          .contains("have lost data");
+          .contains("must register");
+      assertLossReported(cluster, registration);
     }
   }
 

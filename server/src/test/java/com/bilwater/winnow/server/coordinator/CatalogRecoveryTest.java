@@ -9,12 +9,14 @@ import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
+import com.bilwater.winnow.protocol.api.ResumeOutcome;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class CatalogRecoveryTest {
   private static final String RECOVER_PATH = "/v1/cluster/recover";
+  private static final String RESUME_PATH = "/v1/cluster/resume";
 
   @TempDir Path directory;
 
@@ -167,6 +170,38 @@ class CatalogRecoveryTest {
         cluster.startNode(index, SETTINGS, null);
       }
       assertThat(getJob(cluster, newJobId).state()).isEqualTo(JobState.LOADING);
+    }
+  }
+
+  @Test
+  void resumesWithoutAnEmptyCoordinatorAndKeepsUnfinishedJobs() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 3, false)) {
+      long jobId = submitJob(cluster);
+      for (String body : List.of("{}", "{\"without\": [null]}", "{\"without\": [1, 2]}")) {
+        assertThat(cluster.callApi("POST", RESUME_PATH, body, 400).body()).contains("without");
+      }
+      String body = "{\"without\": [2]}";
+      assertThat(cluster.callApi("POST", RESUME_PATH, body, ResumeOutcome.class).resumed())
+          .isFalse();
+      cluster.stopNodes();
+      cluster.startNode(0, SETTINGS, null);
+      cluster.startNode(1, SETTINGS, null);
+      cluster.waitForResponse(1, "GET", "/metrics", "\nwinnow_coordinator_missing_members 1");
+      cluster.startWithEmptyDisk(2);
+      cluster.waitForResponse(0, "GET", "/ready", "coordinator-2 started empty");
+      cluster.waitForResponse(0, "GET", "/v1/cluster", "'winnow cluster resume --without 2'");
+      cluster.waitForResponse(1, "GET", "/metrics", "\nwinnow_coordinator_waiting_for_resume 1");
+
+      String token = cluster.credentials.getClientToken();
+      assertThat(cluster.sendRequest(0, "POST", RESUME_PATH, body, null).statusCode())
+          .isEqualTo(401);
+      while (cluster.sendRequest(0, "POST", RESUME_PATH, body, token).statusCode() == 503) {
+        Thread.sleep(20);
+      }
+
+      assertThat(getJob(cluster, jobId).state()).isEqualTo(JobState.LOADING);
+      assertThat(submitJob(cluster)).isGreaterThan(jobId);
+      cluster.waitForResponse(1, "GET", "/metrics", "\nwinnow_coordinator_waiting_for_resume 0");
     }
   }
 

@@ -98,6 +98,7 @@ public final class CoordinatorApi {
     RecoveryRoutes recovery = new RecoveryRoutes(service, log, credentials.getClusterId());
     addLeaderRoute("POST", "/v1/cluster/confirm-workers", recovery::confirmWorkers);
     addLeaderRoute("GET", "/v1/cluster/backup", guardAgainstLoss(recovery::sendBackup));
+    endpoint.addRoute("POST", "/v1/cluster/resume", recovery::resumeCluster);
     endpoint.addRoute(
         "POST",
         "/v1/cluster/recover",

@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
+import com.bilwater.winnow.server.coordinator.raft.MemberState;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
@@ -61,6 +62,14 @@ final class MonitoringRoutes {
         "winnow_coordinator_ready",
         "1 if this coordinator has caught up and knows a leader.",
         isReady() ? 1 : 0);
+    page.addGauge(
+        "winnow_coordinator_waiting_for_resume",
+        "1 if no leader is elected until a coordinator returns or 'winnow cluster resume' runs.",
+        log.isWaitingForResume() ? 1 : 0);
+    page.addGauge(
+        "winnow_coordinator_missing_members",
+        "Coordinators that this one does not reach, or that have another log.",
+        countMatches(log.getMemberStates(), state -> state == MemberState.UNREACHABLE));
     page.addGauge(
         "winnow_catalog_loss_detected",
         "1 if this leader rejects workers and submissions because its catalog has lost data.",

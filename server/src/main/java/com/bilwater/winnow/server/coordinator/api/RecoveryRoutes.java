@@ -1,14 +1,21 @@
 package com.bilwater.winnow.server.coordinator.api;
 
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
+import com.bilwater.winnow.protocol.api.ResumeOutcome;
+import com.bilwater.winnow.protocol.api.ResumeRequest;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
-/** The requests that back up the catalog, and that continue after a loss of it. */
+/** The requests that back up the catalog, and that continue after a restart or a loss of it. */
 final class RecoveryRoutes {
   private final CoordinatorService service;
   private final ReplicatedLog log;
@@ -37,6 +44,22 @@ final class RecoveryRoutes {
       JsonBodies.sendValue(call, new RecoveryOutcome(true));
     }
     return accepted;
+  }
+
+  /** Any coordinator that takes part answers, because there is no leader. */
+  void resumeCluster(HttpCall call) throws IOException {
+    List<Integer> indexes = JsonBodies.readStrictBody(call, ResumeRequest.class).without();
+    requireValid(
+        indexes != null && indexes.stream().allMatch(Objects::nonNull),
+        "without",
+        indexes,
+        "a list of coordinator indexes");
+    try {
+      JsonBodies.sendValue(call, new ResumeOutcome(log.resumeWithout(Set.copyOf(indexes))));
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IOException("The coordinator is stopping", exception);
+    }
   }
 
   void confirmWorkers(HttpCall call) throws IOException {

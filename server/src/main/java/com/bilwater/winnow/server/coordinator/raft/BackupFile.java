@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -89,7 +90,9 @@ public final class BackupFile {
           "raft-meta",
           "term=%d\nvotedFor=\n".formatted(term));
     }
-    LogIdentity.createRandom(true).writeFile(stagingDirectory);
+    GateFile.writeState(
+        stagingDirectory,
+        StoredState.createComplete(new LogIdentity(new SecureRandom().nextLong(), 0, true)));
     syncPath(stagingDirectory);
     Files.move(stagingDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
     syncPath(directory.resolve(".."));

@@ -56,7 +56,7 @@ final class ElectionTrigger {
     List<MemberReport> voters =
         peers.stream()
             .filter(peer -> peer.gate().hasFloor() && !peer.hasLeader())
-            .filter(peer -> peer.gate().entryFloor().compareTo(local.lastEntry()) <= 0)
+            .filter(peer -> peer.gate().getEntryFloor().compareTo(local.lastEntry()) <= 0)
             .toList();
     return voters.size() + 1 >= configuration.getMajorityCount()
         && voters.stream().noneMatch(voter -> voter.candidate() || hasPrecedence(voter, local));

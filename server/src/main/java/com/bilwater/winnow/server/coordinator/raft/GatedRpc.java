@@ -109,8 +109,8 @@ final class GatedRpc implements RaftServerRpc {
 
   AppendEntriesReplyProto handleAppend(RaftServer server, AppendEntriesRequestProto request)
       throws IOException {
-    if (request.getLeaderTerm() < gate.getTermFloor()) {
-      return rejectLeader(request, gate.getTermFloor());
+    if (request.getLeaderTerm() < gate.getState().stored().termFloor()) {
+      return rejectLeader(request, gate.getState().stored().termFloor());
     }
     requireAllowedLeader(request.getLeaderTerm());
     return lock.callExclusively(() -> server.appendEntries(limitCommitIndex(request)));
@@ -221,7 +221,7 @@ final class GatedRpc implements RaftServerRpc {
   }
 
   private void requireAllowedLeader(long leaderTerm) throws IOException {
-    if (!gate.allowsLeader(leaderTerm)) {
+    if (!gate.getState().allowsLeader(leaderTerm)) {
       throw new IOException("The vote gate does not admit the leader of term " + leaderTerm);
     }
   }
@@ -229,15 +229,17 @@ final class GatedRpc implements RaftServerRpc {
   private boolean allowsCandidate(RequestVoteRequestProto request) {
     // A pre-vote carries the candidate's current term, and the election uses the next one.
     long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
-    return gate.allowsCandidate(
-        electionTerm, LogPosition.fromEntry(TermIndex.valueOf(request.getCandidateLastEntry())));
+    return gate.getState()
+        .allowsCandidate(
+            electionTerm,
+            LogPosition.fromEntry(TermIndex.valueOf(request.getCandidateLastEntry())));
   }
 
   /** Returns a refusal that also raises the candidate's term to the term floor. */
   private RequestVoteReplyProto rejectCandidate(RequestVoteRequestProto request) {
     return RequestVoteReplyProto.newBuilder()
         .setServerReply(createFailureHeader(request.getServerRequest()))
-        .setTerm(gate.getTermFloor())
+        .setTerm(gate.getState().stored().termFloor())
         .build();
   }
 

@@ -3,8 +3,6 @@ package com.bilwater.winnow.server.coordinator.raft;
 import static com.bilwater.winnow.core.io.DurableFiles.syncPath;
 
 import java.io.IOException;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -16,9 +14,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
-import java.util.regex.Matcher;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -112,57 +108,14 @@ final class LogDirectory {
   }
 
   /** Writes and syncs a small file, which fails or hangs if the disk does. */
-  void writeProbeFile(LogPosition appliedEntry) throws IOException {
-    ByteBuffer content =
-        ByteBuffer.allocate(3 * Long.BYTES)
-            .putLong(appliedEntry.term())
-            .putLong(appliedEntry.index());
-    content.putLong(computeChecksum(content));
-    // Without truncation, a crash leaves the previous position.
+  void writeProbeFile() throws IOException {
+    // Without truncation, the file needs no new space on a full disk.
     syncPath(
         Files.write(
             rootDirectory.resolve(PROBE_NAME),
-            content.array(),
+            new byte[Long.BYTES],
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE));
-  }
-
-  /**
-   * Returns the position of the latest {@link #writeProbeFile}, or an empty one if it is unknown.
-   */
-  LogPosition readAppliedEntry() {
-    try {
-      var content = ByteBuffer.wrap(Files.readAllBytes(rootDirectory.resolve(PROBE_NAME)));
-      var appliedEntry = new LogPosition(content.getLong(), content.getLong());
-      return computeChecksum(content) == content.getLong() ? appliedEntry : LogPosition.EMPTY;
-    } catch (IOException | BufferUnderflowException _) {
-      return LogPosition.EMPTY;
-    }
-  }
-
-  /** Returns the CRC-32C of the bytes before the position of {@code buffer}. */
-  private static long computeChecksum(ByteBuffer buffer) {
-    var checksum = new CRC32C();
-    checksum.update(buffer.duplicate().flip());
-    return checksum.getValue();
-  }
-
-  /** Returns the latest entry of any segment or snapshot. Call it before Ratis starts. */
-  LogPosition readLastEntry() throws IOException {
-    recoverSnapshot();
-    Stream<LogPosition> snapshotEntries =
-        listDirectory(rootDirectory.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME)).stream()
-            .map(
-                path ->
-                    SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(path.getFileName().toString()))
-            .filter(Matcher::matches)
-            .map(
-                name ->
-                    new LogPosition(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
-    return Stream.concat(
-            snapshotEntries, readSegments().stream().map(segment -> segment.entries().getLast()))
-        .max(Comparator.naturalOrder())
-        .orElse(LogPosition.EMPTY);
   }
 
   /**

@@ -14,6 +14,14 @@ record LogPosition(long term, long index) implements Comparable<LogPosition> {
         : new LogPosition(entry.getTerm(), entry.getIndex());
   }
 
+  /**
+   * Returns whether a log that ends here can hold a command. Entry 0 holds none, and a leader
+   * appends commands only after a majority has stored that entry and adopted its identity.
+   */
+  boolean hasCommands() {
+    return index > 0;
+  }
+
   @Override
   public int compareTo(LogPosition other) {
     return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);

@@ -32,9 +32,6 @@ final class PeerChannel {
 
   byte[] callMember(int memberIndex, RaftEnvelope.Kind kind, byte[] payload, Duration timeout)
       throws IOException {
-    if (kind != RaftEnvelope.Kind.PROBE) {
-      gate.requireNotOmitted(memberIndex);
-    }
     byte[] replyBytes =
         network.callMember(memberIndex, encodeEnvelope(kind, memberIndex, payload), timeout);
     if (kind != RaftEnvelope.Kind.PROBE) {
@@ -60,7 +57,6 @@ final class PeerChannel {
     }
     incarnations.mergeIncarnations(request.incarnations());
     if (request.kind() != RaftEnvelope.Kind.PROBE) {
-      gate.requireNotOmitted(request.senderIndex());
       guard.requireSameDirectory();
     }
     return encodeEnvelope(request.kind(), request.targetIndex(), handler.handlePayload(request));
@@ -75,7 +71,7 @@ final class PeerChannel {
             targetIndex,
             configuration.memberCount(),
             incarnations.getRecentIncarnations(),
-            gate.getStatus().identity(),
+            gate.getState().getIdentity(),
             payload));
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,14 +35,16 @@ final class PeerMonitor implements AutoCloseable {
 
   private final RaftConfiguration configuration;
   private final PeerChannel channel;
-  private final VoteGate gate;
+  private final Predicate<MemberReport> admission;
   private final Map<Integer, Observation> observations = new TreeMap<>();
   private final List<Thread> threads = new ArrayList<>();
   private long requestedRound;
   private volatile boolean closed;
 
-  PeerMonitor(RaftConfiguration configuration, PeerChannel channel, VoteGate gate) {
-    this.gate = gate;
+  /** {@code admission} accepts the reports of peers that are not foreign. It must not block. */
+  PeerMonitor(
+      RaftConfiguration configuration, PeerChannel channel, Predicate<MemberReport> admission) {
+    this.admission = admission;
     this.configuration = configuration;
     this.channel = channel;
   }
@@ -58,9 +61,9 @@ final class PeerMonitor implements AutoCloseable {
                         .start(() -> probeUntilClosed(index))));
   }
 
-  /** Returns the {@link #getReplies} of the peers that the gate admits. */
+  /** Returns the {@link #getReplies} of the peers that are not foreign. */
   List<MemberReport> getReports() {
-    return getReplies().stream().filter(gate::isAdmitted).toList();
+    return getReplies().stream().filter(admission).toList();
   }
 
   /** Returns the latest report of each peer that is reachable now. */
@@ -92,7 +95,7 @@ final class PeerMonitor implements AutoCloseable {
     return observations.values().stream()
         .filter(observation -> observation.round() >= round)
         .map(Observation::report)
-        .filter(gate::isAdmitted)
+        .filter(admission)
         .filter(report -> report.gate().hasFloor() && report.term() <= term)
         .count();
   }

@@ -15,12 +15,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,15 +53,16 @@ import org.slf4j.LoggerFactory;
  * disk.
  *
  * <p>Ratis replicates, stores and elects. This package adds the transport ({@link GatedRpc}), the
- * recovery rules ({@link VoteGate}, {@link IncarnationTracker}, {@link LogDirectory}), a failure
- * detector that is independent of the disk ({@link PeerMonitor}, {@link ElectionTrigger}) and the
- * read check. Ratis's own linearizable read skips the quorum check when the commit index has not
- * changed since the previous read, so a deposed leader could answer with stale state.
+ * recovery rules ({@link RestartProtocol}, {@link IncarnationTracker}, {@link LogDirectory}), a
+ * failure detector that is independent of the disk ({@link PeerMonitor}, {@link ElectionTrigger})
+ * and the read check. Ratis's own linearizable read skips the quorum check when the commit index
+ * has not changed since the previous read, so a deposed leader could answer with stale state.
  */
 public final class RatisLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofMillis(50);
 
   private final RaftConfiguration configuration;
@@ -83,7 +86,9 @@ public final class RatisLog implements ReplicatedLog {
   private final MemberLock lock = new MemberLock();
   private final FlushMonitor flushMonitor = new FlushMonitor();
   private final AtomicBoolean stopped = new AtomicBoolean();
-  private volatile SupersededLog.Loss loss;
+
+  /** The last entry at the latest update of the gate, for callers that must not wait for Ratis. */
+  private volatile LogPosition recentEntry = LogPosition.EMPTY;
 
   /**
    * Recovers a member from its directory and starts it.
@@ -103,9 +108,9 @@ public final class RatisLog implements ReplicatedLog {
         new IncarnationTracker(
             configuration.memberCount(),
             new IncarnationTracker.Incarnation(configuration.memberIndex(), processId));
-    gate = new VoteGate(configuration);
+    gate = new VoteGate(this::writeGateState);
     channel = new PeerChannel(configuration, network, incarnations, gate);
-    monitor = new PeerMonitor(configuration, channel, gate);
+    monitor = new PeerMonitor(configuration, channel, this::isAdmitted);
     var tally = new VoteTally(configuration.getMajorityCount(), this::reportFailure);
     rpc = new GatedRpc(channel, gate, incarnations, lock, tally);
     rpcFactory = new GatedRpcType.Factory(rpc, tally);
@@ -114,8 +119,6 @@ public final class RatisLog implements ReplicatedLog {
             .mapToObj(index -> RaftPeer.newBuilder().setId(GatedRpc.getPeerId(index)).build())
             .toList();
     LogDirectory.requireSegmentSpace(configuration);
-    SupersededLog.archiveIfOmitted(configuration, channel);
-    loss = SupersededLog.readLoss(configuration.directory());
     directory = new LogDirectory(configuration);
     directory.deleteBootstrapMembers();
     ratisStateMachine = new RatisStateMachine(stateMachine, directory, this::reportFailure);
@@ -131,7 +134,8 @@ public final class RatisLog implements ReplicatedLog {
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
-      gate.loadIdentity(getLastEntry());
+      recentEntry = getLastEntry();
+      gate.initializeState(GateFile.loadState(configuration.directory(), recentEntry));
     } catch (IOException | RuntimeException exception) {
       server.close();
       throw new IOException(
@@ -146,24 +150,28 @@ public final class RatisLog implements ReplicatedLog {
     }
     directoryWatcher = guard.startWatcher(DIRECTORY_CHECK_INTERVAL, this::reportFailure);
     monitor.start();
-    // A new process applies nothing beyond its snapshot until it has a leader.
-    LogPosition storedAppliedEntry = directory.readAppliedEntry();
     diskMonitor =
         new DiskMonitor(
             configuration.directory(),
             () -> {
-              LogPosition appliedEntry =
-                  LogPosition.fromEntry(ratisStateMachine.getLastAppliedTermIndex());
-              directory.writeProbeFile(Collections.max(List.of(storedAppliedEntry, appliedEntry)));
-              if (loss == SupersededLog.Loss.POSSIBLE) {
-                SupersededLog.reassessArchives(configuration, monitor.getReplies());
-              }
-              loss = SupersededLog.readLoss(configuration.directory());
+              directory.writeProbeFile();
               ratisStateMachine.repairSnapshot();
               purgeCorruptSegment();
             });
     supervisor =
         Thread.ofPlatform().daemon().name("raft-supervisor").start(this::superviseUntilStopped);
+  }
+
+  private void writeGateState(StoredState state) throws IOException {
+    guard.requireSameDirectory();
+    GateFile.writeState(configuration.directory(), state);
+  }
+
+  private boolean isAdmitted(MemberReport peer) {
+    return !peer.toSummary()
+        .isForeignTo(
+            new MemberSummary(
+                configuration.memberIndex(), processId, 0, recentEntry, gate.getState()));
   }
 
   /**
@@ -215,10 +223,11 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private void admitLeader(LogIdentity identity, long term) throws IOException {
-    if (!gate.getStatus().hasFloor()) {
+    if (!gate.getState().hasFloor()) {
       throw new IOException("The vote gate has no floor for the leader of term " + term);
     }
-    boolean current = gate.allowsLeader(term) && term >= division.getInfo().getCurrentTerm();
+    boolean current =
+        gate.getState().allowsLeader(term) && term >= division.getInfo().getCurrentTerm();
     gate.admitSender(identity, current, getLastEntry());
   }
 
@@ -282,7 +291,7 @@ public final class RatisLog implements ReplicatedLog {
     boolean leading =
         !stopped.get()
             && info.isLeaderReady()
-            && gate.getStatus().hasFloor()
+            && gate.getState().hasFloor()
             && info.getCurrentTerm() == term
             && monitor.getReports().stream().filter(peer -> peer.gate().hasFloor()).count() + 1
                 >= configuration.getMajorityCount();
@@ -316,40 +325,66 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public String describeOutage() {
-    return OutageDiagnosis.describeOutage(configuration, listReports(), listForeignPeers());
-  }
-
-  private List<MemberReport> listForeignPeers() {
-    return monitor.getReplies().stream().filter(gate::isForeign).toList();
+    return OutageDiagnosis.describeOutage(createView(), listReports());
   }
 
   @Override
   public Optional<String> findDiskProblem() {
     return flushMonitor.isStalled()
         ? Optional.of("The Raft log in %s cannot be flushed".formatted(configuration.directory()))
-        : diskMonitor.findProblem().or(() -> loss.describeLoss(configuration.memberIndex()));
+        : diskMonitor.findProblem();
   }
 
   @Override
-  public Optional<String> findLostCommits() {
-    return loss == SupersededLog.Loss.PROVEN
-        ? loss.describeLoss(configuration.memberIndex())
-        : monitor.getReplies().stream()
-            .filter(peer -> peer.loss() == SupersededLog.Loss.PROVEN)
-            .findFirst()
-            .flatMap(peer -> peer.loss().describeLoss(peer.memberIndex()));
+  public boolean isWaitingForResume() {
+    return OperatorCommands.findResumableMembers(createView()).isPresent();
+  }
+
+  @Override
+  public boolean resumeWithout(Set<Integer> excludedIndexes) throws InterruptedException {
+    Optional<IdentitySwitch> command =
+        beginSwitch((view, id) -> OperatorCommands.resumeWithout(view, excludedIndexes, id));
+    long deadlineNanos = System.nanoTime() + SWITCH_TIMEOUT.toNanos();
+    while (command.isPresent() && OperatorCommands.isStalled(createView())) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new WinnowException(
+            ErrorCode.CLUSTER_UNAVAILABLE,
+            "Coordinators %s have not all resumed after %d s; repeat the command"
+                .formatted(command.get().listMemberIndexes(), SWITCH_TIMEOUT.toSeconds()));
+      }
+      Thread.sleep(PeerMonitor.PROBE_INTERVAL.dividedBy(2));
+    }
+    return command.isPresent();
   }
 
   @Override
   public boolean acceptLoss() {
-    List<MemberReport> reports = listReports();
-    return reports.size() == configuration.memberCount() && gate.acceptLoss(reports);
+    return beginSwitch(OperatorCommands::acceptLoss).isPresent();
+  }
+
+  /** Applies an operator's {@code command} to this member's view and a random log id. */
+  private Optional<IdentitySwitch> beginSwitch(
+      BiFunction<MemberView, Long, Optional<GateState>> command) {
+    try {
+      if (stopped.get()) {
+        throw new IOException("it has stopped");
+      }
+      return gate.applyTransition(
+              createView(), view -> command.apply(view, new SecureRandom().nextLong()))
+          .map(GateState::command);
+    } catch (IOException exception) {
+      reportFailure(exception);
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          "Coordinator %d cannot store the command: %s"
+              .formatted(configuration.memberIndex(), exception.getMessage()),
+          exception);
+    }
   }
 
   @Override
   public long getRecoveryId() {
-    LogIdentity identity = gate.getStatus().identity();
-    return identity.recoveryCount() == 0 ? 0 : identity.id();
+    return gate.getState().getIdentity().recoveryId();
   }
 
   @Override
@@ -379,11 +414,16 @@ public final class RatisLog implements ReplicatedLog {
     return reports;
   }
 
+  private MemberView createView() {
+    return new MemberView(
+        configuration.memberCount(), createReport(List.of()).toSummary(), monitor.getReplies());
+  }
+
   private MemberReport createReport(List<MemberReport> peers) {
     DivisionInfo info = division.getInfo();
     // Read before the term, so that a report with a floor always includes that floor.
-    MemberReport.GateStatus gateStatus = gate.getStatus();
-    long term = Math.max(info.getCurrentTerm(), gate.getTermFloor());
+    GateState gateState = gate.getState();
+    long term = Math.max(info.getCurrentTerm(), gateState.stored().termFloor());
     boolean candidate = info.isCandidate();
     boolean leader = info.isLeader() && peers.size() + 1 >= configuration.getMajorityCount();
     boolean hasLeader =
@@ -393,12 +433,11 @@ public final class RatisLog implements ReplicatedLog {
         processId,
         term,
         getLastEntry(),
-        gateStatus,
+        gateState,
         candidate,
         leader,
         hasLeader,
-        loss,
-        peers.stream().map(MemberReport::toSummary).toList());
+        monitor.getReplies().stream().map(MemberReport::toSummary).toList());
   }
 
   private LogPosition getLastEntry() {
@@ -416,28 +455,40 @@ public final class RatisLog implements ReplicatedLog {
     return LogPosition.fromEntry(entry);
   }
 
+  /** Returns the last entry that a power loss cannot remove, or an earlier one. */
+  private LogPosition getFlushedEntry() {
+    LogPosition lastEntry = getLastEntry();
+    long flushIndex = division.getRaftLog().getFlushIndex();
+    return flushIndex >= lastEntry.index()
+        ? lastEntry
+        : LogPosition.fromEntry(division.getRaftLog().getTermIndex(flushIndex));
+  }
+
   private void superviseUntilStopped() {
     ElectionTrigger electionTrigger = new ElectionTrigger(configuration, division);
-    var outageDiagnosis = new OutageDiagnosis(configuration);
-    long startNanos = System.nanoTime();
+    var outageDiagnosis = new OutageDiagnosis();
     try {
       while (!stopped.get()) {
         if (!division.getInfo().isAlive()) {
           throw new IllegalStateException(
               "The Raft server closed itself; earlier log lines give the cause");
         }
+        MemberView view = createView();
+        recentEntry = view.local().lastEntry();
+        LogPosition flushedEntry = getFlushedEntry();
+        gate.applyTransition(
+            view, current -> Optional.of(RestartProtocol.advanceState(current, flushedEntry)));
         List<MemberReport> peers = monitor.getReports();
-        gate.updateFloors(
-            createReport(peers),
-            monitor.getReplies(),
-            Duration.ofNanos(System.nanoTime() - startNanos));
         lock.runIfUnlocked(() -> electionTrigger.startElectionIfNeeded(createReport(peers), peers));
         flushMonitor.observeLog(division.getRaftLog().getFlushIndex(), getLastEntry().index());
         rpcFactory.signalAppenders();
-        outageDiagnosis.logOutage(listReports(), listForeignPeers());
+        outageDiagnosis.logOutage(view, listReports());
         Thread.sleep(PeerMonitor.PROBE_INTERVAL.dividedBy(2));
       }
-    } catch (InterruptedException | ReflectiveOperationException | RuntimeException exception) {
+    } catch (IOException
+        | InterruptedException
+        | ReflectiveOperationException
+        | RuntimeException exception) {
       reportFailure(exception);
     }
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A durable, totally ordered log of opaque commands, applied to one state machine per member. */
@@ -55,13 +56,20 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Explains why there is no leader, and names the remedy. */
   String describeOutage();
 
-  /** Describes this member's disk if it hangs, fails, or has entries that the others lost. */
+  /** Describes this member's disk if it hangs or fails. */
   Optional<String> findDiskProblem();
 
+  /** Returns whether no leader is elected until a member returns or {@link #resumeWithout} runs. */
+  boolean isWaitingForResume();
+
   /**
-   * Describes the commits that a reachable member has archived and this log lacks. Never blocks.
+   * Lets the other members continue without those at {@code excludedIndexes}, whose logs become
+   * foreign. Returns false, and changes nothing, if they can elect a leader without the command.
+   *
+   * @throws com.bilwater.winnow.core.error.WinnowException {@code INVALID_PARAMETER} unless exactly
+   *     those members must be excluded, or {@code CLUSTER_UNAVAILABLE} if the call can be repeated
    */
-  Optional<String> findLostCommits();
+  boolean resumeWithout(Set<Integer> excludedIndexes) throws InterruptedException;
 
   /**
    * If no leader is elected because committed entries may be gone, lets the members continue from

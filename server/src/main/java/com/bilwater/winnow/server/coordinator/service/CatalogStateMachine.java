@@ -13,9 +13,19 @@ import org.jspecify.annotations.Nullable;
 /** Applies log entries and snapshots to a {@link Catalog}, under the catalog's monitor. */
 public final class CatalogStateMachine implements LogStateMachine {
   private final Catalog catalog;
+  private final RegistrationQuorum registrationQuorum;
 
   public CatalogStateMachine(Catalog catalog) {
     this.catalog = catalog;
+    registrationQuorum = new RegistrationQuorum(catalog);
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  RegistrationQuorum getRegistrationQuorum() {
+    return registrationQuorum;
   }
 
   @Override
@@ -23,6 +33,8 @@ public final class CatalogStateMachine implements LogStateMachine {
     CatalogFormat.LogEntry entry = CatalogFormat.decodeValue(CatalogFormat.LogEntry.class, command);
     synchronized (catalog) {
       Reason rejection = catalog.applyRecord(entry.record(), entry.time());
+      // Every member thus lists the same workers, those at the start of the generation.
+      registrationQuorum.updateState();
       return rejection == null ? new byte[0] : RecordCodec.encode(Reason.class, rejection);
     }
   }

@@ -12,7 +12,6 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogLineage;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog.Cause;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogVersions;
-import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -34,8 +33,13 @@ final class ContinuityGuard {
   /** Exceeds the interval at which a rejected worker registers again. */
   private static final Duration EVIDENCE_LIFETIME = Duration.ofSeconds(10);
 
-  /** Bounds {@link #isAwaitingWorkers}. A rejected worker registers again after 2 s. */
-  static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(3);
+  /**
+   * How long {@link #isAwaitingWorkers} also waits for the workers beyond the {@link
+   * RegistrationQuorum}, which no guarantee relies on. A rejected worker registers again after 2 s.
+   */
+  static final Duration GRACE_PERIOD = Duration.ofSeconds(3);
+
+  private static final int MAX_NAMED_WORKER_COUNT = 10;
 
   private static final String REMEDY =
       ", which the catalog does not know, so the coordinators have lost data. Stop them all and"
@@ -66,13 +70,13 @@ final class ContinuityGuard {
 
   private final Catalog catalog;
   private final ReplicatedLog log;
-  private final Set<String> pendingWorkerIds = new HashSet<>();
-  private long pendingGenerationId;
+  private final RegistrationQuorum quorum;
   private @Nullable Evidence evidence;
   private volatile @Nullable Rejection localRejection;
   private volatile @Nullable Rejection peerRejection;
 
-  ContinuityGuard(Catalog catalog, ReplicatedLog log) {
+  ContinuityGuard(Catalog catalog, ReplicatedLog log, RegistrationQuorum quorum) {
+    this.quorum = quorum;
     this.catalog = catalog;
     this.log = log;
   }
@@ -115,13 +119,13 @@ final class ContinuityGuard {
 
   /**
    * Returns the reply to a worker's request that the leader must not handle. A {@link
-   * Message.Failure} to a membership request means that its worker shows a loss.
+   * Message.Failure} to a registration means that its worker shows a loss.
    */
   Optional<Message> checkRequest(Message request) {
     CatalogHistory history = catalog.getHistory();
     return switch (request) {
       case MembershipMessage.RegisterWorker registration -> {
-        getPendingWorkerIds().remove(registration.worker().id());
+        quorum.recordRegistration(registration.worker().id());
         yield checkRegistration(registration, System.nanoTime());
       }
       // A worker that kept running during a rollback is still registered.
@@ -132,37 +136,39 @@ final class ContinuityGuard {
               .map(
                   job ->
                       rejectWorker(
-                          heartbeat.workerId(), job.jobId(), 0, history.catalogId(), () -> true));
+                          heartbeat.workerId(), job.jobId(), 0, history.catalogId(), () -> true))
+              .or(() -> requestRegistration(heartbeat.workerId()));
       case CatalogMessage.DriverRequest _ when isRolledBack() ->
           Optional.of(new MembershipMessage.NotLeader(null));
       default -> Optional.empty();
     };
   }
 
-  /**
-   * Returns whether a possible rollback is so recent at {@code wallMillis} that a running worker
-   * may still show a loss. A catalog without workers may have lost their registrations.
-   */
-  boolean isAwaitingWorkers(long wallMillis) {
-    CatalogHistory history = catalog.getHistory();
-    if (Math.abs(wallMillis - history.resumedMillis()) >= REGISTRATION_TIMEOUT.toMillis()
-        || isLossDetected()) {
-      return false;
-    }
-    return !getPendingWorkerIds().isEmpty() || catalog.getWorkers().getEntries().isEmpty();
+  /** A worker that registered with an earlier leader would not do so again by itself. */
+  private Optional<Message> requestRegistration(String workerId) {
+    return quorum.isPending(workerId) && !quorum.isReached()
+        ? Optional.of(
+            new Message.Failure(
+                new Reason(
+                    ErrorCode.STALE_EPOCH,
+                    "Worker %s must register again after a restart of the coordinators"
+                        .formatted(workerId))))
+        : Optional.empty();
   }
 
-  /** Returns the known workers that have not registered since the latest possible rollback. */
-  private Set<String> getPendingWorkerIds() {
-    if (pendingGenerationId != catalog.getHistory().getGenerationId()) {
-      pendingGenerationId = catalog.getHistory().getGenerationId();
-      pendingWorkerIds.clear();
-      catalog.getWorkers().getEntries().stream()
-          .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
-          .map(WorkerEntry::getId)
-          .forEach(pendingWorkerIds::add);
+  /**
+   * Returns whether, at {@code wallMillis}, a worker may still show a loss after a possible
+   * rollback. A catalog without workers may have lost their registrations.
+   */
+  boolean isAwaitingWorkers(long wallMillis) {
+    if (isLossDetected()) {
+      return false;
     }
-    return pendingWorkerIds;
+    boolean recent =
+        Math.abs(wallMillis - catalog.getHistory().resumedMillis()) < GRACE_PERIOD.toMillis();
+    return !quorum.isReached()
+        || (recent
+            && (!quorum.getMissingIds().isEmpty() || catalog.getWorkers().getEntries().isEmpty()));
   }
 
   /** Returns a registration that has recently shown a loss. It needs no monitor. */
@@ -277,34 +283,37 @@ final class ContinuityGuard {
    */
   boolean isRolledBack() {
     return findEvidence()
-            .filter(loss -> loss.catalogIds().contains(catalog.getHistory().catalogId()))
-            .isPresent()
-        || log.findLostCommits().isPresent();
+        .filter(loss -> loss.catalogIds().contains(catalog.getHistory().catalogId()))
+        .isPresent();
   }
 
-  /** Returns whether {@link #checkRequest} is rejecting a worker, or the log lacks commits. */
+  /** Returns whether {@link #checkRequest} is rejecting a worker. */
   boolean isLossDetected() {
-    return findLossMessage().isPresent();
+    return findEvidence().isPresent();
   }
 
-  /** Throws while {@link #isLossDetected}. */
+  /** Throws while {@link #isLossDetected}, or until the {@link RegistrationQuorum} is reached. */
   void requireNoLoss() {
-    Optional<String> current = findLossMessage();
+    Optional<Evidence> current = findEvidence();
     if (current.isPresent()) {
-      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, current.get());
+      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, current.get().message());
     }
-  }
-
-  private Optional<String> findLossMessage() {
-    return log.findLostCommits().or(() -> findEvidence().map(Evidence::message));
+    if (!quorum.isReached()) {
+      Set<String> missingIds = quorum.getMissingIds();
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          ("After a restart, most of the %d listed workers must register, because only they can"
+                  + " show that the coordinators lack data. %d have not, among them %s."
+                  + " Start them, or run 'winnow cluster remove WORKER' for those that are gone")
+              .formatted(
+                  quorum.getListedCount(),
+                  missingIds.size(),
+                  missingIds.stream().sorted().limit(MAX_NAMED_WORKER_COUNT).toList()));
+    }
   }
 
   /** Returns the record that accepts the loss which workers have shown, and forgets that loss. */
   Optional<CatalogRecord> acceptLoss() {
-    if (log.findLostCommits().isPresent()) {
-      // The archive could still restore the jobs whose blocks a recovery deletes.
-      requireNoLoss();
-    }
     Optional<Evidence> accepted = findEvidence();
     evidence = null;
     CatalogHistory history = catalog.getHistory();

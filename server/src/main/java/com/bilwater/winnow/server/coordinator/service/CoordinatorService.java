@@ -77,6 +77,7 @@ public final class CoordinatorService implements AutoCloseable {
   /** Lets one request at a time wait for the monitor, so the log never queues behind thousands. */
   private final ReentrantLock requestLock = new ReentrantLock();
 
+  private final RegistrationQuorum registrationQuorum;
   private final ContinuityGuard continuity;
   private final SettingsOverrides configuredSettings;
   private final Consumer<Throwable> failureHandler;
@@ -91,18 +92,18 @@ public final class CoordinatorService implements AutoCloseable {
   private long leaderTerm = ReplicatedLog.NOT_LEADER;
 
   /**
-   * Starts the service. {@code log} must apply its commands through a {@link CatalogStateMachine}.
+   * Starts the service. {@code log} must apply its commands through {@code stateMachine}.
    *
    * @param failureHandler called if the cluster has other values than {@code configuredSettings}
    */
   public CoordinatorService(
-      Catalog catalog,
+      CatalogStateMachine stateMachine,
       ReplicatedLog log,
       SettingsOverrides configuredSettings,
       AlgorithmRegistry algorithms,
       RpcClient<Message> workerClient,
       Consumer<Throwable> failureHandler) {
-    this.catalog = catalog;
+    catalog = stateMachine.getCatalog();
     this.log = log;
     this.configuredSettings = configuredSettings;
     this.failureHandler = failureHandler;
@@ -111,7 +112,8 @@ public final class CoordinatorService implements AutoCloseable {
             ProcessInfo.getVersion(),
             configuredSettings.applyTo(ReplicatedSettings.DEFAULT),
             LeaderSettings.getMaxCatalogBytes(Runtime.getRuntime().maxMemory()));
-    continuity = new ContinuityGuard(catalog, log);
+    registrationQuorum = stateMachine.getRegistrationQuorum();
+    continuity = new ContinuityGuard(catalog, log, registrationQuorum);
     this.algorithms = algorithms;
     this.workerClient = workerClient;
     var _ =
@@ -245,7 +247,7 @@ public final class CoordinatorService implements AutoCloseable {
         : reply;
   }
 
-  /** Returns whether {@link #requireNoLoss} throws. */
+  /** Returns whether a worker shows that the catalog has lost data. */
   public boolean isLossDetected() {
     synchronized (catalog) {
       return continuity.isLossDetected();
@@ -262,14 +264,31 @@ public final class CoordinatorService implements AutoCloseable {
     continuity.recordPeerRejection(worker);
   }
 
-  /** Throws while workers show that the catalog has lost jobs. After a restart it awaits them. */
+  /** Returns the latest generation of the catalog with which most workers have registered. */
+  public long getConfirmedGenerationId() {
+    return registrationQuorum.getReachedGenerationId();
+  }
+
+  /**
+   * Keeps the {@link #getConfirmedGenerationId} of a peer, in case this coordinator succeeds it.
+   */
+  public void recordPeerGeneration(long generationId) {
+    if (generationId != getConfirmedGenerationId()) {
+      eventThread.execute(
+          () -> runEvent(() -> registrationQuorum.recordPeerGeneration(generationId)));
+    }
+  }
+
+  /** Throws while workers show that the catalog has lost jobs, or most have yet to register. */
   public void requireNoLoss() {
     waitUntil(
         _ -> !continuity.isAwaitingWorkers(System.currentTimeMillis()),
-        ContinuityGuard.REGISTRATION_TIMEOUT);
+        ContinuityGuard.GRACE_PERIOD);
     synchronized (catalog) {
       // The first request of a term can precede the event thread's check of the evidence.
-      var _ = updateLeader();
+      if (updateLeader() == null) {
+        throw new WinnowException(NOT_LEADING);
+      }
       continuity.requireNoLoss();
     }
   }

@@ -121,7 +121,7 @@ public final class PeerDirectory implements AutoCloseable {
         descriptions.getOrDefault(
             index,
             new PeerMessage.NodeDescription(
-                "", "", "", "", 0, "", 0, 0, 0, 0, false, null, "", null));
+                "", "", "", "", 0, "", 0, 0, 0, 0, false, null, "", null, 0));
     // A leader with a stalled disk refuses probes, but still describes itself.
     String problem = answering ? node.diskProblem() : null;
     boolean reachable = answering && (state != MemberState.UNREACHABLE || problem != null);

@@ -19,6 +19,7 @@ public sealed interface PeerMessage {
    * @param admitted see {@link CoordinatorService#isAdmitted}
    * @param diskProblem set if its disk hangs or fails
    * @param rejection see {@link CoordinatorService#findRejection}
+   * @param confirmedGenerationId see {@link CoordinatorService#getConfirmedGenerationId}
    */
   record NodeDescription(
       String nodeAddress,
@@ -34,7 +35,8 @@ public sealed interface PeerMessage {
       boolean admitted,
       @Nullable String diskProblem,
       String credentialsId,
-      @Nullable RejectedWorker rejection)
+      @Nullable RejectedWorker rejection,
+      long confirmedGenerationId)
       implements PeerMessage {}
 
   /** A registration that showed a loss {@code ageNanos} ago. */

@@ -11,13 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members lose or damage their disks. A leader is elected exactly if that is safe. */
 class DiskLossTest {
@@ -95,68 +90,7 @@ class DiskLossTest {
     }
   }
 
-  /** How a member that the others omitted meets them again. */
-  enum Reunion {
-    AFTER_ITS_RESTART,
-    AFTER_A_PARTITION,
-    AFTER_A_RESTART_OF_ALL
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void preservesTheLogOfALateMemberWithTheOnlyCopyOfCommittedEntries(Reunion reunion)
-      throws Exception {
-    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
-      cluster.commitValues(0, 20);
-      cluster.waitForValueCount(20);
-      cluster.backUpDisk(0);
-      cluster.backUpDisk(1);
-      cluster.stopMembers(3, 4);
-      cluster.commitValues(20, 25);
-      cluster.waitForValueCount(25);
-      cluster.stopMembers(0, 1);
-      if (reunion == Reunion.AFTER_A_PARTITION) {
-        cluster.isolateMember(2);
-      } else {
-        cluster.stopMembers(2);
-      }
-      cluster.replaceDisk(0);
-      cluster.replaceDisk(1);
-      cluster.startMembers(0, 1, 3, 4);
-      cluster.waitForLeader();
-
-      if (reunion == Reunion.AFTER_A_RESTART_OF_ALL) {
-        cluster.stopMembers(0, 1, 3, 4);
-        cluster.startMembers(2, 0, 1, 3, 4);
-      }
-      if (reunion != Reunion.AFTER_ITS_RESTART) {
-        cluster.healNetwork();
-        assertThat(cluster.takeFailure()).hasMessageContaining("restarted without the entries");
-        cluster.stopMembers(2);
-      }
-      cluster.startMembers(2);
-
-      RaftCluster.waitUntil(
-          "the late member has caught up", () -> cluster.getReport(2).gate().caughtUp());
-      cluster.stopMembers(0, 1, 2, 3, 4);
-      Path lateDirectory = cluster.getDirectory(2);
-      try (Stream<Path> paths = Files.list(lateDirectory.getParent())) {
-        List<Path> archives =
-            paths.filter(path -> path.toString().contains(".superseded-")).toList();
-        assertThat(archives).hasSize(1);
-        for (int index = 0; index < 5; index++) {
-          FileUtils.deleteFully(cluster.getDirectory(index));
-        }
-        Files.move(archives.getFirst(), lateDirectory);
-      }
-      cluster.startMembers(0, 1, 2, 3, 4);
-      RaftCluster.waitUntil("the loss is accepted", () -> cluster.getLog(0).acceptLoss());
-      cluster.waitForValueCount(25);
-    }
-  }
-
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void fourOfFiveMembersKeepACommitThatOnlyTheFifthStillHas() throws Exception {
     try (var cluster = new RaftCluster(directory, 5, 1_000)) {
       cluster.commitValues(0, 20);
@@ -172,91 +106,12 @@ class DiskLossTest {
 
       cluster.startMembers(0, 1, 3, 4);
       // The four need not elect a leader: only the fifth can supply the missing values.
-      RaftCluster.pollCondition(
-          () -> cluster.findLeader().isPresent(), VoteGate.MISSING_PEER_TIMEOUT.multipliedBy(6));
+      RaftCluster.pollCondition(() -> cluster.findLeader().isPresent(), Duration.ofSeconds(12));
       cluster.startMembers(2);
 
       cluster.commitValues(25, 26);
 
       assertThat(cluster.getValueCount(cluster.waitForLeader())).isEqualTo(26);
-    }
-  }
-
-  @ParameterizedTest(name = "commitStored={0}")
-  @ValueSource(booleans = {false, true})
-  void reportsTheLostCommitsOfTheFifthMemberUntilItsArchiveIsDeleted(boolean commitStored)
-      throws Exception {
-    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
-      restartWithoutCommitsOfMember2(cluster, commitStored);
-
-      cluster.startMembers(2);
-      cluster.waitForValueCount(20);
-      cluster.stopMembers(2);
-      cluster.startMembers(2);
-
-      assertThat(cluster.getLog(2).findDiskProblem().orElse(""))
-          .contains("has changes that they lack");
-      assertThat(cluster.getLog(2).findLostCommits().isPresent()).isEqualTo(commitStored);
-      RaftCluster.waitUntil(
-          "member 0 agrees", () -> cluster.getLog(0).findLostCommits().isPresent() == commitStored);
-      try (var archives = Files.newDirectoryStream(directory, "*.superseded-*")) {
-        for (Path archive : archives) {
-          FileUtils.deleteFully(archive);
-        }
-      }
-      RaftCluster.waitUntil(
-          "the loss is accepted",
-          () ->
-              cluster.getLog(2).findDiskProblem().isEmpty()
-                  && cluster.getLog(0).findLostCommits().isEmpty());
-    }
-  }
-
-  @Test
-  void reportsNoLossForALateMemberWhoseEntriesTheOthersHave() throws Exception {
-    try (var cluster = new RaftCluster(directory, 5, 16)) {
-      cluster.commitValues(0, 20);
-      cluster.waitForValueCount(20);
-      cluster.stopMembers(4);
-      cluster.commitValues(20, 21);
-      cluster.stopMembers(0, 1, 2, 3);
-      cluster.startMembers(0, 1, 2, 3);
-      cluster.commitValues(21, 22);
-
-      cluster.startMembers(4);
-
-      assertThat(directory).isDirectoryNotContaining("glob:**.superseded-*");
-      assertThat(cluster.getReport(4).loss()).isEqualTo(SupersededLog.Loss.NONE);
-      cluster.waitForValueCount(22);
-      assertThat(cluster.getReport(4).gate().omissions().acknowledgedIds()).isNotEmpty();
-    }
-  }
-
-  @Test
-  void readmitsARunningMemberWithoutOmittedEntriesAndKeepsItsLogAfterwards() throws Exception {
-    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
-      cluster.commitValues(0, 20);
-      cluster.waitForValueCount(20);
-      cluster.isolateMember(4);
-      cluster.commitValues(20, 21);
-      cluster.stopMembers(0, 1, 2, 3);
-      cluster.startMembers(0, 1, 2, 3);
-      RaftCluster.waitUntil(
-          "member 0 has omitted member 4",
-          () -> cluster.getReport(0).gate().omissions().pending() != null);
-      cluster.commitValues(21, 22);
-      // Member 0 misses the acknowledgement, so it returns with the omission still pending.
-      cluster.stopMembers(0);
-
-      cluster.healNetwork();
-      cluster.waitForValueCount(22);
-      cluster.startMembers(0);
-      cluster.stopMembers(4);
-      cluster.startMembers(4);
-
-      cluster.commitValues(22, 23);
-      cluster.waitForValueCount(23);
-      assertThat(directory).isDirectoryNotContaining("glob:**.superseded-*");
     }
   }
 
@@ -403,101 +258,6 @@ class DiskLossTest {
     cluster.commitValues(0, 20);
     cluster.waitForValueCount(20);
     return cluster;
-  }
-
-  @Test
-  void provesALossOnceTheLastPeerAnswers() throws Exception {
-    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
-      restartWithoutCommitsOfMember2(cluster, true);
-      cluster.stopMembers(4);
-
-      cluster.startMembers(2);
-      assertThat(cluster.getReport(2).loss()).isEqualTo(SupersededLog.Loss.POSSIBLE);
-      cluster.startMembers(4);
-      cluster.commitValues(20, 21);
-      cluster.waitForValueCount(21);
-
-      RaftCluster.waitUntil(
-          "the loss is proven", () -> cluster.getLog(2).findLostCommits().isPresent());
-    }
-  }
-
-  @Test
-  void keepsTheStoredAppliedEntryWhileARestartedMemberHasAppliedNothing() throws Exception {
-    try (var cluster = startCluster(1_000)) {
-      var logDirectory =
-          new LogDirectory(new RaftConfiguration(0, 3, cluster.getDirectory(0), 1_000));
-      RaftCluster.waitUntil(
-          "member 0 has stored its applied entry",
-          () -> logDirectory.readAppliedEntry().index() >= 20);
-      cluster.stopMembers(0, 1, 2);
-      LogPosition appliedEntry = logDirectory.readAppliedEntry();
-      cluster.startMembers(0);
-      var probeFile =
-          cluster.getDirectory(0).resolve(RatisLog.GROUP_ID.getUuid() + "/probe").toFile();
-      assertThat(probeFile.setLastModified(0)).isTrue();
-
-      RaftCluster.waitUntil("the probe file is rewritten", () -> probeFile.lastModified() > 0);
-
-      assertThat(logDirectory.readAppliedEntry()).isGreaterThanOrEqualTo(appliedEntry);
-    }
-  }
-
-  @Test
-  void provesALossAfterAStartOnAnEmptyDirectory() throws Exception {
-    assertThat(assessLossAfterLateMount(true)).isEqualTo(SupersededLog.Loss.PROVEN);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The empty directory has acknowledged the omission",
-      withExceptions = AssertionError.class)
-  void reportsAPossibleLossAfterAStartOnAnEmptyDirectory() throws Exception {
-    assertThat(assessLossAfterLateMount(false)).isEqualTo(SupersededLog.Loss.POSSIBLE);
-  }
-
-  private SupersededLog.Loss assessLossAfterLateMount(boolean commitStored) throws Exception {
-    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
-      restartWithoutCommitsOfMember2(cluster, commitStored);
-      cluster.backUpDisk(2);
-      FileUtils.deleteFully(cluster.getDirectory(2));
-      cluster.startMembers(2);
-      RaftCluster.waitUntil(
-          "no omission is pending",
-          () ->
-              Stream.of(0, 1, 3, 4)
-                  .allMatch(
-                      index -> cluster.getReport(index).gate().omissions().pending() == null));
-      cluster.stopMembers(2);
-      cluster.replaceDisk(2);
-      cluster.startMembers(2);
-      return cluster.getReport(2).loss();
-    }
-  }
-
-  private static void restartWithoutCommitsOfMember2(RaftCluster cluster, boolean commitStored)
-      throws Exception {
-    cluster.commitValues(0, 20);
-    cluster.waitForValueCount(20);
-    cluster.backUpDisk(0);
-    cluster.backUpDisk(1);
-    cluster.stopMembers(3, 4);
-    cluster.commitValues(20, 25);
-    cluster.waitForValueCount(25);
-    var lateDirectory =
-        new LogDirectory(new RaftConfiguration(2, 5, cluster.getDirectory(2), 1_000));
-    RaftCluster.waitUntil(
-        "member 2 has stored its applied entry",
-        () -> lateDirectory.readAppliedEntry().equals(cluster.getReport(2).lastEntry()));
-    cluster.stopMembers(0, 1, 2);
-    if (!commitStored) {
-      lateDirectory.writeProbeFile(LogPosition.EMPTY);
-    }
-    cluster.replaceDisk(0);
-    cluster.replaceDisk(1);
-    cluster.startMembers(0, 1, 3, 4);
-    assertThat(cluster.getValueCount(cluster.waitForLeader())).isEqualTo(20);
-    StaleOmissionTest.waitForOmission(cluster, 0, 1, 3, 4);
   }
 
   /** Asserts that a member gives the message, and that it neither commits nor holds elections. */

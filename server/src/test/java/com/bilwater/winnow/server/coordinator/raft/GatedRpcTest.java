@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.ConnectException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -24,7 +24,7 @@ class GatedRpcTest {
   private final RaftConfiguration configuration = new RaftConfiguration(0, 1, Path.of("unused"), 1);
   private final IncarnationTracker incarnations =
       new IncarnationTracker(1, new IncarnationTracker.Incarnation(0, 1));
-  private final VoteGate gate = new VoteGate(configuration);
+  private final VoteGate gate = new VoteGate(_ -> {});
   private final MemberLock lock = new MemberLock();
   private final RaftNetwork network =
       (_, _, _) -> {
@@ -40,19 +40,10 @@ class GatedRpcTest {
 
   @Test
   void finishesAnAppendBeforeAnyOtherRequestOrCandidacy() throws Exception {
-    var local =
-        new MemberReport(
-            0,
-            1,
-            0,
-            LogPosition.EMPTY,
-            gate.getStatus(),
-            false,
-            false,
-            false,
-            SupersededLog.Loss.NONE,
-            List.of());
-    gate.updateFloors(local, List.of(), Duration.ZERO);
+    var local = new MemberSummary(0, 1, 0, LogPosition.EMPTY, gate.getState());
+    gate.applyTransition(
+        new MemberView(1, local, List.of()),
+        view -> Optional.of(RestartProtocol.advanceState(view, LogPosition.EMPTY)));
     List<String> calls = new CopyOnWriteArrayList<>();
     var release = new CountDownLatch(1);
     var server =

@@ -1,9 +1,11 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.server.coordinator.raft.IncarnationTracker.Incarnation;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,5 +29,19 @@ class IncarnationTrackerTest {
     leader.mergeIncarnations(sender.getRecentIncarnations());
 
     assertTrue(leader.isAbandoned(7));
+  }
+
+  @Test
+  void abandonsATermThatCountedAMemberWhichThenRestarted() {
+    var tracker = new IncarnationTracker(5, new IncarnationTracker.Incarnation(0, 10));
+    tracker.mergeIncarnations(
+        List.of(
+            new IncarnationTracker.Incarnation(1, 11), new IncarnationTracker.Incarnation(2, 12)));
+    assertTrue(tracker.countReply(1, 1, 7));
+
+    tracker.mergeIncarnations(List.of(new IncarnationTracker.Incarnation(1, 21)));
+    assertFalse(tracker.countReply(2, 1, 7), "a reply in the abandoned term");
+    assertFalse(tracker.countReply(1, 1, 8), "a reply that the earlier process may have sent");
+    assertTrue(tracker.countReply(1, 2, 8));
   }
 }

@@ -57,17 +57,6 @@ class LogDirectoryTest {
   }
 
   @Test
-  void ignoresAnAppliedEntryWithAFlippedBit() throws Exception {
-    var logDirectory = new LogDirectory(new RaftConfiguration(0, 5, directory, 1));
-    logDirectory.writeProbeFile(new LogPosition(4, 11));
-    assertEquals(new LogPosition(4, 11), logDirectory.readAppliedEntry());
-    byte[] content = Files.readAllBytes(resolvePath("probe"));
-    content[0] ^= 1;
-    Files.write(resolvePath("probe"), content);
-    assertEquals(LogPosition.EMPTY, logDirectory.readAppliedEntry());
-  }
-
-  @Test
   void refusesEveryFlippedBitInTheLengthOfAnEntry() throws Exception {
     Path segment = resolvePath("current/log_inprogress_9");
     byte[] content = Arrays.copyOf(Files.readAllBytes(segment), 1 << 16);

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -273,6 +275,49 @@ final class RaftCluster implements AutoCloseable {
   Throwable takeFailure() throws InterruptedException {
     waitUntil("a member fails", () -> !failures.isEmpty());
     return failures.removeFirst();
+  }
+
+  /**
+   * Waits until a member prints the command that excludes only {@code excludedIndex}, and runs it.
+   */
+  void runPrintedResume(int index, int excludedIndex) throws InterruptedException {
+    String command = "'winnow cluster resume --without %d'".formatted(excludedIndex);
+    waitUntil(
+        "member %d prints %s".formatted(index, command),
+        () -> getLog(index).describeOutage().contains(command));
+    assertTrue(getLog(index).isWaitingForResume());
+    waitUntil("the members resume", () -> tryResume(index, excludedIndex));
+  }
+
+  /** Returns false if the command must be repeated. */
+  boolean tryResume(int index, int excludedIndex) {
+    try {
+      getLog(index).resumeWithout(Set.of(excludedIndex));
+      return true;
+    } catch (WinnowException exception) {
+      assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, exception.getCode(), exception.getMessage());
+      return false;
+    } catch (InterruptedException exception) {
+      throw new AssertionError(exception);
+    }
+  }
+
+  /** Waits until all members have one identity, one last entry, and exactly the first values. */
+  void waitForEqualStates(int valueCount) throws InterruptedException {
+    waitForValueCount(valueCount);
+    waitUntil(
+        "all logs are equal",
+        () ->
+            logs.keySet().stream()
+                    .map(this::getReport)
+                    .map(report -> List.of(report.gate().getIdentity(), report.lastEntry()))
+                    .distinct()
+                    .count()
+                == 1);
+    Set<Integer> expectedValues = Set.copyOf(IntStream.range(0, valueCount).boxed().toList());
+    for (int index = 0; index < memberCount; index++) {
+      assertEquals(expectedValues, states.get(index).values, "the values of member " + index);
+    }
   }
 
   int getValueCount(int index) {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -11,9 +12,11 @@ import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.segmented.DiskStall;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +61,9 @@ class RatisLogTest {
           RaftCluster.pollCondition(
               () -> cluster.findLeader().isPresent(), Duration.ofMillis(4_500));
       cluster.startMembers(0);
+      if (!oldDisk) {
+        cluster.runPrintedResume(0, 1);
+      }
 
       assertEquals(200, cluster.getValueCount(cluster.waitForLeader()), "acknowledged writes");
       assertFalse(elected, "members 1 and 2 elected a leader without member 0");
@@ -226,12 +232,75 @@ class RatisLogTest {
               random.nextBoolean() ? cluster.waitForLeader() : random.nextInt(memberCount),
               random.nextInt(3));
         }
+        for (int step = 0; step < Integer.getInteger("winnow.raft.faultCount", 8) / 4; step++) {
+          mountDiskLate(cluster, memberCount, random);
+          interruptResume(cluster, memberCount, random);
+        }
       } finally {
         writing.set(false);
       }
       assertTrue(acknowledgedCount.get() > 0);
-      cluster.waitForValueCount(acknowledgedCount.get());
+      cluster.waitForEqualStates(acknowledgedCount.get());
     }
+  }
+
+  /** All restart, one on an old disk. Another starts on an empty directory, and then on its own. */
+  private static void mountDiskLate(RaftCluster cluster, int memberCount, Random random)
+      throws Exception {
+    int[] members = IntStream.range(0, memberCount).toArray();
+    int unmounted = random.nextInt(memberCount);
+    int rolledBack = (unmounted + 1) % memberCount;
+    injectFault(cluster, rolledBack, 1);
+    // A minority lags, so that the latest writes depend on the other two disks.
+    IntStream.range(0, memberCount / 2)
+        .forEach(offset -> cluster.blockReplication((unmounted + 2 + offset) % memberCount));
+    Thread.sleep(100 + random.nextInt(200));
+    cluster.stopMembers(members);
+    cluster.healNetwork();
+    cluster.replaceDisk(rolledBack);
+    cluster.backUpDisk(unmounted);
+    FileUtils.deleteFully(cluster.getDirectory(unmounted));
+    cluster.startMembers(members);
+    Thread.sleep(300 + random.nextInt(500));
+    cluster.stopMembers(unmounted);
+    cluster.replaceDisk(unmounted);
+    cluster.startMembers(unmounted);
+    for (int member : members) {
+      cluster.waitUntilCaughtUp(member);
+    }
+  }
+
+  /** All but one restart. One of them restarts again during the command, which is repeated. */
+  private static void interruptResume(RaftCluster cluster, int memberCount, Random random)
+      throws Exception {
+    int excluded = random.nextInt(memberCount);
+    int[] participants = IntStream.range(0, memberCount).filter(at -> at != excluded).toArray();
+    int issuer = participants[0];
+    int restarted = participants[1 + random.nextInt(participants.length - 1)];
+    cluster.stopMembers(IntStream.range(0, memberCount).toArray());
+    cluster.startMembers(participants);
+    var command =
+        new FutureTask<>(
+            () -> {
+              cluster.runPrintedResume(issuer, excluded);
+              return true;
+            });
+    Thread.ofPlatform().daemon().start(command);
+    RaftCluster.waitUntil(
+        "the command has begun", () -> cluster.getReport(issuer).gate().command() != null);
+    Thread.sleep(random.nextInt(200));
+    cluster.stopMembers(restarted);
+    cluster.startMembers(restarted);
+    command.get();
+    for (int member : participants) {
+      RaftCluster.waitUntil(
+          "member %d has resumed".formatted(member),
+          () -> cluster.tryResume(member, excluded) && cluster.getReport(member).gate().caughtUp());
+    }
+    cluster.startMembers(excluded);
+    assertThat(cluster.takeFailure()).hasMessageContaining("is unrelated to");
+    cluster.replaceMembers(excluded);
+    cluster.waitUntilCaughtUp(excluded);
   }
 
   private static void injectFault(RaftCluster cluster, int member, int faultType) throws Exception {

@@ -61,25 +61,11 @@ final class ScriptedMember implements AutoCloseable {
         (target, message, _) -> {
           RaftEnvelope request = RecordCodec.decode(RaftEnvelope.class, message);
           var gate =
-              new MemberReport.GateStatus(
-                  true,
-                  true,
-                  LogPosition.EMPTY,
-                  List.of(),
-                  LogIdentity.LEGACY,
-                  OmissionTracker.State.EMPTY);
+              GateState.createInitial(StoredState.createComplete(LogIdentity.LEGACY))
+                  .markCaughtUp();
           var report =
               new MemberReport(
-                  target,
-                  1,
-                  0,
-                  LogPosition.EMPTY,
-                  gate,
-                  false,
-                  false,
-                  peersHaveLeader,
-                  SupersededLog.Loss.NONE,
-                  List.of());
+                  target, 1, 0, LogPosition.EMPTY, gate, false, false, peersHaveLeader, List.of());
           return encodeEnvelope(
               request.kind(),
               request.kind() == RaftEnvelope.Kind.PROBE

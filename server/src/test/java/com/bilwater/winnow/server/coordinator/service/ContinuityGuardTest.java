@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -14,27 +15,14 @@ import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ContinuityGuardTest {
   private final Catalog catalog = new Catalog();
-  private Optional<String> lostCommits = Optional.empty();
-
-  @Test
-  void stopsWhileAMemberHasCommitsThatTheLogLacks() {
-    ContinuityGuard guard = createGuard(1, 0);
-    assertThat(guard.isRolledBack()).isFalse();
-
-    lostCommits = Optional.of("remedy");
-
-    assertThat(guard.isRolledBack()).isTrue();
-    assertThatThrownBy(guard::requireNoLoss).hasMessageContaining("remedy");
-    assertThatThrownBy(guard::acceptLoss).hasMessageContaining("remedy");
-  }
 
   @Test
   void newCatalogAwaitsItsFirstWorker() {
@@ -43,8 +31,7 @@ class ContinuityGuardTest {
     long startMillis = catalog.getHistory().resumedMillis();
 
     assertThat(guard.isAwaitingWorkers(startMillis)).isTrue();
-    assertThat(
-            guard.isAwaitingWorkers(startMillis + ContinuityGuard.REGISTRATION_TIMEOUT.toMillis()))
+    assertThat(guard.isAwaitingWorkers(startMillis + ContinuityGuard.GRACE_PERIOD.toMillis()))
         .isFalse();
   }
 
@@ -123,24 +110,60 @@ class ContinuityGuardTest {
   }
 
   @Test
-  void awaitsEveryKnownWorkerAfterARestartUntilTheTimeout() {
-    resumeCatalog(1, 0);
-    ContinuityGuard firstGuard = createGuard(1, 0);
-    assertThat(firstGuard.isAwaitingWorkers(1_000)).isTrue();
-    var first = CoordinatorFixtures.createRegistration("a", 1, "a:1");
-    var second = CoordinatorFixtures.createRegistration("b", 1, "b:1");
-    catalog.applyRecord(
-        new CatalogRecord.AddWorkers(List.of(first, second)), new LogTime(1_000, 1_000));
-    assertThat(firstGuard.isAwaitingWorkers(1_000)).isFalse();
-    resumeCatalog(2, 0);
+  void awaitsMostListedWorkersWithoutATimeoutAndTheOthersBriefly() {
+    restartWithWorkers("a", "b", "c", "d");
     ContinuityGuard guard = createGuard(2, 0);
 
-    var _ = guard.checkRequest(first);
+    registerWorkers(guard, "a", "b", "unlisted");
+    assertThat(guard.isAwaitingWorkers(Long.MAX_VALUE)).isTrue();
+    assertThatThrownBy(guard::requireNoLoss).hasMessageContaining("[c, d]");
+
+    registerWorkers(guard, "c");
+    guard.requireNoLoss();
     assertThat(guard.isAwaitingWorkers(3_500)).isTrue();
     assertThat(guard.isAwaitingWorkers(4_500)).isFalse();
 
-    var _ = guard.checkRequest(second);
+    registerWorkers(guard, "d");
     assertThat(guard.isAwaitingWorkers(3_500)).isFalse();
+  }
+
+  @Test
+  void aSuccessorAsksForRegistrationsUnlessAPeerHasSeenMostWorkers() {
+    restartWithWorkers("a");
+    var quorum = new RegistrationQuorum(catalog);
+    var guard = new ContinuityGuard(catalog, createLog(2, 0), quorum);
+    var heartbeat =
+        CoordinatorFixtures.createHeartbeat(createRegistration("a").worker(), null, List.of());
+
+    quorum.recordPeerGeneration(catalog.getHistory().getGenerationId() + 1);
+    assertThat(guard.checkRequest(heartbeat)).containsInstanceOf(Message.Failure.class);
+    assertThat(guard.isLossDetected()).isFalse();
+
+    quorum.recordPeerGeneration(catalog.getHistory().getGenerationId());
+    assertThat(guard.checkRequest(heartbeat)).isEmpty();
+    guard.requireNoLoss();
+
+    resumeCatalog(3, 0);
+    assertThatThrownBy(guard::requireNoLoss).hasMessageContaining("must register");
+  }
+
+  private void restartWithWorkers(String... workerIds) {
+    resumeCatalog(1, 0);
+    catalog.applyRecord(
+        new CatalogRecord.AddWorkers(
+            Stream.of(workerIds).map(ContinuityGuardTest::createRegistration).toList()),
+        new LogTime(1_000, 1_000));
+    resumeCatalog(2, 0);
+  }
+
+  private static void registerWorkers(ContinuityGuard guard, String... workerIds) {
+    for (String workerId : workerIds) {
+      var _ = guard.checkRequest(createRegistration(workerId));
+    }
+  }
+
+  private static MembershipMessage.RegisterWorker createRegistration(String workerId) {
+    return CoordinatorFixtures.createRegistration(workerId, 1, workerId + ":1");
   }
 
   @Test
@@ -172,19 +195,21 @@ class ContinuityGuardTest {
   }
 
   private ContinuityGuard createGuard(long processId, long recoveryId) {
-    var log =
-        (ReplicatedLog)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {ReplicatedLog.class},
-                (_, method, arguments) ->
-                    switch (method.getName()) {
-                      case "findLostCommits" -> lostCommits;
-                      case "getRecoveryId" -> recoveryId;
-                      case "listProcessIds" -> List.of(processId);
-                      case "isMajorityAmong" -> ((List<?>) arguments[0]).contains(processId);
-                      default -> throw new UnsupportedOperationException(method.getName());
-                    });
-    return new ContinuityGuard(catalog, log);
+    return new ContinuityGuard(
+        catalog, createLog(processId, recoveryId), new RegistrationQuorum(catalog));
+  }
+
+  private ReplicatedLog createLog(long processId, long recoveryId) {
+    return (ReplicatedLog)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicatedLog.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "getRecoveryId" -> recoveryId;
+                  case "listProcessIds" -> List.of(processId);
+                  case "isMajorityAmong" -> ((List<?>) arguments[0]).contains(processId);
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
   }
 }

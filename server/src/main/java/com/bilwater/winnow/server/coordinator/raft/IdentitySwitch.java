@@ -1,0 +1,54 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An operator's command that some processes take their floors from each other alone, under a new
+ * identity. It spreads with the members' reports, and ends with any of those processes.
+ *
+ * @param sequence exceeds that of every command which its issuer knew
+ * @param participants in the order of their indexes
+ * @param cancelled whether the member that reports it has seen that it cannot take effect
+ */
+record IdentitySwitch(
+    int sequence, LogIdentity nextIdentity, List<Participant> participants, boolean cancelled) {
+  /** A member gives up a command only for a later one, so concurrent commands converge. */
+  static final Comparator<IdentitySwitch> ORDER =
+      Comparator.comparingInt(IdentitySwitch::sequence)
+          .thenComparingLong(command -> command.nextIdentity().id());
+
+  /** A process, and the id of its log when the command was issued. */
+  record Participant(int memberIndex, long processId, long logId) {
+    static Participant fromSummary(MemberSummary member) {
+      return new Participant(member.memberIndex(), member.processId(), member.getLogId());
+    }
+  }
+
+  List<Integer> listMemberIndexes() {
+    return participants.stream().map(Participant::memberIndex).toList();
+  }
+
+  /** Returns whether a participant has restarted, has another log, or obeys a later command. */
+  boolean isObsolete(MemberView view) {
+    for (Participant participant : participants) {
+      Optional<MemberSummary> member = view.findMember(participant.memberIndex());
+      if (member.isPresent() && !isFollowedBy(participant, member.get())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isFollowedBy(Participant participant, MemberSummary member) {
+    IdentitySwitch latest = member.gate().command();
+    return member.processId() == participant.processId()
+        && (member.getLogId() == participant.logId() || member.getLogId() == nextIdentity.id())
+        && (latest == null || ORDER.compare(latest, this) <= 0);
+  }
+
+  IdentitySwitch markCancelled() {
+    return new IdentitySwitch(sequence, nextIdentity, participants, true);
+  }
+}

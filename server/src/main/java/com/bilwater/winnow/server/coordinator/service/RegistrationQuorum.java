@@ -1,0 +1,97 @@
+package com.bilwater.winnow.server.coordinator.service;
+
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks whether most listed workers have compared their data with the catalog since the latest
+ * possible rollback. Only a worker's registration can show that most coordinators have old disks.
+ *
+ * <p>The result lasts for one {@link CatalogHistory#getGenerationId}, and the coordinators pass it
+ * to each other, so a failover does not repeat the wait. The caller holds the catalog's monitor.
+ */
+final class RegistrationQuorum {
+  private final Catalog catalog;
+  private final Set<String> listedIds = new HashSet<>();
+  private final Set<String> pendingIds = new HashSet<>();
+  private long generationId;
+  private volatile long reachedGenerationId;
+
+  RegistrationQuorum(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  void recordRegistration(String workerId) {
+    updateGeneration();
+    pendingIds.remove(workerId);
+    updateState();
+  }
+
+  /** Returns whether the worker is listed, and has not registered with this coordinator. */
+  boolean isPending(String workerId) {
+    updateGeneration();
+    return pendingIds.contains(workerId);
+  }
+
+  /** Returns whether more than half of the listed workers have registered, or none is listed. */
+  boolean isReached() {
+    updateState();
+    return reachedGenerationId == generationId;
+  }
+
+  /** Takes a new generation, registration or removal into account. */
+  void updateState() {
+    updateGeneration();
+    if (reachedGenerationId != generationId) {
+      Set<String> missingIds = getMissingIds();
+      if (missingIds.isEmpty() || 2 * missingIds.size() < listedIds.size()) {
+        reachedGenerationId = generationId;
+      }
+    }
+  }
+
+  /** Returns the listed workers that have neither registered nor been removed. */
+  Set<String> getMissingIds() {
+    updateGeneration();
+    listedIds.removeIf(id -> !isMember(catalog.getWorkers().findWorker(id)));
+    pendingIds.retainAll(listedIds);
+    return Collections.unmodifiableSet(pendingIds);
+  }
+
+  int getListedCount() {
+    return listedIds.size();
+  }
+
+  /** Returns the latest generation for which {@link #isReached} held. It needs no monitor. */
+  long getReachedGenerationId() {
+    return reachedGenerationId;
+  }
+
+  /** Records the {@link #getReachedGenerationId} of another coordinator. */
+  void recordPeerGeneration(long peerGenerationId) {
+    if (peerGenerationId == catalog.getHistory().getGenerationId()) {
+      reachedGenerationId = peerGenerationId;
+    }
+  }
+
+  private void updateGeneration() {
+    if (generationId != catalog.getHistory().getGenerationId()) {
+      generationId = catalog.getHistory().getGenerationId();
+      listedIds.clear();
+      catalog.getWorkers().getEntries().stream()
+          .filter(RegistrationQuorum::isMember)
+          .forEach(worker -> listedIds.add(worker.getId()));
+      pendingIds.clear();
+      pendingIds.addAll(listedIds);
+    }
+  }
+
+  private static boolean isMember(@Nullable WorkerEntry worker) {
+    return worker != null && worker.mode() != WorkerEntry.Mode.REMOVED;
+  }
+}
