@@ -130,7 +130,8 @@ class ResumeIT {
     assertThat(excluded.getLogFile()).content().contains("'cluster resume' excluded one of them");
     Files.move(excluded.getDataDirectory(), directory.resolve("excluded"));
     startNode(cluster, excluded);
-    cluster.awaitReadiness();
+    WinnowClient client = cluster.createClient(null);
+    CommandRunner.waitUntil(() -> client.getClusterStatus().nodes().get(4).state().equals("UP"));
     for (Process coordinator : processes) {
       coordinator.destroy();
       coordinator.waitFor();
