@@ -147,6 +147,9 @@ public abstract class NodeRuntime {
   /** Resolves {@code address} and returns a socket that {@link StreamSocket#connect} connects. */
   public abstract StreamSocket openSocket(InetSocketAddress address) throws IOException;
 
+  /** Returns a selector for the sockets and listeners of this runtime. */
+  public abstract StreamSelector openSelector() throws IOException;
+
   final Map<NodeLocal<?>, Object> getLocalValues() {
     return localValues;
   }

@@ -6,14 +6,18 @@ import java.nio.channels.ByteChannel;
 import java.nio.channels.FileChannel;
 
 /**
- * A blocking TCP connection without Nagle's algorithm. One thread may read while another writes. As
- * with a {@code SocketChannel}, an interrupt during an operation closes it.
+ * A TCP connection without Nagle's algorithm, which blocks unless a {@link StreamSelector} has it.
+ * One thread may read while another writes. As with a {@code SocketChannel}, an interrupt during an
+ * operation closes it.
  */
 public interface StreamSocket extends ByteChannel {
   long NO_DEADLINE = Long.MAX_VALUE;
 
   /** Connects a socket that {@link NodeRuntime#openSocket} has returned. */
   void connect() throws IOException;
+
+  /** Returns whether the connection has been established, even if it has ended since. */
+  boolean isConnected();
 
   /**
    * Reads into a heap buffer that has space.

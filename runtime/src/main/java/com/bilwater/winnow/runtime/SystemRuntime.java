@@ -180,6 +180,11 @@ final class SystemRuntime extends NodeRuntime {
     return TcpSocket.wrapChannel(SocketChannel.open(), peerAddress);
   }
 
+  @Override
+  public StreamSelector openSelector() throws IOException {
+    return new TcpSelector();
+  }
+
   private static InetSocketAddress resolveAddress(InetSocketAddress address) {
     return address.isUnresolved()
         ? new InetSocketAddress(address.getHostString(), address.getPort())

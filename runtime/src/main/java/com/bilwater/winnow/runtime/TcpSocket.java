@@ -8,6 +8,7 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
+import org.jspecify.annotations.Nullable;
 
 /** A socket of the operating system. */
 final class TcpSocket implements StreamSocket {
@@ -15,10 +16,13 @@ final class TcpSocket implements StreamSocket {
   private final InetSocketAddress peerAddress;
   private volatile long deadlineNanos = NO_DEADLINE;
   private volatile boolean timedOut;
+  private volatile boolean connected;
+  private @Nullable IOException connectFailure;
 
   private TcpSocket(SocketChannel channel, InetSocketAddress peerAddress) {
     this.channel = channel;
     this.peerAddress = peerAddress;
+    connected = channel.isConnected();
   }
 
   /** Takes ownership of {@code channel}, also if it fails. */
@@ -37,12 +41,45 @@ final class TcpSocket implements StreamSocket {
     if (peerAddress.isUnresolved()) {
       throw new UnknownHostException("Unknown host " + peerAddress.getHostString());
     }
-    channel.connect(peerAddress);
+    connected = channel.connect(peerAddress);
+  }
+
+  @Override
+  public boolean isConnected() {
+    return connected;
+  }
+
+  SocketChannel startNonBlockingMode() throws IOException {
+    channel.configureBlocking(false);
+    if (!connected) {
+      connect();
+    }
+    return channel;
+  }
+
+  /** Returns false if connecting has failed, which the next read or write then reports. */
+  boolean finishConnecting() {
+    try {
+      connected = channel.finishConnect();
+      return true;
+    } catch (IOException e) {
+      connectFailure = e;
+      return false;
+    }
+  }
+
+  private boolean isConnecting() throws IOException {
+    if (connected) {
+      return false;
+    } else if (connectFailure != null) {
+      throw connectFailure;
+    }
+    return channel.isOpen();
   }
 
   @Override
   public int read(ByteBuffer destination) throws IOException {
-    return channel.read(destination);
+    return isConnecting() ? 0 : channel.read(destination);
   }
 
   @Override
@@ -65,14 +102,14 @@ final class TcpSocket implements StreamSocket {
 
   @Override
   public int write(ByteBuffer source) throws IOException {
-    return channel.write(source);
+    return isConnecting() ? 0 : channel.write(source);
   }
 
   @Override
   public long transferFrom(FileChannel file, long position, long byteCount) throws IOException {
     // The JDK makes the descriptor non-blocking for virtual threads and timed reads, and
     // transferTo does not wait for buffer space.
-    return file.transferTo(position, byteCount, channel);
+    return isConnecting() ? 0 : file.transferTo(position, byteCount, channel);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.runtime.StreamListener;
+import com.bilwater.winnow.runtime.StreamSelector;
 import com.bilwater.winnow.runtime.StreamSocket;
 import com.bilwater.winnow.simulation.scheduler.ProcessState;
 import com.bilwater.winnow.simulation.scheduler.Scheduler;
@@ -262,6 +263,11 @@ public final class SimulatedProcess extends NodeRuntime {
   @Override
   public StreamSocket openSocket(InetSocketAddress address) {
     return machine.getHost().openSocket(state, address);
+  }
+
+  @Override
+  public StreamSelector openSelector() {
+    return machine.getHost().openSelector(state);
   }
 
   private Thread createThread(String name, boolean platformThread, Runnable action) {

@@ -39,29 +39,9 @@ class RuntimeContractTest {
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(20);
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(2);
 
-  @FunctionalInterface
-  interface Check {
-    void checkRuntime(NodeRuntime runtime) throws Exception;
-  }
-
-  enum Implementation {
-    PRODUCTION,
-    SIMULATED;
-
-    void runCheck(Check check) throws Exception {
-      if (this == PRODUCTION) {
-        check.checkRuntime(NodeRuntime.getCurrent());
-        return;
-      }
-      for (long seed = 0; seed < 20; seed++) {
-        Simulation.runSeed(seed, _ -> check.checkRuntime(NodeRuntime.getCurrent()));
-      }
-    }
-  }
-
   @ParameterizedTest
   @EnumSource
-  void timedWaitsExpireWithoutAnInterrupt(Implementation implementation) throws Exception {
+  void timedWaitsExpireWithoutAnInterrupt(RuntimeImplementation implementation) throws Exception {
     implementation.runCheck(
         runtime -> {
           long startNanos = runtime.getTimeNanos();
@@ -86,7 +66,7 @@ class RuntimeContractTest {
 
   @ParameterizedTest
   @EnumSource
-  void timedWaitsEndWithTheirEvent(Implementation implementation) throws Exception {
+  void timedWaitsEndWithTheirEvent(RuntimeImplementation implementation) throws Exception {
     implementation.runCheck(
         runtime -> {
           Semaphore semaphore = new Semaphore(0);
@@ -113,7 +93,7 @@ class RuntimeContractTest {
 
   @ParameterizedTest
   @EnumSource
-  void interruptIsNotTakenForATimeout(Implementation implementation) throws Exception {
+  void interruptIsNotTakenForATimeout(RuntimeImplementation implementation) throws Exception {
     implementation.runCheck(
         runtime -> {
           FutureTask<Boolean> wait =
@@ -130,7 +110,8 @@ class RuntimeContractTest {
 
   @ParameterizedTest
   @EnumSource
-  void eventLoopRunsTasksInOrderUntilItsShutdown(Implementation implementation) throws Exception {
+  void eventLoopRunsTasksInOrderUntilItsShutdown(RuntimeImplementation implementation)
+      throws Exception {
     implementation.runCheck(
         runtime -> {
           ScheduledExecutorService eventLoop = runtime.startEventLoop("loop");
@@ -155,7 +136,7 @@ class RuntimeContractTest {
 
   @ParameterizedTest
   @EnumSource
-  void idlePoolThreadsEnd(Implementation implementation) throws Exception {
+  void idlePoolThreadsEnd(RuntimeImplementation implementation) throws Exception {
     implementation.runCheck(
         runtime -> {
           var factory = runtime.createThreadFactory("pool-");
@@ -174,8 +155,8 @@ class RuntimeContractTest {
 
   @ParameterizedTest
   @EnumSource
-  void socketCarriesAFileAndThenItsEnd(Implementation implementation, @TempDir Path directory)
-      throws Exception {
+  void socketCarriesAFileAndThenItsEnd(
+      RuntimeImplementation implementation, @TempDir Path directory) throws Exception {
     byte[] content = new byte[1 << 20];
     new SplittableRandom(1).nextBytes(content);
     implementation.runCheck(
@@ -199,7 +180,8 @@ class RuntimeContractTest {
 
   @ParameterizedTest
   @EnumSource
-  void readTimeoutKeepsASocketAndADeadlineClosesIt(Implementation implementation) throws Exception {
+  void readTimeoutKeepsASocketAndADeadlineClosesIt(RuntimeImplementation implementation)
+      throws Exception {
     implementation.runCheck(
         runtime -> {
           try (Sockets sockets = Sockets.connectPair(runtime)) {
@@ -222,7 +204,7 @@ class RuntimeContractTest {
 
   @ParameterizedTest
   @EnumSource
-  void interruptClosesASocket(Implementation implementation) throws Exception {
+  void interruptClosesASocket(RuntimeImplementation implementation) throws Exception {
     implementation.runCheck(
         runtime -> {
           try (Sockets sockets = Sockets.connectPair(runtime)) {
@@ -238,7 +220,7 @@ class RuntimeContractTest {
 
   @ParameterizedTest
   @EnumSource
-  void portHasOneListener(Implementation implementation) throws Exception {
+  void portHasOneListener(RuntimeImplementation implementation) throws Exception {
     implementation.runCheck(
         runtime -> {
           try (StreamListener listener = runtime.openListener(createLoopbackAddress(0))) {

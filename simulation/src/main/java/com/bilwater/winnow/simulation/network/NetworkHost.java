@@ -1,6 +1,7 @@
 package com.bilwater.winnow.simulation.network;
 
 import com.bilwater.winnow.runtime.StreamListener;
+import com.bilwater.winnow.runtime.StreamSelector;
 import com.bilwater.winnow.runtime.StreamSocket;
 import com.bilwater.winnow.simulation.scheduler.ProcessState;
 import java.net.BindException;
@@ -80,6 +81,10 @@ public final class NetworkHost {
 
   public StreamSocket openSocket(ProcessState owner, InetSocketAddress address) {
     return createSocket(owner, address);
+  }
+
+  public StreamSelector openSelector(ProcessState owner) {
+    return new SimulatedSelector(network.getScheduler(), owner);
   }
 
   /** Closes the listeners and sockets of a process that has ended. */

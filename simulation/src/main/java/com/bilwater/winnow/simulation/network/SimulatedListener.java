@@ -17,6 +17,7 @@ final class SimulatedListener implements StreamListener {
   private final int port;
   private final Queue<SimulatedSocket> backlog = new ArrayDeque<>();
   private final WaitQueue acceptors = new WaitQueue();
+  private Runnable changeListener = () -> {};
   private boolean open = true;
 
   SimulatedListener(NetworkHost host, ProcessState owner, int port) {
@@ -43,7 +44,7 @@ final class SimulatedListener implements StreamListener {
     } else if (!open) {
       throw new ClosedChannelException();
     }
-    return backlog.remove();
+    return takeSocket();
   }
 
   @Override
@@ -59,8 +60,21 @@ final class SimulatedListener implements StreamListener {
     return owner;
   }
 
+  void setChangeListener(Runnable changeListener) {
+    this.changeListener = changeListener;
+  }
+
+  boolean hasBacklog() {
+    return !backlog.isEmpty();
+  }
+
+  SimulatedSocket takeSocket() {
+    return backlog.remove();
+  }
+
   void addSocket(SimulatedSocket socket) {
     backlog.add(socket);
+    changeListener.run();
     acceptors.signalThreads();
   }
 }

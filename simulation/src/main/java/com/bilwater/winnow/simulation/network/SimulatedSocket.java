@@ -40,12 +40,16 @@ final class SimulatedSocket implements StreamSocket {
   private @Nullable SegmentQueue output;
   private @Nullable SimulatedSocket peer;
   private @Nullable Event deadline;
+
+  /** Set in non-blocking mode. */
+  private @Nullable Runnable changeListener;
+
   private @Nullable String errorMessage;
   private boolean connected;
   private boolean inputEnded;
   private boolean closed;
   private boolean timedOut;
-  private int windowBytes = WINDOW_BYTES;
+  private int windowBytes;
 
   /** Read here, and not yet added to the peer's window. */
   private int consumedBytes;
@@ -69,9 +73,14 @@ final class SimulatedSocket implements StreamSocket {
   }
 
   @Override
+  public boolean isConnected() {
+    return connected;
+  }
+
+  @Override
   public int read(ByteBuffer destination) throws IOException {
     awaitState(this::isReadable);
-    return takeInput(destination);
+    return isReadable() ? takeInput(destination) : 0;
   }
 
   @Override
@@ -151,7 +160,7 @@ final class SimulatedSocket implements StreamSocket {
     }
     closed = true;
     setDeadline(NO_DEADLINE);
-    waitingThreads.signalThreads();
+    signalChange();
     SimulatedSocket target = peer;
     if (target == null || errorMessage != null) {
       discardState();
@@ -171,6 +180,21 @@ final class SimulatedSocket implements StreamSocket {
 
   ProcessState getOwner() {
     return owner;
+  }
+
+  void startNonBlockingMode(Runnable changeListener) throws IOException {
+    this.changeListener = changeListener;
+    if (!connected) {
+      connect();
+    }
+  }
+
+  boolean isReadReady() {
+    return !closed && (errorMessage != null || isReadable());
+  }
+
+  boolean isWriteReady() {
+    return !closed && (errorMessage != null || windowBytes > 0);
   }
 
   /** Closes the socket without telling the peer, and drops what is still in transit. */
@@ -208,15 +232,20 @@ final class SimulatedSocket implements StreamSocket {
             listener.getOwner(), InetSocketAddress.createUnresolved(host.getName(), 0));
     peer = accepted;
     accepted.peer = this;
-    accepted.connected = true;
+    accepted.markConnected();
     accepted.openOutput(host).sendSegment(0, this::receiveAcceptance);
     listener.addSocket(accepted);
   }
 
   private void receiveAcceptance() {
     if (admitSegment()) {
-      connected = true;
+      markConnected();
     }
+  }
+
+  private void markConnected() {
+    connected = true;
+    windowBytes = WINDOW_BYTES;
   }
 
   private void receiveBytes(byte[] bytes) {
@@ -227,12 +256,12 @@ final class SimulatedSocket implements StreamSocket {
 
   private void receiveWindowUpdate(int byteCount) {
     windowBytes += byteCount;
-    waitingThreads.signalThreads();
+    signalChange();
   }
 
   private void receiveEnd() {
     inputEnded = true;
-    waitingThreads.signalThreads();
+    signalChange();
   }
 
   private void receiveReset() {
@@ -245,7 +274,7 @@ final class SimulatedSocket implements StreamSocket {
       requireNonNull(output).sendSegment(0, requireNonNull(peer)::receiveReset);
       return false;
     }
-    waitingThreads.signalThreads();
+    signalChange();
     return true;
   }
 
@@ -258,7 +287,14 @@ final class SimulatedSocket implements StreamSocket {
     if (closed) {
       host.removeSocket(this);
     }
+    signalChange();
+  }
+
+  private void signalChange() {
     waitingThreads.signalThreads();
+    if (changeListener != null) {
+      changeListener.run();
+    }
   }
 
   private boolean isReadable() {
@@ -266,8 +302,9 @@ final class SimulatedSocket implements StreamSocket {
   }
 
   private void awaitState(BooleanSupplier condition) throws IOException {
-    if (!waitingThreads.waitUntil(
-        () -> closed || errorMessage != null || condition.getAsBoolean())) {
+    if (changeListener == null
+        && !waitingThreads.waitUntil(
+            () -> closed || errorMessage != null || condition.getAsBoolean())) {
       close();
       throw new ClosedByInterruptException();
     } else if (closed) {
