@@ -60,6 +60,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | [s3-input](s3-input.md) | S3 and Parquet input under faults |
 | [worker-parts](worker-parts.md) | Comparing copies of `worker://` parts, and when to skip a silent worker |
 | [listing-failover](listing-failover.md) | Listing worker parts again after a driver failover |
+| [changed-disks](changed-disks.md) | Worker parts that an empty disk or a missing mount has lost |
 | [input-reload](input-reload.md) | Loading an accepted block again from its source |
 | [input-paths](input-paths.md) | The time of each input format, of uploads and of both clients |
 
@@ -127,6 +128,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | [loading](loading.md) | Deferring the copies of a large input until cores are idle |
 | [page-cache](page-cache.md) | The kernel's page cache cost during loading |
 | [storage-round-trips](storage-round-trips.md) | Round trips under a small input fraction |
+| [stopped-worker-cap](stopped-worker-cap.md) | The input-fraction cap of a machine with a stopped worker |
 | [full-disks](full-disks.md) | Finishing accepted jobs on nearly full disks |
 
 ## Results

@@ -1,0 +1,42 @@
+# The cap beside a stopped worker
+
+## Problem
+
+The files of a stopped worker count against its machine's cap, and cannot be deleted. If the machine has other workers, release 3.0.0 used it anyway: after 30 s if the record
+count was logged, 3 s later if it was unknown, and without the logged count after 15 s at the cap. Repairs assumed after a timeout that a silent worker held only the result.
+[An earlier attempt](bug-197-planned-driver-change-cap.md) without those timeouts failed 11 of 192 simulated jobs, because plans had no reserve.
+
+A new scenario, `SHARED_MACHINES`, runs a job with a result as large as its input at its smallest fraction, on 8 to 16 machines of two workers. One worker stops until the job has ended,
+and in half of the seeds the driver stops too. With the timeouts, 175 of 500 seeds exceed the cap.
+
+## Design
+
+- An unknown count fills its machine, for drivers, exports and repairs, until the worker is listed or removed. A logged count is charged at once, and for as long.
+- Stored and buffered records are separate facts. An unlisted worker may be paused with the attempts of an earlier driver, so its machine gets tasks only once that worker is down and refuses a connection.
+  Without this exception, a part that only that machine has could not be loaded.
+- Uploaded chunks have an unknown count until the input is loaded. So no count is logged for a worker with chunks before then.
+- If any machine has several workers, plans omit one machine. From 32 machines on they already did. An accepted job that is planned again may use the reserve.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Plan with `machineCount - 1` | That changes the shares of tasks and blocks, and so can add rounds. The reserve only lowers the total capacity, whose refusal is `INPUT_FRACTION_EXCEEDED` |
+| Check the reserve after planning | The planners choose the cheapest plan that fits, so a job would be refused although a plan with less storage exists |
+| Delete the logged counts too | One stopped worker and a lost driver host would then fill two machines |
+| A second replica above the cap | The cap is a promise, and the result is intact on the other holder |
+
+## Results
+
+| Scenario | Seeds | Failed |
+|---|---|---|
+| `SHARED_MACHINES`; every job succeeds | 2,000 | 0 |
+| Mixed, now with outages of up to 70 s on shared machines too | 6,000 | 0 |
+| Full disks; degraded workers; wide clusters | 1,500; 1,000; 100 | 0 |
+
+The job of the earlier tests, 300,000 records on 8 machines, needs fraction 0.871 instead of at most 0.77. It is refused below that, with this value as the remedy.
+
+**Wrong guess.** I expected that job to stall when a worker and the driver's host stop together, because two machines are then full. It succeeds; presumably because those machines
+still hold their share of the input. With a stopped worker on four more machines, it waits until they return or are removed.
+
+**Cost.** Such a job fails after `--wait-timeout`, where it formerly exceeded the cap. A result gets no new replica on a machine with a worker that stopped after the job's end.
