@@ -43,6 +43,11 @@ public record InputLayout(
         .toList();
   }
 
+  /** Returns whether only {@code --header} or a heuristic shows that the first row is a header. */
+  public boolean isHeaderOptional() {
+    return text != null && !getFormat().hasCountLines();
+  }
+
   public InputFormat getFormat() {
     return text == null ? InputFormat.PARQUET : text.dialect().format();
   }

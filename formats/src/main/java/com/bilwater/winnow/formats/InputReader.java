@@ -90,13 +90,22 @@ public final class InputReader {
    */
   public InputReader withRequiredTerminators() {
     return new InputReader(
-        opener, taskMemory, new TextChecks(true, textChecks.isResult()), skipConsumer);
+        opener, taskMemory, new TextChecks(true, textChecks.isResult(), () -> {}), skipConsumer);
+  }
+
+  /** Returns a reader that runs {@code listener} if it reads a last line without a terminator. */
+  public InputReader withUnterminatedLineListener(Runnable listener) {
+    return new InputReader(
+        opener, taskMemory, new TextChecks(false, textChecks.isResult(), listener), skipConsumer);
   }
 
   /** Returns a reader for results, which have one header and whose ids may be any bytes. */
   public InputReader withResultChecks() {
     return new InputReader(
-        opener, taskMemory, new TextChecks(textChecks.requiresTerminators(), true), skipConsumer);
+        opener,
+        taskMemory,
+        new TextChecks(textChecks.requiresTerminators(), true, () -> {}),
+        skipConsumer);
   }
 
   /**

@@ -8,11 +8,16 @@ import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ExportLister;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.MarkerRequirement;
 import com.bilwater.winnow.core.job.OmittedRows;
+import com.bilwater.winnow.core.job.StrictInput;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.formats.BatchRows;
 import com.bilwater.winnow.formats.InputLayout;
@@ -82,9 +87,12 @@ public final class InspectCommand implements Callable<Integer> {
     InputStore store = InputStores.createUnrestricted(System.getenv());
     InputReader reader =
         new InputReader(store).withSkipConsumer(rows -> omittedRows = omittedRows.addCounts(rows));
-    List<InputFile> files = store.listFiles(spec.input());
+    List<InputFile> files = listFiles(store, spec);
     Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(spec.type());
     InputLayout layout = reader.inspectInput(files, algorithm.getInputShape(), spec.inputOptions());
+    if (spec.strictInput()) {
+      StrictInput.requireDeclarations(spec, layout.isHeaderOptional());
+    }
     AdmissionCheck admission = new AdmissionCheck(algorithm, spec, layout);
     boolean complete = true;
     try {
@@ -115,6 +123,21 @@ public final class InspectCommand implements Callable<Integer> {
         layout.describeSettings(),
         columns,
         previewRows);
+  }
+
+  /** Checks a seal as a job does, except that it does not wait. */
+  private static List<InputFile> listFiles(InputStore store, JobSpec spec) {
+    MarkerRequirement requirement =
+        spec.inputVersion() == null ? null : new MarkerRequirement(false, spec.inputVersion());
+    try {
+      return ExportLister.listExport(store, spec.input(), Long.MAX_VALUE, requirement).files();
+    } catch (WinnowException failure) {
+      throw failure.getCode() == ErrorCode.INPUT_NOT_READY
+          ? new WinnowException(
+              SuccessMarker.createRefusal(
+                  spec.toBuilder().waitForInput(null).build(), failure.getReason().message()))
+          : failure;
+    }
   }
 
   private void addBatch(RecordBatch batch) {

@@ -9,7 +9,9 @@ import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The human-readable forms of jobs. */
 final class JobText {
@@ -58,6 +60,7 @@ final class JobText {
                   Units.formatSize(input.byteCount()),
                   input.fileCount(),
                   formatColumns(input, Integer.MAX_VALUE)));
+      input.notes().forEach(note -> appendLine(text, "  Note      " + note));
     }
     if (job.plannedRounds() > 0) {
       appendLine(
@@ -190,6 +193,27 @@ final class JobText {
             ? ", " + progress.finishedTaskCount() + "/" + progress.taskCount() + " tasks"
             : "")
         + (progress.waitingFor() == null ? "" : ", waiting for " + progress.waitingFor());
+  }
+
+  /** Returns one line for each distinct note about the inputs of {@code jobs}. */
+  static String formatInputNotes(List<JobStatus> jobs) {
+    Map<String, List<String>> namesByNote = new LinkedHashMap<>();
+    for (JobStatus job : jobs) {
+      List<String> notes = job.input() == null ? List.of() : job.input().notes();
+      notes.forEach(
+          note -> namesByNote.computeIfAbsent(note, _ -> new ArrayList<>()).add(job.name()));
+    }
+    StringBuilder text = new StringBuilder();
+    namesByNote.forEach(
+        (note, names) ->
+            appendLine(
+                text,
+                "Note for %s%s: %s"
+                    .formatted(
+                        names.getFirst(),
+                        names.size() > 1 ? " and " + (names.size() - 1) + " more" : "",
+                        note)));
+    return text.toString();
   }
 
   static String formatReason(Reason reason) {

@@ -411,7 +411,7 @@ public final class InputPattern {
 
   /** Refuses a staging directory in {@code directories}, or one that the scan saw above a part. */
   private void requireNoStaging(InputTree tree, List<String> directories) {
-    if (TableFormats.RELOAD.isBound()) {
+    if (TableFormats.RELOAD.orElse(false)) {
       return;
     }
     Stream.concat(
@@ -446,7 +446,7 @@ public final class InputPattern {
         });
     tables.checkDirectories(List.copyOf(directories));
     tables.checkHiveFiles(List.copyOf(partsByLocation.keySet()));
-    if (!TableFormats.RELOAD.isBound()) {
+    if (!TableFormats.RELOAD.orElse(false)) {
       directories.addAll(tableRoots);
       for (String directory : directories) {
         ParquetSummary.requireListed(

@@ -28,6 +28,7 @@ final class LineBuffer {
   private int lineEnd = PADDING_BYTES;
   private boolean exhausted;
   private boolean requiresTerminators;
+  private Runnable unterminatedLineListener = () -> {};
   private boolean keepsInnerByteOrderMarks;
 
   /** Buffers about {@code expectedBytes} of a stream whose first byte has {@code startOffset}. */
@@ -44,6 +45,10 @@ final class LineBuffer {
   /** Makes a last line without a terminator an error. */
   void requireTerminators() {
     requiresTerminators = true;
+  }
+
+  void setUnterminatedLineListener(Runnable listener) {
+    unterminatedLineListener = listener;
   }
 
   /** Makes a byte order mark part of its line, unless it starts the file. */
@@ -148,6 +153,8 @@ final class LineBuffer {
           ErrorCode.INPUT_INCOMPLETE,
           "the last line %s has no line terminator, so it may be partly written; submit the job when the file is complete, or end the file with a line break"
               .formatted(InputErrors.quoteText(getLineText())));
+    } else if (lineEnd > lineStart) {
+      unterminatedLineListener.run();
     }
     return getOffset() > startOffset;
   }

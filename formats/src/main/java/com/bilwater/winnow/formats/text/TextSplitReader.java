@@ -90,6 +90,7 @@ public final class TextSplitReader {
           if (checks.requiresTerminators()) {
             lines.requireTerminators();
           }
+          lines.setUnterminatedLineListener(checks.unterminatedLineListener());
           if (checks.isResult()) {
             lines.keepInnerByteOrderMarks();
           }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.message;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.job.ExportLister;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputObservations;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
@@ -23,15 +24,17 @@ public sealed interface TaskWork {
    *
    * @param requirement null to ignore the marker; see {@link ExportLister}
    * @param changeTimeSum that of the client's files; other files fail with {@code INPUT_NOT_FOUND}
+   * @param reload whether an accepted job lists its input again
    */
   record ListInput(
       String location,
       long maxListingBytes,
       @Nullable MarkerRequirement requirement,
-      @Nullable Long changeTimeSum)
+      @Nullable Long changeTimeSum,
+      boolean reload)
       implements TaskWork {
     public ListInput(String location, long maxListingBytes) {
-      this(location, maxListingBytes, null, null);
+      this(location, maxListingBytes, null, null, false);
     }
   }
 
@@ -70,13 +73,15 @@ public sealed interface TaskWork {
       long maxColumnBytes,
       long workspaceBytes)
       implements TaskWork {
-    public InspectionSummary createSummary(Inspection inspection, boolean hasRecords) {
+    public InspectionSummary createSummary(
+        Inspection inspection, boolean hasRecords, boolean headerOptional) {
       long columnBytes = ColumnHeap.estimateBytes(inspection);
       return new InspectionSummary(
           columnBytes,
           columnBytes <= maxColumnBytes ? inspection : null,
           workspaceBytes,
-          hasRecords);
+          hasRecords,
+          headerOptional);
     }
   }
 
@@ -85,9 +90,14 @@ public sealed interface TaskWork {
    * task had less memory than {@code workspaceBytes}.
    *
    * @param hasRecords false if no inspected part has a record, so that the schema is a default
+   * @param headerOptional whether the input is text whose first row may be a header
    */
   record InspectionSummary(
-      long columnBytes, @Nullable Inspection inspection, long workspaceBytes, boolean hasRecords) {}
+      long columnBytes,
+      @Nullable Inspection inspection,
+      long workspaceBytes,
+      boolean hasRecords,
+      boolean headerOptional) {}
 
   /**
    * How to read an input; {@code layout} is opaque to the driver.
@@ -144,8 +154,8 @@ public sealed interface TaskWork {
   record FileSample(double recordBytesPerSourceByte) {}
 
   /**
-   * Parses {@code splits} in order into one run of {@code kind}. The summary is the state of an
-   * {@code InputStatisticsCollector} with {@code sketch}. The output needs no digest.
+   * Parses {@code splits} in order into one run of {@code kind}. The summary is a {@link
+   * LoadSummary}. The output needs no digest.
    *
    * @param skippedRanges records that enter the digest but are not stored, in stream order
    */
@@ -161,6 +171,11 @@ public sealed interface TaskWork {
       this(inspection, splits, kind, sketch, List.of());
     }
   }
+
+  /**
+   * {@code statisticsState} is that of an {@code InputStatisticsCollector} with the task's sketch.
+   */
+  record LoadSummary(byte[] statisticsState, InputObservations observations) {}
 
   /** The records from {@code start} to before {@code end} of a task's stream of {@code kind}. */
   record StreamRange(OutputKind kind, long start, long end) {}

@@ -1,9 +1,11 @@
 package com.bilwater.winnow.server.simulation;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputObservations;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.SketchOptions;
@@ -67,10 +69,8 @@ final class WorkEvaluator {
                   inspect.files().stream()
                       .anyMatch(
                           source ->
-                              !source
-                                  .file()
-                                  .location()
-                                  .equals(SimulatedInput.EMPTY_PART_LOCATION))));
+                              !source.file().location().equals(SimulatedInput.EMPTY_PART_LOCATION)),
+                  false));
       case TaskWork.CountRecords count ->
           TaskResult.createSummary(
               TaskWork.RecordCount.class,
@@ -93,7 +93,10 @@ final class WorkEvaluator {
         byte[] statistics = EMPTY_STATISTICS.clone();
         ByteBuffer.wrap(statistics).putLong(STATISTICS_RECORD_COUNT_OFFSET, rows.recordCount());
         yield new TaskResult(
-            statistics, List.of(new TaskResult.OutputStream(load.kind(), rows, 1)));
+            RecordCodec.encode(
+                TaskWork.LoadSummary.class,
+                new TaskWork.LoadSummary(statistics, InputObservations.NONE)),
+            List.of(new TaskResult.OutputStream(load.kind(), rows, 1)));
       }
       case TaskWork.Compute compute ->
           SyntheticTask.decodeTask(compute.arguments())

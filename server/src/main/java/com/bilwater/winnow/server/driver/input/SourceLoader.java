@@ -1,11 +1,14 @@
 package com.bilwater.winnow.server.driver.input;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.ChangeTimes;
+import com.bilwater.winnow.core.job.InputObservations;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.SketchOptions;
+import com.bilwater.winnow.core.job.StrictInput;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -93,6 +96,7 @@ public final class SourceLoader {
   private long countedRecords;
   private int maxSlotCount;
   private boolean hasRecords;
+  private InputObservations observations = InputObservations.NONE;
 
   /**
    * Creates a loader.
@@ -211,6 +215,9 @@ public final class SourceLoader {
       columnBytes = summary.columnBytes();
       inspectionWorkspaceBytes = summary.workspaceBytes();
       hasRecords = summary.hasRecords();
+      if (mainLoader == null && context.assignment.inputPolicy().strict()) {
+        StrictInput.requireDeclarations(context.assignment.spec(), summary.headerOptional());
+      }
       if (summary.inspection() == null) {
         // The phase withdraws this task unless it can reserve columnBytes.
         submitInspection();
@@ -451,6 +458,7 @@ public final class SourceLoader {
     TaskWork.Inspection found = Objects.requireNonNull(inspection);
     OutputKind kind = getOutputKind();
     loadTasks.clear();
+    observations = InputObservations.NONE;
     discardComparison();
     for (List<SourceSet.FileRange> group : groups) {
       int index = loadStage.tasks.size();
@@ -471,7 +479,11 @@ public final class SourceLoader {
                           getUpload()),
                       kind,
                       sketch),
-              statisticsConsumer));
+              encodedSummary -> {
+                var summary = RecordCodec.decode(TaskWork.LoadSummary.class, encodedSummary);
+                statisticsConsumer.accept(summary.statisticsState());
+                observations = observations.mergeWith(summary.observations());
+              }));
       loadTasks.add(loadStage.tasks.getLast());
     }
   }
@@ -487,9 +499,11 @@ public final class SourceLoader {
 
   /** Returns what the finished load has assumed about the input. */
   public List<String> listNotes() {
-    return locator.listMarkerFingerprints().isEmpty()
-        ? List.of("The input has no _SUCCESS, so nothing shows that its export is complete")
-        : List.of();
+    return observations.listNotes(
+        context.assignment.spec(),
+        getSchema(),
+        getSourceColumns(),
+        !locator.listMarkerFingerprints().isEmpty());
   }
 
   public SourceLocator getLocator() {

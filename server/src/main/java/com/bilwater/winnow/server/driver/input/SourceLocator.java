@@ -132,7 +132,8 @@ public final class SourceLocator {
             location,
             maxListingBytes,
             markerListed ? MarkerRequirement.fromSpec(spec) : null,
-            clientChangeTimeSum);
+            clientChangeTimeSum,
+            purpose == ListingPurpose.RELOAD);
     if (location.startsWith(WorkerPartMode.SCHEME)) {
       markers = createMarkers(context);
       workerListing =

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.ExportLister;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.TableFormats;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
@@ -122,7 +123,11 @@ final class InputLister {
 
   private byte[] encodeListing(TaskWork.ListInput work, long maxListingBytes) {
     ExportLister.Export export =
-        ExportLister.listExport(store, work.location(), maxListingBytes, work.requirement());
+        ScopedValue.where(TableFormats.RELOAD, work.reload())
+            .call(
+                () ->
+                    ExportLister.listExport(
+                        store, work.location(), maxListingBytes, work.requirement()));
     List<InputFile> files = export.files().stream().map(ChangeTimes::addToVersion).toList();
     if (work.changeTimeSum() != null
         && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))) {

@@ -3,8 +3,8 @@ package com.bilwater.winnow.server.worker.task;
 import static com.bilwater.winnow.server.worker.task.InspectionCodec.decodeLayout;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputObservations;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.names.LoadWriter;
@@ -107,7 +107,7 @@ final class InputTask {
       return RecordCodec.encode(
           TaskWork.InspectionSummary.class,
           new TaskWork.InspectionSummary(
-              work.maxColumnBytes(), null, ParquetReader.WORKSPACE_BYTES, false));
+              work.maxColumnBytes(), null, ParquetReader.WORKSPACE_BYTES, false, false));
     }
     long readerBytes =
         work.files().stream()
@@ -117,7 +117,9 @@ final class InputTask {
     return RecordCodec.encode(
         TaskWork.InspectionSummary.class,
         work.createSummary(
-            InspectionCodec.createInspection(layout, readerBytes), layout.hasRecords()));
+            InspectionCodec.createInspection(layout, readerBytes),
+            layout.hasRecords(),
+            layout.isHeaderOptional()));
   }
 
   byte[] countRecords(TaskWork.CountRecords work) {
@@ -159,27 +161,30 @@ final class InputTask {
             work.inspection().nameCacheBytes(),
             work.kind(),
             kind -> output.startRun(kind, 0));
-    readSplits(
-        reader.withSkipConsumer(statistics::addOmittedRows),
-        work.inspection(),
-        work.splits(),
-        writer);
-    return writer.finishLoad();
-  }
-
-  private void readSplits(
-      InputReader loadReader,
-      TaskWork.Inspection inspection,
-      List<TaskWork.SourceSplit> splits,
-      RecordWriter writer) {
-    InputLayout layout = decodeLayout(inspection);
-    for (TaskWork.SourceSplit split : splits) {
+    InputLayout layout = decodeLayout(work.inspection());
+    InputReader loadReader = reader.withSkipConsumer(statistics::addOmittedRows);
+    InputObservations.Collector observer = new InputObservations.Collector(layout.schema());
+    for (TaskWork.SourceSplit split : work.splits()) {
       splitEndByte = split.end();
+      InputFile file = registerFile(split.source());
       InputReader splitReader =
-          split.source().workerPart() ? loadReader.withRequiredTerminators() : loadReader;
+          split.source().workerPart()
+              ? loadReader.withRequiredTerminators()
+              : loadReader.withUnterminatedLineListener(
+                  () -> observer.addUnterminatedFile(file.location()));
       splitReader.readSplit(
-          layout, registerFile(split.source()), split.start(), split.end(), writer);
+          layout,
+          file,
+          split.start(),
+          split.end(),
+          batch -> {
+            observer.addBatch(batch);
+            writer.writeBatch(batch);
+          });
     }
+    return RecordCodec.encode(
+        TaskWork.LoadSummary.class,
+        new TaskWork.LoadSummary(writer.finishLoad(), observer.getObservations()));
   }
 
   private InputFile registerFile(TaskWork.SourceFile source) {

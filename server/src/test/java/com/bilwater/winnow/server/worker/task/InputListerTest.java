@@ -121,7 +121,7 @@ class InputListerTest {
     FileTime modificationTime = Files.getLastModifiedTime(path);
     List<InputFile> files = LocalInputFiles.listFiles(path.toString());
     Long sum = ChangeTimes.computeSum(files);
-    var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, null, sum);
+    var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, null, sum, false);
     lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
     byte[] summary = lister.listInput(work, () -> false);
     assertThat(RecordCodec.decode(FileListing.class, summary).decompressFiles())
