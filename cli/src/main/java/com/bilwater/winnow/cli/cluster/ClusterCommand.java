@@ -119,7 +119,8 @@ public final class ClusterCommand {
   @Command(
       name = "confirm-workers",
       description =
-          "Allow worker:// inputs after a restore or recovery, once every worker is listed.")
+          "Allow worker:// inputs after a restore, a recovery or a changed disk, once every worker"
+              + " is listed with its parts.")
   void confirmWorkers(@Mixin ConnectionOptions connection)
       throws IOException, InterruptedException {
     connection.createClient().confirmWorkers();

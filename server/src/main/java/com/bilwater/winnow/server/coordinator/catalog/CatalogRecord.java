@@ -104,7 +104,10 @@ public sealed interface CatalogRecord {
     }
   }
 
-  /** Records an operator's statement that every worker has registered since the last recovery. */
+  /**
+   * Records an operator's statement that every worker has registered since the last recovery, and
+   * that no changed disk has lost parts.
+   */
   record ConfirmWorkers() implements CatalogRecord {}
 
   /** Ends a job's wait for its input, whose marker {@code observer} has found. */
