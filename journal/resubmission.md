@@ -37,7 +37,8 @@ in one place, `AttachmentCheck`, so raw HTTP clients are covered too. `SourceCom
   centers that the user has corrected there. After a refusal, the client therefore downloads the result and compares the bytes, in either format.
   An S3 side input at the job's own output key is not compared.
 - An offer lacks the files while their marker or another input is absent, which looked like a deleted upload. The client states `files_withheld`.
-- A listing in progress may predate the correction, so the check waits for it. A job without a driver needs no check.
+- A listing in progress may predate the correction, so it proves nothing. The first version waited for it, and gave 503 for as long as it stalled, which
+  `CoordinatorNodeTest` showed. After 1 s the check now replaces that driver, which has loaded nothing, and attaches. A job without a driver needs no check.
 
 ## Cost and limits
 

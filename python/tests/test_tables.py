@@ -63,9 +63,10 @@ class TablesTest(unittest.TestCase):
         job = self.create_job(["result"], "links")
         times = {"submitted_at_millis": 5000, "input_wait_seconds": 0, "load_seconds": 1, "compute_seconds": 1}
         job = Job.from_json({**job.document, **times, "input": {"file_count": 1, "byte_count": 4}})
-        for download in (self.client.download_result, self.client.download_tables):
-            with self.assertRaisesRegex(WinnowError, "may have been an input of job 7"):
-                download(job, target)
+        with self.assertRaisesRegex(WinnowError, "may have been an input of job 7"):
+            self.client.download_result(job, target)
+        with self.assertRaisesRegex(WinnowError, "may have been an input of job 7"):
+            self.client.download_tables(job, target)
 
     def test_renames_and_restores_all_earlier_tables(self) -> None:
         rename_earlier_tables(self.directory / "forest.csv")

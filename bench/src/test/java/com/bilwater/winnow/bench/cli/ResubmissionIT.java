@@ -196,6 +196,33 @@ class ResubmissionIT {
   }
 
   @Test
+  void restartsAListingThatMayPredateTheRepeatedSubmission() throws Exception {
+    writePart(0, "1,2,5");
+    CompletableFuture<Boolean> listingStarted = new CompletableFuture<>();
+    CompletableFuture<Boolean> listingAllowed = new CompletableFuture<>();
+    server.setFaultSelector(
+        _ -> {
+          listingStarted.complete(true);
+          listingAllowed.join();
+          return MockS3Server.Fault.NONE;
+        });
+    try {
+      String jobId = getJobId(submitOverHttp(getLocation("s3://"), "first"));
+      listingStarted.join();
+
+      assertThat(getJobId(submitOverHttp(getLocation("s3://"), "second"))).isEqualTo(jobId);
+
+      listingAllowed.complete(true);
+      assertThat(client.waitForJob(jobId, null, _ -> {}).state()).isEqualTo(JobState.SUCCEEDED);
+      assertThat(client.listEvents(jobId))
+          .anyMatch(event -> event.message().contains("new listing"));
+    } finally {
+      listingAllowed.complete(true);
+      server.setFaultSelector(_ -> MockS3Server.Fault.NONE);
+    }
+  }
+
+  @Test
   void refusesAnUploadedExportThatIsBeingWrittenAgain() throws Exception {
     writePart(0, "1,2,5");
     Path marker = Files.createFile(directory.resolve(name).resolve("_SUCCESS"));

@@ -11,12 +11,14 @@ import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.coordinator.api.SourceComparison.Verdict;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.JobOrigin;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -49,7 +51,11 @@ final class AttachmentCheck {
   /** A shared input that this many workers cannot list is itself at fault. */
   private static final int MAX_TRIED_WORKERS = 8;
 
+  /** Keeps repeated submissions from exhausting a job's driver attempts. */
+  private static final int MAX_RESTARTED_ATTEMPT_COUNT = 5;
+
   private static final int MAX_CONCURRENT_CALLS = 32;
+  private static final Duration LISTING_RESTART_DELAY = Duration.ofSeconds(1);
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DRIVER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(25);
@@ -120,7 +126,8 @@ final class AttachmentCheck {
   }
 
   private Optional<Reason> findRefusal(Attachment attachment) {
-    long deadlineNanos = System.nanoTime() + REPLY_TIMEOUT.toNanos();
+    long startNanos = System.nanoTime();
+    int firstEpoch = Integer.MAX_VALUE;
     do {
       JobEntry job =
           service
@@ -136,19 +143,39 @@ final class AttachmentCheck {
             attachment, job, new ListedSources(origin.mainSource(), origin.sideSource()));
       }
       WorkerProcess host = job.driver().host();
-      if (host == null || isCoveredByOffer(attachment, job)) {
-        // The next driver lists the input after this submission.
+      firstEpoch = Math.min(firstEpoch, job.driver().epoch());
+      if (host == null || job.driver().epoch() > firstEpoch || isCoveredByOffer(attachment, job)) {
+        // A new driver lists the input after this submission.
         return Optional.empty();
       }
-      // A listing in progress may have begun before the change.
-      if (callWorker(host, new DriverMessage.GetSources(job.getLease()), DRIVER_TIMEOUT)
-              instanceof ListedSources sources
-          && sources.mainSource() != null) {
+      Message reply =
+          callWorker(host, new DriverMessage.GetSources(job.getLease()), DRIVER_TIMEOUT);
+      if (reply instanceof ListedSources sources && sources.mainSource() != null) {
         return compareInputs(attachment, job, sources);
       }
-      service.waitUntil(_ -> false, POLL_INTERVAL);
-    } while (System.nanoTime() < deadlineNanos);
+      if (!(reply instanceof Message.Unreachable)
+          && System.nanoTime() - startNanos > LISTING_RESTART_DELAY.toNanos()
+          && job.driver().attemptCount() < MAX_RESTARTED_ATTEMPT_COUNT) {
+        restartListing(job, host);
+      } else {
+        service.waitUntil(_ -> false, POLL_INTERVAL);
+      }
+    } while (System.nanoTime() - startNanos < REPLY_TIMEOUT.toNanos());
     return Optional.of(describePendingListing(attachment.jobId()));
+  }
+
+  /**
+   * An unfinished listing may predate a change. Its driver has loaded nothing, so it is replaced.
+   */
+  private void restartListing(JobEntry job, WorkerProcess host) {
+    service.commitChange(
+        (leader, onApplied) ->
+            leader.appendRecord(
+                new CatalogRecord.AssignDriver(
+                    new JobLease(job.id(), leader.getCatalog().getHistory().getNextEpoch(job)),
+                    host,
+                    "a repeated submission requires a new listing"),
+                onApplied));
   }
 
   /** The catalog compares the offer of a LOADING job, and ends the job if its files differ. */

@@ -258,7 +258,7 @@ public record JobEntry(
             submission.maxInputFraction(),
             submission.time(),
             inputTime,
-            submission.origin().withoutSources()),
+            submission.origin()),
         new Execution(offer, null, false, List.of(), List.of(), execution.counters(), Map.of()),
         new DriverSlot(driver.epoch(), null, 0, false, 0, driver.stoppedWorkers()),
         outcome,

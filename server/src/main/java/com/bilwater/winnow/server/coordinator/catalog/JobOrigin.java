@@ -34,8 +34,4 @@ public record JobOrigin(
         ? this
         : new JobOrigin(submissionId, sources.mainSource(), sources.sideSource());
   }
-
-  JobOrigin withoutSources() {
-    return new JobOrigin(submissionId, null, null);
-  }
 }
