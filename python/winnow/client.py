@@ -110,7 +110,8 @@ class Client:
         side_location = None
         if spec.get("side_input") is not None:
             spec["side_input"] = side_location = resolve_location(spec["side_input"], Path())
-        local_input = LocalInput(location, side_location, spec.get("wait_for_input_seconds") is not None)
+        waiting = spec.get("wait_for_input_seconds") is not None
+        local_input = LocalInput(location, side_location, waiting, _format_version(spec.get("input_version")))
         return self._submit_or_replace({"job": spec}, request_id, local_input, retry_failed)
 
     def submit_manifest_entry(
@@ -123,6 +124,7 @@ class Client:
             resolve_location(values.get("input", ""), directory),
             resolve_location(values.get("initial_centers", ""), directory),
             "wait_for_input" in values,
+            _format_version(values.get("input_version")),
         )
         members: dict[str, object] = {"manifest_entry": entry, "base_directory": str(directory)}
         return self._submit_or_replace(members, request_id, local_input, retry_failed)
@@ -251,20 +253,23 @@ class Client:
         )
         job = self._send_first_submission(dict(request, upload=offer))
         self._identities_by_job_id[job.id] = _get_identity(job)
-        while job.is_waiting_for_input:
+        # An offer after which the job still waits has no files, or a marker that another batch consumed.
+        waiting_offer = offer if job.is_waiting_for_input else None
+        while job.state == "LOADING":
+            if not job.is_waiting_for_input:
+                job = self._await_acceptance(job, request, upload)
+                continue
             job = self._poll_job(job.id, _get_identity(job), "accepted", POLL_SECONDS)
             # The workers may have found the marker first, and the side files may have changed before it.
-            if not (job.is_waiting_for_input or (job.state == "LOADING" and local_input.side_location)):
-                break
-            previous_offer = upload.offer if upload else None
-            try:
-                upload = local_input.find_upload()
-            except WinnowError as error:
-                return self._report_failure(job, request, {"files": []}, error)
-            if upload and (upload.offer["files"] or upload.offer != previous_offer):
-                # A repetition with files ends the wait.
-                job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
-        return self._await_acceptance(job, request, upload)
+            if job.is_waiting_for_input or (job.state == "LOADING" and local_input.side_location):
+                try:
+                    upload = local_input.find_upload()
+                except WinnowError as error:
+                    return self._report_failure(job, request, {"files": []}, error)
+                if upload and upload.offer != waiting_offer:
+                    job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
+                    waiting_offer = upload.offer if job.is_waiting_for_input else None
+        return job
 
     def _report_failure(self, job: Job, request: dict[str, object], offer: Mapping[str, object], error: WinnowError) -> Job:
         """Refuses a LOADING job and raises error. Returns a job whose upload another client has finished."""
@@ -276,8 +281,9 @@ class Client:
         return job
 
     def _await_acceptance(self, job: Job, request: dict[str, object], upload: Upload | None) -> Job:
+        """Also returns a job that a listing has returned to its wait for input."""
         schedule = RetrySchedule(self._transport.retry_timeout)
-        while job.state == "LOADING":
+        while job.state == "LOADING" and not job.is_waiting_for_input:
             if upload and (job.document["progress"] or {}).get("upload_required"):
                 chunks = self._transport.request_json("GET", f"{_get_job_path(job.id)}/uploads")["chunks"]
                 if not chunks:
@@ -343,6 +349,10 @@ def _encode_value(value: object) -> object:
     if isinstance(value, timedelta):
         return value.total_seconds()
     return str(value) if isinstance(value, Path) else value
+
+
+def _format_version(input_version: object) -> str | None:
+    return None if input_version is None else str(input_version)
 
 
 def _get_identity(job: Job) -> _JobIdentity:

@@ -86,6 +86,7 @@ export async function renderJob(api, jobId) {
       "Reruns of stragglers": formatCount(job.speculative_task_count),
       "Peak input fraction": `${job.peak_input_fraction.toFixed(3)} (${job.max_input_fraction < 1 ? `limit ${job.max_input_fraction} or 4,096 records` : "no limit"})`,
     }),
+    ...(job.input?.notes ?? []).map((note) => createElement("p", {}, `Note: ${note}`)),
     createHeading("Rounds"),
     createRoundTable(job),
     ...(job.result ? renderResult(job.result) : []),

@@ -147,6 +147,9 @@ public final class WinnowClient {
             SubmissionEvidence.hasWithheldFiles(spec, offer));
     JobStatus status = sendFirstSubmission(request.withUpload(offer));
     listener.accept(status);
+    // An offer after which the job still waits has no files, or a marker that another batch
+    // consumed.
+    UploadOffer waitingOffer = status.isWaitingForInput() ? offer : null;
     RetrySchedule schedule = new RetrySchedule();
     while (status.state() == JobState.LOADING) {
       if (offer != null && offer.failure() != null) {
@@ -155,13 +158,15 @@ public final class WinnowClient {
       }
       // The workers may have found the marker first, and the side files may have changed before it.
       boolean offerFromWait =
-          spec.waitForInputSeconds() != null && offer != null && offer.files().isEmpty();
+          spec.waitForInputSeconds() != null
+              && offer != null
+              && (offer.files().isEmpty() || offer.equals(waitingOffer));
       if (status.isWaitingForInput()
           || (offerFromWait && status.progress() != null && status.progress().uploadRequired())) {
-        UploadOffer previousOffer = offer;
         offer = offers.findOffer();
-        if (offer != null && (!offer.files().isEmpty() || !offer.equals(previousOffer))) {
-          sendSubmission(request.withUpload(offer));
+        if (offer != null && !offer.equals(waitingOffer)) {
+          boolean waiting = sendSubmission(request.withUpload(offer)).isWaitingForInput();
+          waitingOffer = waiting || offer.files().isEmpty() ? offer : null;
         }
       }
       if (offer != null && status.progress() != null && status.progress().uploadRequired()) {

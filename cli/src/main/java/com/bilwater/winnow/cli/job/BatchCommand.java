@@ -71,6 +71,18 @@ public final class BatchCommand implements Callable<Integer> {
       description = "csv or parquet. Default: csv.")
   private ResultFormat outputFormat = ResultFormat.CSV;
 
+  @Option(
+      names = "--input-version",
+      paramLabel = "TOKEN",
+      description = "The input_version of each job that has none.")
+  private @Nullable String inputVersion;
+
+  @Option(names = "--strict-input", description = "Set strict_input for every job.")
+  private boolean inputStrict;
+
+  @Option(names = "--reuse-input", description = "Set reuse_input for every job.")
+  private boolean inputReused;
+
   @Mixin private final SubmissionOptions submission = new SubmissionOptions();
   @Mixin private final TemporaryClusterOptions cluster = new TemporaryClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
@@ -81,18 +93,28 @@ public final class BatchCommand implements Callable<Integer> {
     try (BatchOutput destination =
         ObjectOutputOption.isObjectLocation(outputLocation)
             ? new BatchPrefix(
-                BatchPrefix.parsePrefix(outputLocation),
-                outputFormat,
-                BatchManifest.readJobs(manifestFile),
-                objects)
+                BatchPrefix.parsePrefix(outputLocation), outputFormat, readJobs(), objects)
             : new BatchDirectory(
                 LocalPathConverter.parsePath("--output", outputLocation),
                 outputFormat,
-                BatchManifest.readJobs(manifestFile),
+                readJobs(),
                 objects,
                 InputMatcher.createFactory())) {
       return runBatch(destination);
     }
+  }
+
+  /** These options change from night to night, so the manifest need not have them. */
+  private List<JobSpec> readJobs() throws IOException {
+    return BatchManifest.readJobs(manifestFile).stream()
+        .map(
+            job ->
+                job.toBuilder()
+                    .inputVersion(job.inputVersion() == null ? inputVersion : job.inputVersion())
+                    .strictInput(job.strictInput() || inputStrict)
+                    .reuseInput(job.reuseInput() || inputReused)
+                    .build())
+        .toList();
   }
 
   private int runBatch(BatchOutput destination)
@@ -184,12 +206,10 @@ public final class BatchCommand implements Callable<Integer> {
   }
 
   private String formatSummary(List<JobOutcome> outcomes, double makespanSeconds) {
+    List<JobStatus> jobs =
+        outcomes.stream().flatMap(outcome -> Stream.ofNullable(outcome.status())).toList();
     StringBuilder text =
-        new StringBuilder(
-            JobText.formatJobTable(
-                outcomes.stream()
-                    .flatMap(outcome -> Stream.ofNullable(outcome.status()))
-                    .toList()));
+        new StringBuilder(JobText.formatJobTable(jobs)).append(JobText.formatInputNotes(jobs));
     for (JobOutcome outcome : outcomes) {
       Reason reason = outcome.getReason();
       if (reason != null) {

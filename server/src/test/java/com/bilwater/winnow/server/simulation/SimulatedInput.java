@@ -63,6 +63,7 @@ final class SimulatedInput {
   /** A worker's marker, by its address. */
   Function<String, MarkerIdentity> markerByAddress = _ -> MARKER;
 
+  String inputVersion;
   String sideInput;
   long minRecords;
   Duration inputWait;

@@ -55,6 +55,7 @@ final class SimulatedJob {
             .sideInput(input.sideInput)
             .minRecords(input.minRecords)
             .waitForInput(input.inputWait)
+            .inputVersion(input.inputVersion)
             .parameters(shape.toParameters())
             .build();
     capRecords =

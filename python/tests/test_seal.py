@@ -1,0 +1,56 @@
+"""The comparison of a local input with its seal."""
+
+import os
+import tempfile
+import unittest
+from pathlib import Path
+
+from winnow import WinnowError
+from winnow.upload import LocalInput
+
+SEAL = "winnow-seal-1 parts=2 bytes=8 input-version=night 9\n4 a.csv\n4 day=1/100%25.csv\n"
+
+
+class SealTest(unittest.TestCase):
+    def setUp(self) -> None:
+        temporary_directory = tempfile.TemporaryDirectory()
+        self.addCleanup(temporary_directory.cleanup)
+        self.directory = Path(temporary_directory.name)
+        (self.directory / "day=1").mkdir()
+        for name, text in [("a.csv", "1,2\n"), ("day=1/100%.csv", "2,3\n"), ("_SUCCESS", SEAL)]:
+            (self.directory / name).write_text(text)
+
+    def assert_incomplete(self, expected_text: str, suffix: str = "", input_version: str = "night 9") -> None:
+        location = f"{self.directory}{suffix}"
+        with self.assertRaisesRegex(WinnowError, f"INPUT_INCOMPLETE.*{expected_text}"):
+            LocalInput(location, None, False, input_version).find_upload()
+        self.assertIsNone(LocalInput(location, None, True, input_version).find_upload())
+
+    def test_offers_an_intact_export_with_any_file_times(self) -> None:
+        os.utime(self.directory / "_SUCCESS", ns=(36, 36))
+        seal = {"input_version": "night 9", "shard_index": 0, "shard_count": 0, "part_count": 2, "byte_count": 8}
+        for waiting in (False, True):
+            upload = LocalInput(str(self.directory), None, waiting, "night 9").find_upload()
+            self.assertEqual(upload and upload.offer["marker"], {"version": f"{len(SEAL)}:10", "seal": seal})
+
+    def test_refuses_every_truncation(self) -> None:
+        for name in ("a.csv", "_SUCCESS"):
+            content = (self.directory / name).read_bytes()
+            for length in range(len(content)):
+                (self.directory / name).write_bytes(content[:length])
+                self.assert_incomplete(name)
+            (self.directory / name).write_bytes(content)
+
+    def test_refuses_a_missing_part_only_if_the_input_selects_it(self) -> None:
+        (self.directory / "day=1/100%.csv").unlink()
+        for suffix in ("", "/day=*"):
+            self.assert_incomplete("the sealed part .*100%.csv", suffix)
+        for suffix in ("/a.csv", "/*.csv"):
+            self.assertIsNotNone(LocalInput(f"{self.directory}{suffix}", None, False, "night 9").find_upload())
+
+    def test_refuses_another_version_a_further_part_and_a_missing_seal(self) -> None:
+        self.assert_incomplete("which has 'night 9'", input_version="night 10")
+        (self.directory / "b.csv").touch()
+        self.assert_incomplete("a seal that lists .*b.csv")
+        (self.directory / "_SUCCESS").unlink()
+        self.assert_incomplete("_SUCCESS")
