@@ -285,7 +285,11 @@ final class SimulatedFleet implements AutoCloseable {
                 index ->
                     new ResultManifest.Replicas(
                         new BlockInfo(
-                            index, random.nextInt(1 << 19), random.nextInt(1 << 23), true),
+                            index,
+                            random.nextInt(1 << 19),
+                            random.nextInt(1 << 23),
+                            true,
+                            random.nextInt() | 1),
                         random
                             .ints(3, 0, workers.size())
                             .mapToObj(holder -> "worker-" + holder)

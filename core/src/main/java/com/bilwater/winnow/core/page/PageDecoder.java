@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -39,6 +40,18 @@ public final class PageDecoder {
     if (prefixSums.length != columnCount) {
       prefixSums = new long[columnCount];
     }
+  }
+
+  /** Returns the column types of the page that starts the segment. */
+  public static List<ColumnType> readColumnTypes(MemorySegment page) {
+    List<ColumnType> types = new ArrayList<>();
+    long offset = PageFormat.HEADER_BYTES;
+    while (types.size() < PageFormat.getColumnCount(page, 0)) {
+      ColumnHeader header = ColumnHeader.readFrom(page, offset);
+      types.add(ColumnType.values()[header.typeIndex()]);
+      offset += header.getColumnBytes(PageFormat.getRowCount(page, 0));
+    }
+    return types;
   }
 
   public boolean hasRemainingRows() {

@@ -5,7 +5,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Requests to a worker's block store, and their replies. */
+/**
+ * Requests to a worker's block store, and their replies. A request's {@code checksum} is the
+ * expected {@link BlockInfo#checksum}, if that is known. A file with another one counts as absent.
+ */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface BlockMessage extends Message {
   /** Fences lower epochs, cancels their tasks, and asks for the job's complete blocks. */
@@ -14,10 +17,13 @@ public sealed interface BlockMessage extends Message {
   /**
    * The reply to {@link ListBlocks}.
    *
-   * @param durableIds the blocks that this process has verified and fsynced
+   * @param blocks has no checksum for a file that this process has yet to read, or that another
+   *     catalog may have written; see {@link CheckBlock}
+   * @param durableIds those with a checksum that this process has verified and fsynced
    * @param unreadableIds the blocks with a file that could not be read, and is tried again
    * @param unusableRecordsByBlockId the capped records in files that exist but are no replicas,
-   *     because a read or an unlink has failed; 0 if the worker does not know the count
+   *     because a read or an unlink has failed, or they are quarantined; 0 if the worker does not
+   *     know the count
    */
   record BlockList(
       List<BlockInfo> blocks,
@@ -39,8 +45,22 @@ public sealed interface BlockMessage extends Message {
    *     block, the request with the highest one prevails
    */
   record StoreBlock(
-      JobLease lease, long blockId, List<String> sourceAddresses, boolean durable, long sequence)
-      implements BlockMessage {}
+      JobLease lease,
+      long blockId,
+      List<String> sourceAddresses,
+      boolean durable,
+      long sequence,
+      int checksum)
+      implements BlockMessage {
+    public StoreBlock(
+        JobLease lease,
+        long blockId,
+        List<String> sourceAddresses,
+        boolean durable,
+        long sequence) {
+      this(lease, blockId, sourceAddresses, durable, sequence, BlockInfo.UNKNOWN_CHECKSUM);
+    }
+  }
 
   /** The reply to {@link StoreBlock}, unless the worker's own disk failed or is full. */
   record StoreOutcome(boolean stored, List<ReplicaFailure> replicaFailures)
@@ -79,7 +99,13 @@ public sealed interface BlockMessage extends Message {
    * many of them as fit both limits. An absent or corrupt block gives {@code BLOCK_UNAVAILABLE}.
    */
   record ReadPages(
-      long jobId, long blockId, long firstRecord, long recordCount, long maxBytes, long maxRecords)
+      long jobId,
+      long blockId,
+      long firstRecord,
+      long recordCount,
+      long maxBytes,
+      long maxRecords,
+      int checksum)
       implements BlockMessage {}
 
   /**
@@ -109,16 +135,22 @@ public sealed interface BlockMessage extends Message {
 
   /**
    * Makes the worker verify its replica, and answer {@link BlockVerified}. If it is absent or
-   * corrupt, the worker deletes it and answers {@code BLOCK_UNAVAILABLE}.
+   * corrupt, the worker deletes it and answers {@code BLOCK_UNAVAILABLE}. It gives that answer too
+   * after it has quarantined a file with another checksum.
    */
-  record VerifyBlock(long jobId, long blockId) implements BlockMessage {}
+  record VerifyBlock(long jobId, long blockId, int checksum) implements BlockMessage {}
 
-  /**
-   * The reply to {@link VerifyBlock}.
-   *
-   * @param checksum covers all pages, so it is equal for the replicas of one block
-   */
-  record BlockVerified(long checksum) implements BlockMessage {}
+  /** Like {@link VerifyBlock}, but the worker reads no file whose checksum it has computed. */
+  record CheckBlock(long jobId, long blockId, int checksum) implements BlockMessage {}
+
+  /** The reply to {@link VerifyBlock} and {@link CheckBlock}, with the checksum of the file. */
+  record BlockVerified(int checksum) implements BlockMessage {}
+
+  /** Makes the worker delete all its quarantined files. */
+  record PurgeQuarantine() implements BlockMessage {}
+
+  /** The reply to {@link PurgeQuarantine}. */
+  record QuarantinePurged(long fileCount, long byteCount) implements BlockMessage {}
 
   /**
    * Makes the worker cache a broadcast block, which it gets from the first responsive one of {@code

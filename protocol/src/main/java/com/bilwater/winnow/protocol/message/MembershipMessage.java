@@ -28,7 +28,7 @@ public sealed interface MembershipMessage extends Message {
    * @param catalogId the catalog that issued the ids of those jobs
    * @param catalogVersion the highest {@link HeartbeatReply#catalogVersion} from that catalog
    * @param directoryId distinguishes the data directories of one worker; 0 before release 3.0.0
-   * @param legacyFiles a sample of the files that earlier releases wrote; null in the catalog
+   * @param reserved null; it keeps the component order of release 3.0.0
    * @param upgradeId the {@link HeartbeatReply#upgradeId} that came with {@code catalogVersion}
    * @param disks null before release 4.0.0
    */
@@ -42,7 +42,7 @@ public sealed interface MembershipMessage extends Message {
       long catalogId,
       long catalogVersion,
       long directoryId,
-      @Nullable List<BlockFileSample> legacyFiles,
+      @Nullable List<Long> reserved,
       long upgradeId,
       @Nullable DiskIdentity disks)
       implements MembershipMessage {
@@ -68,22 +68,6 @@ public sealed interface MembershipMessage extends Message {
           null,
           0,
           null);
-    }
-
-    public RegisterWorker withoutLegacyFiles() {
-      return new RegisterWorker(
-          worker,
-          version,
-          memoryBytes,
-          pid,
-          dataDirectory,
-          highestJobId,
-          catalogId,
-          catalogVersion,
-          directoryId,
-          null,
-          upgradeId,
-          disks);
     }
   }
 
@@ -221,18 +205,6 @@ public sealed interface MembershipMessage extends Message {
   /**
    * The worker fences epochs up to {@code lastEpoch}, cancels their tasks, and deletes every block
    * of the job except {@code retainedBlockIds}, the blocks of its published result.
-   *
-   * @param submittedMillis a wall-clock time like {@code finishedMillis}; both are 0 for a deleted
-   *     job
    */
-  record RetiredJob(
-      long jobId,
-      int lastEpoch,
-      BlockIdSet retainedBlockIds,
-      long submittedMillis,
-      long finishedMillis) {
-    public RetiredJob(long jobId, int lastEpoch, BlockIdSet retainedBlockIds) {
-      this(jobId, lastEpoch, retainedBlockIds, 0, 0);
-    }
-  }
+  record RetiredJob(long jobId, int lastEpoch, BlockIdSet retainedBlockIds) {}
 }

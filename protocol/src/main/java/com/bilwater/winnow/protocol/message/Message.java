@@ -16,6 +16,7 @@ public sealed interface Message
         CatalogMessage,
         TaskMessage,
         BlockMessage,
+        MigrationMessage,
         DispatchMessage,
         DriverMessage {
   static byte[] encodeMessage(Message message) {

@@ -16,6 +16,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.phase.CapacityReclaimer;
+import com.bilwater.winnow.server.driver.phase.ExportMigrationPhase;
 import com.bilwater.winnow.server.driver.phase.ExportPhase;
 import com.bilwater.winnow.server.driver.phase.JobServices;
 import com.bilwater.winnow.server.driver.phase.LoadPhase;
@@ -194,7 +195,10 @@ public final class JobDriver {
   private @Nullable Phase createFirstPhase() {
     JobAssignment assignment = job.context.assignment;
     if (assignment.export() != null) {
-      return new ExportPhase(job, assignment.export().result(), algorithms.listExtraTableNames());
+      return new ExportMigrationPhase(
+          job,
+          assignment.export().result(),
+          result -> new ExportPhase(job, result, algorithms.listExtraTableNames()));
     }
     if (job.workers.getUpMachineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
       job.context.reportWait(

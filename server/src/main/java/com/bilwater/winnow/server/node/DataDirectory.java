@@ -20,9 +20,6 @@ import org.slf4j.LoggerFactory;
  * and the node, so that a node never serves or deletes data that is not its own.
  */
 public final class DataDirectory implements AutoCloseable {
-  /** An operator creates this file to confirm that a worker's old blocks are of its catalog. */
-  public static final String CONFIRMATION_FILE_NAME = "legacy-files-confirmed";
-
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final int MAX_WRITE_ATTEMPTS = 60;
   private static final Duration WRITE_RETRY_INTERVAL = Duration.ofSeconds(1);

@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +17,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryGuard {
   private final Path directory;
-  private final Path identityFile;
-  private final @Nullable Object initialFileKey;
+  private final Map<Path, Object> initialFileKeys = new ConcurrentHashMap<>();
 
   public DirectoryGuard(Path directory) {
     this.directory = directory;
-    identityFile = directory.resolve(DataDirectory.IDENTITY_FILE_NAME);
-    initialFileKey = findFileKey(identityFile);
+    watchPath(directory.resolve(DataDirectory.IDENTITY_FILE_NAME));
+  }
+
+  /** Also detects the replacement of {@code path}, which may be a mount point of its own. */
+  public void watchPath(Path path) {
+    Object fileKey = findFileKey(path);
+    if (fileKey != null) {
+      initialFileKeys.put(path, fileKey);
+    }
   }
 
   /** Returns a guard of the data directory that contains {@code path}. */
@@ -31,11 +39,13 @@ public final class DirectoryGuard {
 
   /** Throws if the directory was replaced. One that is absent or unreadable may return. */
   public void requireSameDirectory() throws IOException {
-    Object fileKey = findFileKey(identityFile);
-    if (fileKey != null && initialFileKey != null && !fileKey.equals(initialFileKey)) {
-      throw new IOException(
-          "Data directory %s was replaced, as by a late mount; restart this node to use it"
-              .formatted(directory));
+    for (Map.Entry<Path, Object> initial : initialFileKeys.entrySet()) {
+      Object fileKey = findFileKey(initial.getKey());
+      if (fileKey != null && !fileKey.equals(initial.getValue())) {
+        throw new IOException(
+            "Data directory %s was replaced, as by a late mount; restart this node to use it"
+                .formatted(directory));
+      }
     }
   }
 

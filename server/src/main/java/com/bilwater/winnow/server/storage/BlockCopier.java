@@ -40,14 +40,16 @@ final class BlockCopier implements AutoCloseable {
 
   /** Copies a block unless the store has it. The future fails only if the local disk does. */
   CompletableFuture<StoreOutcome> copyBlock(
-      JobLease lease, long blockId, List<String> sourceAddresses, boolean cacheOnly) {
+      JobLease lease, long blockId, int checksum, List<String> sourceAddresses, boolean cacheOnly) {
     BlockWriter writer = store.getOrCreateWriter(lease, blockId, cacheOnly);
     if (writer == null) {
       return CompletableFuture.completedFuture(new StoreOutcome(true, List.of()));
     }
     Executor executor = (cacheOnly ? cacheThreads : replicaThreads).getExecutor(lease.jobId());
     return writer.getOrStartCopy(
-        () -> CompletableFuture.supplyAsync(() -> runCopy(writer, sourceAddresses), executor));
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> runCopy(writer, checksum, sourceAddresses), executor));
   }
 
   @Override
@@ -56,7 +58,7 @@ final class BlockCopier implements AutoCloseable {
     cacheThreads.close();
   }
 
-  private StoreOutcome runCopy(BlockWriter writer, List<String> sourceAddresses) {
+  private StoreOutcome runCopy(BlockWriter writer, int checksum, List<String> sourceAddresses) {
     BlockKey key = writer.getKey();
     ReplicaClient client = clientFactory.get();
     try (writer;
@@ -65,7 +67,7 @@ final class BlockCopier implements AutoCloseable {
           client.callReplicas(
               key,
               sourceAddresses,
-              () -> key.createReadRequest(writer.getNextRecord()),
+              () -> key.createReadRequest(writer.getNextRecord(), checksum),
               Body.EMPTY,
               response -> {
                 PageRange range = (PageRange) response.getMessage();

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +75,8 @@ public final class BlockDirectory {
     guard = DirectoryGuard.createForParent(path);
     Files.createDirectories(path);
     DurableFiles.syncPath(requireNonNull(this.path.getParent()));
-    quarantine = new BlockQuarantine(this.path, guard, tags);
+    guard.watchPath(this.path);
+    quarantine = new BlockQuarantine(this.path, guard);
     initialFileKey = readFileKey(path);
     fileStore = Files.getFileStore(path);
     headroomBytes = Math.min(MAX_HEADROOM_BYTES, fileStore.getTotalSpace() / HEADROOM_DIVISOR);
@@ -184,18 +186,14 @@ public final class BlockDirectory {
 
   /** Accounts for {@code byteCount} bytes before they are written. */
   void reserveBytes(long byteCount) throws IOException {
-    while (quarantine.getEvictableBytes() > 0
-        && readFreeBytes() - quarantine.getEvictableBytes() < byteCount) {
-      quarantine.evictFile();
-    }
     if (fileStore.getUsableSpace() - byteCount < headroomBytes) {
       throw new IOException("No space left on device");
     }
-    long protectedBytes = quarantine.getProtectedBytes();
-    if (usedBytes.addAndGet(byteCount) + protectedBytes > maxBytes) {
+    long quarantinedBytes = quarantine.getByteCount();
+    if (usedBytes.addAndGet(byteCount) + quarantinedBytes > maxBytes) {
       throw new IOException(
           "%d more bytes exceed the limit of %d, of which %d are used"
-              .formatted(byteCount, maxBytes, usedBytes.addAndGet(-byteCount) + protectedBytes));
+              .formatted(byteCount, maxBytes, usedBytes.addAndGet(-byteCount) + quarantinedBytes));
     }
   }
 
@@ -210,9 +208,9 @@ public final class BlockDirectory {
     }
   }
 
-  /** Returns the job's files whose unlink has failed. */
+  /** Returns the job's files that are quarantined, or whose unlink has failed. */
   List<StoredBlock> listUndeletedBlocks(long jobId) {
-    return undeletedFiles.values().stream()
+    return Stream.concat(undeletedFiles.values().stream(), quarantine.streamBlocks())
         .filter(block -> block.getKey().jobId() == jobId)
         .toList();
   }
@@ -273,7 +271,7 @@ public final class BlockDirectory {
   }
 
   long getUsedBytes() {
-    return usedBytes.get() + quarantine.getProtectedBytes();
+    return usedBytes.get() + quarantine.getByteCount();
   }
 
   long getFreeBytes() {
@@ -286,7 +284,7 @@ public final class BlockDirectory {
   }
 
   private long readFreeBytes() throws IOException {
-    long usableBytes = fileStore.getUsableSpace() + quarantine.getEvictableBytes() - headroomBytes;
+    long usableBytes = fileStore.getUsableSpace() - headroomBytes;
     return Math.clamp(maxBytes - getUsedBytes(), 0, Math.max(0, usableBytes));
   }
 

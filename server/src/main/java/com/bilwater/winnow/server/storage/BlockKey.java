@@ -11,9 +11,9 @@ record BlockKey(long jobId, long blockId) {
   }
 
   /** Returns a request for all pages from {@code firstRecord} on. */
-  ReadPages createReadRequest(long firstRecord) {
+  ReadPages createReadRequest(long firstRecord, int checksum) {
     return new ReadPages(
-        jobId, blockId, firstRecord, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+        jobId, blockId, firstRecord, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, checksum);
   }
 
   @Override

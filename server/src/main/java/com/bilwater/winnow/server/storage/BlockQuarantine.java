@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -7,18 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds the block files that a catalog has no use for, but that lack its {@linkplain CatalogTags
- * tag}. Another catalog may still need them. If their tag is confirmed, their space counts as free,
- * and a write that needs it evicts them. The others are protected: only an operator deletes them.
+ * Holds the block files that the current catalog has no use for, but does not {@linkplain
+ * CatalogTags#isOwned own}. Another catalog may still need them, so only an operator deletes them.
  */
 final class BlockQuarantine {
   private static final Logger LOG = LoggerFactory.getLogger(BlockQuarantine.class);
@@ -29,12 +29,10 @@ final class BlockQuarantine {
   private final Path directory;
   private final DirectoryGuard guard;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
-  private final CatalogTags tags;
-  private final Map<Long, Long> byteCountsByTag = new ConcurrentHashMap<>();
+  private final AtomicLong byteCount = new AtomicLong();
 
   /** Returns the files that an earlier process has quarantined to {@code blockDirectory}. */
-  BlockQuarantine(Path blockDirectory, DirectoryGuard guard, CatalogTags tags) throws IOException {
-    this.tags = tags;
+  BlockQuarantine(Path blockDirectory, DirectoryGuard guard) throws IOException {
     this.guard = guard;
     directory = blockDirectory.resolve("quarantine");
     if (Files.notExists(directory)) {
@@ -51,21 +49,20 @@ final class BlockQuarantine {
     // Unlike Files.createDirectories, this does not recreate an unmounted parent.
     if (directory.toFile().mkdir()) {
       LOG.info(
-          "Unused block files that another catalog may need are kept in {}. Delete it if 'winnow"
-              + " list' shows the expected jobs",
+          "Unused block files that another catalog may need are kept in {}. Run 'winnow cluster"
+              + " purge-quarantine' if 'winnow list' shows the expected jobs",
           directory);
     }
     Path target = directory.resolve(file.getFileName());
     entries.add(new Entry(block, file, tryMoveFile(file, target) ? target : file));
-    byteCountsByTag.merge(CatalogTags.getTag(block), block.getInfo().byteCount(), Long::sum);
+    byteCount.addAndGet(block.getInfo().byteCount());
   }
 
-  /** Moves the files back, and returns their blocks. */
-  synchronized List<StoredBlock> releaseFiles() {
-    forgetAbsentFiles();
+  /** Moves the files that pass {@code filter} back, and returns their blocks. */
+  synchronized List<StoredBlock> releaseFiles(Predicate<StoredBlock> filter) {
     List<StoredBlock> blocks = new ArrayList<>();
     for (Entry entry : entries) {
-      if (tryMoveFile(entry.path(), entry.originalPath())) {
+      if (filter.test(entry.block()) && tryMoveFile(entry.path(), entry.originalPath())) {
         removeEntry(entry);
         blocks.add(entry.block());
       }
@@ -73,62 +70,43 @@ final class BlockQuarantine {
     return blocks;
   }
 
-  /** Forgets the files that an operator has deleted. Those of an unmounted disk may return. */
-  synchronized void forgetAbsentFiles() {
+  /**
+   * Forgets the files that an operator has deleted, and returns whether there was any. Those of an
+   * unmounted disk may return.
+   */
+  synchronized boolean forgetAbsentFiles() {
+    boolean forgotten = false;
     for (Entry entry : entries) {
       if (Files.notExists(entry.path()) && Files.isDirectory(directory.resolveSibling(""))) {
         removeEntry(entry);
+        forgotten = true;
       }
     }
+    return forgotten;
   }
 
-  /** Deletes one file that is not protected, if there is any. */
-  synchronized void evictFile() throws IOException {
+  /** Deletes all files, which an operator has requested. */
+  synchronized BlockMessage.QuarantinePurged deleteFiles() throws IOException {
+    var purged = new BlockMessage.QuarantinePurged(entries.size(), byteCount.get());
     for (Entry entry : entries) {
-      if (tags.isOwned(entry.block())) {
-        deleteFile(entry);
-        return;
-      }
+      guard.requireSameDirectory();
+      Files.deleteIfExists(entry.path());
+      removeEntry(entry);
     }
+    return purged;
   }
 
-  /** Deletes the protected files too, after an operator has accepted the loss of their catalog. */
-  synchronized void evictAllFiles() throws IOException {
-    for (Entry entry : entries) {
-      deleteFile(entry);
-    }
+  long getByteCount() {
+    return byteCount.get();
   }
 
-  private void deleteFile(Entry entry) throws IOException {
-    guard.requireSameDirectory();
-    Files.deleteIfExists(entry.path());
-    removeEntry(entry);
-  }
-
-  long getEvictableBytes() {
-    return sumBytes(true);
-  }
-
-  long getProtectedBytes() {
-    return sumBytes(false);
-  }
-
-  private long sumBytes(boolean owned) {
-    return byteCountsByTag.entrySet().stream()
-        .filter(entry -> tags.isOwned(entry.getKey()) == owned)
-        .mapToLong(Map.Entry::getValue)
-        .sum();
-  }
-
-  /** Returns the job id of each file. */
-  LongStream streamJobIds() {
-    return entries.stream().mapToLong(entry -> entry.block().getKey().jobId());
+  Stream<StoredBlock> streamBlocks() {
+    return entries.stream().map(Entry::block);
   }
 
   private void removeEntry(Entry entry) {
     entries.remove(entry);
-    byteCountsByTag.merge(
-        CatalogTags.getTag(entry.block()), -entry.block().getInfo().byteCount(), Long::sum);
+    byteCount.addAndGet(-entry.block().getInfo().byteCount());
   }
 
   private boolean tryMoveFile(Path source, Path target) {

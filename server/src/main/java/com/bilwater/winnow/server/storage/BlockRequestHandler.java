@@ -106,9 +106,14 @@ final class BlockRequestHandler {
             ? new Ack()
             : keptBlocks;
       }
-      case VerifyBlock(long jobId, long blockId) ->
-          new BlockMessage.BlockVerified(
-              verifier.computeChecksum(store.getBlock(new BlockKey(jobId, blockId))));
+      case VerifyBlock(long jobId, long blockId, int checksum) -> {
+        StoredBlock block = store.getBlock(new BlockKey(jobId, blockId));
+        verifier.verifyBlock(block);
+        yield checkBlock(block, checksum);
+      }
+      case BlockMessage.CheckBlock(long jobId, long blockId, int checksum) ->
+          checkBlock(store.getBlock(new BlockKey(jobId, blockId)), checksum);
+      case BlockMessage.PurgeQuarantine _ -> store.purgeQuarantine();
       case BlockMessage.VerifyReplicas request ->
           verifier.verifyReplicas(request, VERIFICATION_DURATION);
       case RelayBlock request -> {
@@ -129,8 +134,15 @@ final class BlockRequestHandler {
     };
   }
 
+  private Message checkBlock(StoredBlock block, int expectedChecksum) throws IOException {
+    verifier.confirmBlock(block, expectedChecksum);
+    return new BlockMessage.BlockVerified(verifier.getChecksum(block));
+  }
+
   private Reply<Message> readPages(ReadPages request) throws IOException {
-    StoredBlock storedBlock = store.getBlock(new BlockKey(request.jobId(), request.blockId()));
+    StoredBlock storedBlock =
+        verifier.getMatchingBlock(
+            new BlockKey(request.jobId(), request.blockId()), request.checksum());
     // Input is copied while cores are idle, so this read can fill the page cache for later rounds.
     storedBlock.setEvictedAfterScans(false);
     BlockStore.OpenBlock block = store.openBlock(storedBlock);
@@ -150,7 +162,7 @@ final class BlockRequestHandler {
     environment.checkLease(request.lease());
     BlockKey key = new BlockKey(request.lease().jobId(), request.blockId());
     store.recordStoreRequest(key, request.sequence());
-    StoredBlock existing = adoptReplica(key, request.durable());
+    StoredBlock existing = adoptReplica(key, request);
     if (existing != null) {
       if (request.durable()
           && hasManyReplicas(key)
@@ -162,10 +174,11 @@ final class BlockRequestHandler {
 
     List<String> sources = new ArrayList<>(request.sourceAddresses());
     boolean expectedLocally = sources.remove(environment.getAddress());
-    Future<StoreOutcome> copy = copier.copyBlock(request.lease(), key.blockId(), sources, false);
+    Future<StoreOutcome> copy =
+        copier.copyBlock(request.lease(), key.blockId(), request.checksum(), sources, false);
     awaitDisk(key, copy);
     List<ReplicaFailure> failures = new ArrayList<>(copy.resultNow().replicaFailures());
-    StoredBlock block = adoptReplica(key, request.durable());
+    StoredBlock block = adoptReplica(key, request);
     if (block == null && expectedLocally) {
       failures.add(new ReplicaFailure(key.blockId(), environment.getAddress(), true));
     } else if (block != null && request.durable() && hasManyReplicas(key)) {
@@ -196,8 +209,8 @@ final class BlockRequestHandler {
     }
   }
 
-  /** Returns the intact replica, if there is one, after an fsync if {@code durable} is set. */
-  private @Nullable StoredBlock adoptReplica(BlockKey key, boolean durable) throws IOException {
+  /** Returns the intact replica, if there is one, after the fsync that {@code request} asks for. */
+  private @Nullable StoredBlock adoptReplica(BlockKey key, StoreBlock request) throws IOException {
     StoredBlock block = store.findBlock(key);
     if (block == null) {
       return null;
@@ -208,11 +221,12 @@ final class BlockRequestHandler {
       } else {
         verifier.verifyBlock(block);
       }
+      verifier.confirmBlock(block, request.checksum());
     } catch (MissingBlockException e) {
       return null;
     }
     block.markReplica();
-    if (durable) {
+    if (request.durable()) {
       awaitDisk(key, syncer.syncBlock(block));
     }
     if (!block.isVerified()) {

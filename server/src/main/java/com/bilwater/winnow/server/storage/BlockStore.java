@@ -11,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,9 +56,6 @@ final class BlockStore {
 
     /** The epoch of the last driver that listed the blocks. */
     int listedEpoch;
-
-    /** Whether the catalog has listed all files of the job as its result. */
-    boolean confirmed;
   }
 
   /** Reads an open block file. */
@@ -337,16 +335,23 @@ final class BlockStore {
         .collect(Collectors.toMap(BlockInfo::blockId, BlockInfo::recordCount, Long::sum));
   }
 
-  private static BlockMessage.BlockList describeBlocks(
+  private BlockMessage.BlockList describeBlocks(
       List<StoredBlock> replicas, Set<Long> unreadableIds, Map<Long, Long> unusableRecords) {
     return new BlockMessage.BlockList(
-        replicas.stream().map(StoredBlock::getInfo).toList(),
+        replicas.stream().map(this::describeBlock).toList(),
         replicas.stream()
-            .filter(StoredBlock::isDurable)
+            .filter(block -> block.isDurable() && directory.getTags().isOwned(block))
             .map(block -> block.getInfo().blockId())
             .collect(Collectors.toSet()),
         unreadableIds,
         unusableRecords);
+  }
+
+  /** Omits the checksum of a file that is not owned, so that the catalog has to name it. */
+  private BlockInfo describeBlock(StoredBlock block) {
+    return directory.getTags().isOwned(block)
+        ? block.getInfo()
+        : block.getInfo().withChecksum(BlockInfo.UNKNOWN_CHECKSUM);
   }
 
   synchronized void recordStoreRequest(BlockKey key, long sequence) {
@@ -384,41 +389,18 @@ final class BlockStore {
         countUnusableRecords(lease.jobId(), Set.copyOf(request.blockIds())::contains));
   }
 
-  /** Deletes everything of a job except the replicas of {@code retainedBlockIds}. */
-  void retireJob(long jobId, Set<Long> retainedBlockIds) {
-    boolean confirmed = isConfirmed(jobId);
+  /** Deletes everything of a job except the replicas of the ascending {@code retainedBlockIds}. */
+  void retireJob(long jobId, List<Long> retainedBlockIds) {
     removeMatching(
             new JobLease(jobId, Integer.MAX_VALUE),
-            id -> !retainedBlockIds.contains(id),
+            id -> Collections.binarySearch(retainedBlockIds, id) < 0,
             Set.of(),
             true)
-        .forEach(
-            block -> {
-              if (confirmed && directory.getTags().isOwned(block)) {
-                directory.deleteFile(block);
-              } else {
-                deleteOrQuarantineFile(block);
-              }
-            });
-    if (directory.getQuarantine().streamJobIds().noneMatch(id -> id == jobId)) {
-      confirmJob(jobId);
-    }
-  }
-
-  private synchronized boolean isConfirmed(long jobId) {
-    JobBlocks job = jobs.get(jobId);
-    return job != null && job.confirmed;
-  }
-
-  private synchronized void confirmJob(long jobId) {
-    JobBlocks job = jobs.get(jobId);
-    if (job != null) {
-      job.confirmed = true;
-    }
+        .forEach(this::deleteOrQuarantineFile);
   }
 
   private void deleteOrQuarantineFile(StoredBlock block) {
-    if (directory.getTags().hasCurrentTag(block)) {
+    if (directory.getTags().isOwned(block)) {
       directory.deleteFile(block);
     } else {
       directory.quarantineFile(block);
@@ -426,17 +408,52 @@ final class BlockStore {
   }
 
   /**
-   * Forgets the confirmations, and leaves the quarantined files to the next {@link FileScanner}
-   * pass.
+   * Quarantines a file that lacks {@code expectedChecksum}. It may have displaced the expected one,
+   * so the block's other quarantined files return.
    */
-  void releaseQuarantine() {
+  void rejectBlock(StoredBlock block, int expectedChecksum) {
+    BlockKey key = block.getKey();
     synchronized (this) {
-      jobs.values().forEach(job -> job.confirmed = false);
+      JobBlocks job = jobs.get(key.jobId());
+      if (job == null || !job.blocks.remove(key.blockId(), block)) {
+        return;
+      }
     }
-    for (StoredBlock block : directory.getQuarantine().releaseFiles()) {
+    LOG.warn(
+        "Quarantining {}, whose checksum is not the catalog's; check this worker's mount", key);
+    directory.quarantineFile(block);
+    releaseQuarantinedFiles(
+        other ->
+            other.getKey().equals(key)
+                && (!other.getInfo().hasChecksum()
+                    || other.getInfo().checksum() == expectedChecksum));
+    reportDamage(key.jobId());
+  }
+
+  /** Tags new files for a catalog that may be another one, and offers it the quarantined files. */
+  void attachCatalog(long upgradeId) {
+    if (directory.getTags().setUpgradeId(upgradeId)) {
+      Stream.concat(getBlocks().stream(), getUnreadableBlocks().stream())
+          .forEach(block -> block.setConfirmed(false));
+    }
+    releaseQuarantinedFiles(_ -> true);
+  }
+
+  /** Leaves the files to the next {@link FileScanner} pass. */
+  private void releaseQuarantinedFiles(Predicate<StoredBlock> filter) {
+    for (StoredBlock block : directory.getQuarantine().releaseFiles(filter)) {
+      block.setConfirmed(false);
       directory.addUsedBytes(block.getInfo().byteCount());
       addUnreadableBlock(block);
     }
+  }
+
+  BlockMessage.QuarantinePurged purgeQuarantine() throws IOException {
+    BlockMessage.QuarantinePurged purged = directory.getQuarantine().deleteFiles();
+    if (purged.fileCount() > 0) {
+      reportReleasedFile();
+    }
+    return purged;
   }
 
   synchronized Set<Long> getJobIds() {

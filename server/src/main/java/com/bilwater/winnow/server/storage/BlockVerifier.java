@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import java.io.IOException;
@@ -11,7 +12,9 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.CRC32;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +31,16 @@ final class BlockVerifier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockVerifier.class);
   private static final long SCRUB_BYTES_PER_MILLISECOND = 16 << 10;
 
+  private static final int CHECKSUM_LOCK_COUNT = 64;
   private static final int MAX_CONCURRENT_CHECKS = 2;
   private static final long CHECK_PERMIT_TIMEOUT_SECONDS = 20;
 
   /** The checks of many jobs would otherwise take all buffers from the requests of tasks. */
   private final Semaphore checkPermits = new Semaphore(MAX_CONCURRENT_CHECKS, true);
+
+  /** Striped by block, so that concurrent first requests for a file read it once. */
+  private final List<Lock> checksumLocks =
+      Stream.<Lock>generate(ReentrantLock::new).limit(CHECKSUM_LOCK_COUNT).toList();
 
   private final BlockStore store;
   private final BufferPool buffers;
@@ -62,29 +70,66 @@ final class BlockVerifier implements AutoCloseable {
 
   /** Throws {@link MissingBlockException}, and deletes the block, if it is corrupt. */
   void verifyBlock(StoredBlock block) throws IOException {
-    verifyBlock(block, (_, _) -> {});
-  }
-
-  private void verifyBlock(StoredBlock block, PageStreams.PageConsumer consumer)
-      throws IOException {
     try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
-      store.readBlock(
-          block,
-          (file, trailer) -> {
-            BodyReader pages = new FileRangeReader(file, 0, trailer.getPageBytes());
-            PageStreams.transferPages(block.getKey(), 0, pages, buffer.segment(), consumer);
-            return trailer;
-          });
+      block.markVerified(
+          store.readBlock(block, (file, trailer) -> computeChecksum(file, trailer, buffer)));
     }
-    block.markVerified();
   }
 
-  /** Verifies {@code block} like {@link #verifyBlock}, and returns a checksum of all its pages. */
-  long computeChecksum(StoredBlock block) throws IOException {
-    // Each page contains its own CRC32C, so an independent checksum needs another polynomial.
-    CRC32 checksum = new CRC32();
-    verifyBlock(block, (_, pages) -> checksum.update(pages.asByteBuffer()));
+  private static int computeChecksum(
+      FileChannel file, BlockTrailer trailer, BufferPool.Buffer buffer) throws IOException {
+    BlockChecksum checksum = new BlockChecksum();
+    PageStreams.transferPages(
+        trailer.getKey(),
+        0,
+        new FileRangeReader(file, 0, trailer.getPageBytes()),
+        buffer.segment(),
+        (_, pages) -> checksum.addPages(pages));
     return checksum.getValue();
+  }
+
+  /** Returns the checksum of {@code block}, whose file this process reads at most once for it. */
+  int getChecksum(StoredBlock block) throws IOException {
+    if (!block.getInfo().hasChecksum()) {
+      Lock lock = checksumLocks.get(Math.floorMod(block.getFileNumber(), CHECKSUM_LOCK_COUNT));
+      try {
+        lock.lockInterruptibly();
+      } catch (InterruptedException e) {
+        throw Waits.createCancellation(e);
+      }
+      try {
+        if (!block.getInfo().hasChecksum()) {
+          verifyBlock(block);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+    return block.getInfo().checksum();
+  }
+
+  /** Returns the block for a reader, unless {@code expectedChecksum} is known and differs. */
+  StoredBlock getMatchingBlock(BlockKey key, int expectedChecksum) throws IOException {
+    StoredBlock block = store.getBlock(key);
+    if (expectedChecksum != BlockInfo.UNKNOWN_CHECKSUM && getChecksum(block) != expectedChecksum) {
+      throw new MissingBlockException(key);
+    }
+    return block;
+  }
+
+  /**
+   * Makes {@code block} a file of the current catalog if it has {@code expectedChecksum}. Otherwise
+   * it quarantines the file and throws {@link MissingBlockException}.
+   */
+  void confirmBlock(StoredBlock block, int expectedChecksum) throws IOException {
+    if (expectedChecksum == BlockInfo.UNKNOWN_CHECKSUM) {
+      return;
+    }
+    if (getChecksum(block) != expectedChecksum) {
+      store.rejectBlock(block, expectedChecksum);
+      throw new MissingBlockException(block.getKey());
+    }
+    block.setConfirmed(true);
   }
 
   /** Verifies at least one replica, and starts no further one after {@code duration}. */
@@ -145,16 +190,14 @@ final class BlockVerifier implements AutoCloseable {
 
   /** Returns {@code block} as its trailer describes it, which may not have been read before. */
   StoredBlock verifyFile(StoredBlock block) throws IOException {
-    BlockKey key = block.getKey();
     BlockStore.OpenBlock open = store.openFile(block);
+    StoredBlock verifiedBlock =
+        new StoredBlock(
+            block.getKey().jobId(), open.trailer().getInfo(), block.getFileNumber(), false, false);
     try (FileChannel file = open.file();
         BufferPool.Buffer buffer = buffers.acquireBuffer()) {
-      PageStreams.verifyPages(
-          key, 0, new FileRangeReader(file, 0, open.trailer().getPageBytes()), buffer.segment());
+      verifiedBlock.markVerified(computeChecksum(file, open.trailer(), buffer));
     }
-    StoredBlock verifiedBlock =
-        new StoredBlock(key.jobId(), open.trailer().getInfo(), block.getFileNumber(), false, false);
-    verifiedBlock.markVerified();
     return verifiedBlock;
   }
 
@@ -168,9 +211,7 @@ final class BlockVerifier implements AutoCloseable {
   private void verifyRecoveredBlocks(List<StoredBlock> blocks) {
     Comparator<StoredBlock> order = Comparator.comparingLong(StoredBlock::getSequenceNumber);
     for (StoredBlock block : blocks.stream().sorted(order.reversed()).toList()) {
-      if (!block.isVerified()) {
-        verifyInBackground(block);
-      }
+      verifyInBackground(block, false);
     }
   }
 
@@ -182,7 +223,7 @@ final class BlockVerifier implements AutoCloseable {
         Waits.sleepMillis(interval.toMillis());
         for (StoredBlock block : store.getBlocks()) {
           if (block.getSequenceNumber() < sequenceLimit) {
-            verifyInBackground(block);
+            verifyInBackground(block, true);
             Waits.sleepMillis(1 + block.getInfo().byteCount() / SCRUB_BYTES_PER_MILLISECOND);
           }
         }
@@ -193,9 +234,13 @@ final class BlockVerifier implements AutoCloseable {
   }
 
   /** Throws only if the thread is interrupted. */
-  private void verifyInBackground(StoredBlock block) {
+  private void verifyInBackground(StoredBlock block, boolean rereading) {
     try {
-      verifyBlock(block);
+      if (rereading) {
+        verifyBlock(block);
+      } else {
+        var _ = getChecksum(block);
+      }
     } catch (IOException | WinnowException e) {
       Waits.checkInterrupt(e);
       LOG.debug("Cannot verify {}", block.getKey(), e);

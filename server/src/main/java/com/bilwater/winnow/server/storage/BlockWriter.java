@@ -36,6 +36,7 @@ final class BlockWriter implements BlockSink {
   private final boolean cacheOnly;
   private final long fileNumber;
   private final LongStream.Builder indexEntries = LongStream.builder();
+  private final BlockChecksum checksum = new BlockChecksum();
   private @Nullable FileChannel file;
   private @Nullable BlockInfo finishedBlock;
   private @Nullable CompletableFuture<StoreOutcome> copy;
@@ -105,6 +106,7 @@ final class BlockWriter implements BlockSink {
     if (record > recordCount) {
       // A write that fails may leave some of its records in the file.
       recordCount = record;
+      checksum.addPages(pages.asSlice(repeatedBytes));
       writeBytes(pages.asSlice(repeatedBytes));
     }
   }
@@ -128,7 +130,7 @@ final class BlockWriter implements BlockSink {
       } catch (IOException e) {
         throw abortAfterFailure(e);
       }
-      BlockInfo info = trailer.getInfo();
+      BlockInfo info = trailer.getInfo().withChecksum(checksum.getValue());
       if (!store.publishBlock(
           this, new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly))) {
         close();

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayPending;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
@@ -69,7 +70,9 @@ final class BroadcastCache {
       }
       StoreOutcome outcome =
           Waits.awaitResult(
-              copier.copyBlock(request.lease(), request.blockId(), sources, true), () -> {});
+              copier.copyBlock(
+                  request.lease(), request.blockId(), BlockInfo.UNKNOWN_CHECKSUM, sources, true),
+              () -> {});
       return new StoreOutcome(
           outcome.stored(),
           outcome.replicaFailures().stream()

@@ -25,7 +25,9 @@ final class FileScanner {
   /** Only one thread may call it. It can block for as long as the disk does. */
   void scanFiles() {
     discardMissingBlocks();
-    store.getDirectory().getQuarantine().forgetAbsentFiles();
+    if (store.getDirectory().getQuarantine().forgetAbsentFiles()) {
+      store.reportReleasedFile();
+    }
     store.getUnreadableBlocks().forEach(this::retryUnreadableBlock);
     store.getDirectory().retryDeletions(store::reportReleasedFile);
   }

@@ -16,16 +16,18 @@ final class LocalPageReader implements AutoCloseable {
   private static final int MIN_SCAN_BYTES = 128 * 1024;
 
   private final BlockStore store;
+  private final BlockVerifier verifier;
   private @Nullable StoredBlock block;
   private BlockStore.@Nullable OpenBlock openBlock;
 
-  LocalPageReader(BlockStore store) {
+  LocalPageReader(BlockStore store, BlockVerifier verifier) {
     this.store = store;
+    this.verifier = verifier;
   }
 
   /** Reads pages into {@code buffer}, unless the returned range exceeds the request's limits. */
   PageRange readPages(BlockKey key, ReadPages request, MemorySegment buffer) throws IOException {
-    StoredBlock requestedBlock = store.getBlock(key);
+    StoredBlock requestedBlock = verifier.getMatchingBlock(key, request.checksum());
     if (openBlock == null || !requestedBlock.equals(block)) {
       close();
       block = requestedBlock;

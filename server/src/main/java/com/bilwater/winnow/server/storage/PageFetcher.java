@@ -16,17 +16,19 @@ final class PageFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(PageFetcher.class);
 
   private final BlockStore store;
+  private final BlockVerifier verifier;
   private final ReplicaClient client;
   private final String localAddress;
 
-  PageFetcher(BlockStore store, ReplicaClient client, String localAddress) {
+  PageFetcher(BlockStore store, BlockVerifier verifier, ReplicaClient client, String localAddress) {
     this.store = store;
+    this.verifier = verifier;
     this.client = client;
     this.localAddress = localAddress;
   }
 
   LocalPageReader createLocalReader() {
-    return new LocalPageReader(store);
+    return new LocalPageReader(store, verifier);
   }
 
   boolean isLocal(BlockKey key) {

@@ -266,7 +266,8 @@ final class PagePrefetcher implements AutoCloseable {
               cursor.announcedRecord,
               cursor.getEndRecord() - cursor.announcedRecord,
               cursor.local ? Math.min(MAX_LOCAL_READ_BYTES, buffer.byteSize()) : buffer.byteSize(),
-              slots.getSlotRecords());
+              slots.getSlotRecords(),
+              cursor.slice.checksum());
     }
 
     @Override

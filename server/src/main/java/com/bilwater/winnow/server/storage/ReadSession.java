@@ -1,6 +1,9 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.page.PageDecoder;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
 import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
@@ -125,7 +128,13 @@ public final class ReadSession implements AutoCloseable {
         checkCancellation();
         ReadPages request =
             new ReadPages(
-                jobId, blockId, position, end - position, pages.byteSize(), Long.MAX_VALUE);
+                jobId,
+                blockId,
+                position,
+                end - position,
+                pages.byteSize(),
+                Long.MAX_VALUE,
+                BlockInfo.UNKNOWN_CHECKSUM);
         PageRange range =
             fetcher.fetchPages(localReader, request, List.of(address), pages, _ -> {});
         Objects.checkIndex(position, range.getEndRecord());
@@ -133,6 +142,25 @@ public final class ReadSession implements AutoCloseable {
             pages.asSlice(0, range.byteCount()), range.firstRecord(), target, offset);
         position = range.getEndRecord();
       }
+    }
+  }
+
+  /** Returns the column types of the first page of {@code slice}. */
+  public List<ColumnType> readColumnTypes(BlockSlice slice) {
+    try (BufferPool.Buffer buffer = buffers.acquireBuffer();
+        LocalPageReader localReader = fetcher.createLocalReader()) {
+      MemorySegment page = buffer.segment();
+      ReadPages request =
+          new ReadPages(
+              jobId,
+              slice.blockId(),
+              slice.firstRecord(),
+              1,
+              page.byteSize(),
+              Long.MAX_VALUE,
+              slice.checksum());
+      var _ = fetcher.fetchPages(localReader, request, slice.addresses(), page, _ -> {});
+      return PageDecoder.readColumnTypes(page);
     }
   }
 
@@ -182,7 +210,9 @@ public final class ReadSession implements AutoCloseable {
   void connectAhead(BlockSlice slice) {
     if (recordContact(slice) && !client.isConnected(slice.addresses().getFirst())) {
       String address = slice.addresses().getFirst();
-      ReadPages emptyRead = new ReadPages(jobId, slice.blockId(), slice.firstRecord(), 1, 0, 0);
+      ReadPages emptyRead =
+          new ReadPages(
+              jobId, slice.blockId(), slice.firstRecord(), 1, 0, 0, BlockInfo.UNKNOWN_CHECKSUM);
       fetchExecutor.executeForPeer(address, () -> client.probePeer(address, emptyRead));
     }
   }

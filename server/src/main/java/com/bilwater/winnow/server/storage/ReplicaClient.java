@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.storage;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.VerifyBlock;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
@@ -165,7 +166,8 @@ final class ReplicaClient {
     } catch (CorruptBlockException e) {
       // The holder sends files without reading them, so it has to be told.
       LOG.warn("{}, as received from {}", e.getMessage(), address);
-      VerifyBlock verification = new VerifyBlock(key.jobId(), key.blockId());
+      VerifyBlock verification =
+          new VerifyBlock(key.jobId(), key.blockId(), BlockInfo.UNKNOWN_CHECKSUM);
       checkReply(key, address, rpcClient.call(address, verification, NORMAL_TIMEOUT));
       throw e;
     }

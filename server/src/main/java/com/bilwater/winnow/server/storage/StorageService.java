@@ -2,11 +2,9 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.page.PageFormat;
-import com.bilwater.winnow.protocol.message.BlockFileSample;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
-import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.transport.BodyReader;
@@ -18,10 +16,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StorageService implements AutoCloseable {
   private static final int REQUEST_BUFFER_COUNT = 8;
-  private static final int MAX_SAMPLED_JOBS = 256;
+
   private static final int UPLOAD_BUFFER_COUNT = 15;
 
   private final StorageEnvironment environment;
@@ -99,7 +95,7 @@ public final class StorageService implements AutoCloseable {
    */
   public ReadSession openReadSession(long jobId, Runnable checkCancellation) {
     ReplicaClient client = createReplicaClient();
-    PageFetcher fetcher = new PageFetcher(store, client, environment.getAddress());
+    PageFetcher fetcher = new PageFetcher(store, verifier, client, environment.getAddress());
     return new ReadSession(jobId, checkCancellation, client, fetcher, broadcastCache, taskBuffers);
   }
 
@@ -157,51 +153,20 @@ public final class StorageService implements AutoCloseable {
 
   /** Deletes a fenced job's blocks, complete or not, except {@code retainedBlockIds}. */
   public void retireJob(long jobId, Collection<Long> retainedBlockIds) {
-    store.retireJob(jobId, new HashSet<>(retainedBlockIds));
+    store.retireJob(jobId, retainedBlockIds.stream().sorted().toList());
   }
 
   /** Returns the highest id of a job with state here, including quarantined files, or 0. */
   public long getHighestJobId() {
     return LongStream.concat(
             getJobIds().stream().mapToLong(Long::longValue),
-            store.getDirectory().getQuarantine().streamJobIds())
+            store
+                .getDirectory()
+                .getQuarantine()
+                .streamBlocks()
+                .mapToLong(block -> block.getKey().jobId()))
         .max()
         .orElse(0);
-  }
-
-  /** Returns the last block of each of the latest jobs with files of a release before 3.0.0. */
-  public List<BlockFileSample> sampleLegacyFiles() {
-    TreeMap<Long, StoredBlock> blocksByJobId = new TreeMap<>();
-    for (StoredBlock block : store.getBlocks()) {
-      if (CatalogTags.getTag(block) == CatalogTags.LEGACY_TAG) {
-        blocksByJobId.put(block.getKey().jobId(), block);
-      }
-    }
-    return blocksByJobId.reversed().values().stream()
-        .limit(MAX_SAMPLED_JOBS)
-        .map(
-            block ->
-                new BlockFileSample(
-                    block.getKey().jobId(),
-                    block.getInfo(),
-                    store.getDirectory().getFilePath(block).toFile().lastModified()))
-        .toList();
-  }
-
-  /** Confirms the {@link CatalogTags} of the files that {@code job} has evidently written. */
-  public void confirmTags(MembershipMessage.RetiredJob job) {
-    BlockDirectory directory = store.getDirectory();
-    for (long blockId : job.retainedBlockIds().decodeIds()) {
-      StoredBlock block = store.findBlock(new BlockKey(job.jobId(), blockId));
-      if (block != null) {
-        directory.getTags().confirmTag(block, directory.getFilePath(block), job);
-      }
-    }
-  }
-
-  /** Returns whether {@link #confirmTags} has succeeded for the attached catalog. */
-  public boolean hasConfirmedTag() {
-    return store.getDirectory().getTags().hasConfirmedTag();
   }
 
   /**
@@ -209,12 +174,11 @@ public final class StorageService implements AutoCloseable {
    * files to it.
    */
   public void attachCatalog(long upgradeId) {
-    store.getDirectory().getTags().setUpgradeId(upgradeId);
-    store.releaseQuarantine();
+    store.attachCatalog(upgradeId);
   }
 
   public void deleteQuarantinedFiles() throws IOException {
-    store.getDirectory().getQuarantine().evictAllFiles();
+    var _ = store.purgeQuarantine();
   }
 
   /** Throws unless every block file is durably deleted. */

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** A complete block file, and what this process knows about it. */
 final class StoredBlock {
   private final long jobId;
-  private final BlockInfo info;
+
   private final long fileNumber;
   private final boolean recovered;
+  private volatile BlockInfo info;
   private volatile boolean verified;
+  private volatile boolean confirmed;
   private volatile boolean cacheOnly;
   private volatile boolean evictedAfterScans;
   private volatile boolean rewriteRequired;
@@ -31,6 +33,7 @@ final class StoredBlock {
     return new BlockKey(jobId, info.blockId());
   }
 
+  /** Returns the block, with a checksum once this process has written or read all its pages. */
   BlockInfo getInfo() {
     return info;
   }
@@ -49,8 +52,18 @@ final class StoredBlock {
     return verified;
   }
 
-  void markVerified() {
+  synchronized void markVerified(int checksum) {
+    info = info.withChecksum(checksum);
     verified = true;
+  }
+
+  /** Returns whether the current catalog has named the checksum of this file in a request. */
+  boolean isConfirmed() {
+    return confirmed;
+  }
+
+  void setConfirmed(boolean confirmed) {
+    this.confirmed = confirmed;
   }
 
   /** Returns whether this is a cached broadcast block, which no driver counts as a replica. */

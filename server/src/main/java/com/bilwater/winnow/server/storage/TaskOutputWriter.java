@@ -13,7 +13,6 @@ import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.output.AttemptQuotas;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -63,20 +62,25 @@ public final class TaskOutputWriter implements AutoCloseable {
 
   /** Completes all blocks. */
   public TaskOutput finishOutput(byte[] summary) {
-    List<TaskOutput.Stream> streams = new ArrayList<>();
+    List<TaskOutput.Stream> streams =
+        currentRuns.values().stream().map(run -> run.endRun().finishStream()).toList();
+    quotas.finishOutput();
+    return new TaskOutput(
+        streams.stream().filter(stream -> !stream.blocks().isEmpty()).toList(),
+        summary,
+        finishDigest(recordDigest, streams));
+  }
+
+  /** Returns {@link TaskOutput#digest}, given the {@link RecordDigest} of all {@code streams}. */
+  public static long finishDigest(long recordDigest, List<TaskOutput.Stream> streams) {
     long digest = recordDigest;
-    for (RunWriter run : currentRuns.values()) {
-      TaskOutput.Stream stream = run.endRun().finishStream();
+    for (TaskOutput.Stream stream : streams) {
       for (int index = 0; index < stream.runPartitions().length; index++) {
         digest = Hashing.hashLong(digest, stream.runPartitions()[index]);
         digest = Hashing.hashLong(digest, stream.runRecordCounts()[index]);
       }
-      if (!stream.blocks().isEmpty()) {
-        streams.add(stream);
-      }
     }
-    quotas.finishOutput();
-    return new TaskOutput(streams, summary, digest);
+    return digest;
   }
 
   /** Returns the remote targets that could not be written. */

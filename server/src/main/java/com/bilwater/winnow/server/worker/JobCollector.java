@@ -98,7 +98,7 @@ final class JobCollector implements AutoCloseable {
   private void collectJob(MembershipMessage.RetiredJob job) {
     try {
       fences.retireJob(job.jobId(), job.lastEpoch());
-      storage.confirmTags(job);
+
       storage.retireJob(job.jobId(), job.retainedBlockIds().decodeIds());
       selector.recordCollection(job);
     } catch (RuntimeException e) {

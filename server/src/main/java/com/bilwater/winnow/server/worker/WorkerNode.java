@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.formats.source.S3OutputStore;
-import com.bilwater.winnow.protocol.message.BlockFileSample;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DispatchMessage;
@@ -16,6 +15,7 @@ import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.MigrationMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -29,6 +29,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.RequestLimits;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.bilwater.winnow.server.http.HttpEndpoint;
+import com.bilwater.winnow.server.migration.ChecksumService;
 import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import com.bilwater.winnow.server.node.ProcessInfo;
@@ -53,7 +54,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -93,7 +93,7 @@ public final class WorkerNode implements AutoCloseable {
   private final CatalogPositionFile catalogPosition;
   private final long directoryId;
   private final DiskIdentity diskIdentity;
-  private final List<BlockFileSample> legacyFiles;
+  private final ChecksumService checksums;
 
   private WorkerNode(
       WorkerConfiguration configuration,
@@ -182,7 +182,8 @@ public final class WorkerNode implements AutoCloseable {
     fences.addListener(drivers::stopStaleDrivers);
     directoryId = DataDirectory.readDirectoryId(directory);
     diskIdentity = DiskInspector.readIdentity(directory, configuration.inputRoots());
-    legacyFiles = storage.sampleLegacyFiles();
+    checksums = resources.add(new ChecksumService(storage, client));
+    guard.watchPath(directory.resolve(BlockDirectory.NAME));
     JobCollector collector = resources.add(new JobCollector(fences, storage));
     reporter =
         new WorkerReporter(
@@ -328,17 +329,10 @@ public final class WorkerNode implements AutoCloseable {
                 catalogPosition.getCatalogId(),
                 catalogPosition.getVersion(),
                 directoryId,
-                getUnconfirmedFiles(),
+                null,
                 catalogPosition.getUpgradeId(),
                 diskIdentity),
         reporter);
-  }
-
-  /** Returns the sampled files of earlier releases that the leader must check. */
-  private List<BlockFileSample> getUnconfirmedFiles() {
-    return !legacyFiles.isEmpty() && catalogPosition.requiresLegacyCheck()
-        ? legacyFiles
-        : List.of();
   }
 
   private HttpEndpoint.Handler guardAgainstRejection(HttpEndpoint.Handler handler) {
@@ -387,14 +381,9 @@ public final class WorkerNode implements AutoCloseable {
           if (membership.findRejection().isPresent()) {
             throw new IOException("The leader has rejected worker " + workerInfo.id());
           }
-          if ((message instanceof BlockMessage.ReadPages
-                  || message instanceof BlockMessage.GetRawBlock)
-              && !membership.hasRegistered()
-              && (catalogPosition.getUpgradeId() != 0 || !getUnconfirmedFiles().isEmpty())) {
-            throw new IOException("No leader has checked the blocks of worker " + workerInfo.id());
-          }
           yield storage.handleRequest(message, body);
         }
+        case MigrationMessage.FindChecksums search -> Reply.of(checksums.handleRequest(search));
         case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
           workerInfo.requireIncarnation(incarnation);
           yield storage.handleRequest(store, body);

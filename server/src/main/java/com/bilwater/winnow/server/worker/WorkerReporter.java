@@ -82,10 +82,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   @Override
   public void applyReply(
       MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply) {
-    catalogPosition.advanceVersion(
-        reply.catalogVersion(),
-        reply.upgradeId(),
-        () -> !startedWithBlocks || storage.hasConfirmedTag());
+    catalogPosition.advanceVersion(reply.catalogVersion(), reply.upgradeId(), startedWithBlocks);
     health.applyReply(reply);
     storage.clearDamagedJobIds(heartbeat.damagedJobIds());
     for (JobLease lease : reply.revokedLeases()) {

@@ -43,6 +43,8 @@ public final class CoordinatorFixtures {
                             default -> throw new UnsupportedOperationException(method.getName());
                           })));
 
+  public static final int CHECKSUM = 77;
+
   private static final ManifestPointer MANIFEST = new ManifestPointer.Stored(List.of(1L));
 
   private CoordinatorFixtures() {}
@@ -142,7 +144,8 @@ public final class CoordinatorFixtures {
             "abc",
             10,
             List.of());
-    var replicas = new ResultManifest.Replicas(new BlockInfo(9, 5, 10, true), List.of(holderIds));
+    var replicas =
+        new ResultManifest.Replicas(new BlockInfo(9, 5, 10, true, CHECKSUM), List.of(holderIds));
     var metrics =
         new ResultMetrics(
             Map.of("vertex_count", 6L), Map.of("total_weight", 2.0), Map.of("unit", "km"));

@@ -247,7 +247,11 @@ final class SimulatedAttempt {
             remaining.recordCount(), Math.clamp(allocation.maxRecords(), 1, MAX_BLOCK_RECORDS));
     BlockInfo info =
         new BlockInfo(
-            allocation.blockId(), recordCount, recordCount * STORED_RECORD_BYTES, kind.isCapped());
+            allocation.blockId(),
+            recordCount,
+            recordCount * STORED_RECORD_BYTES,
+            kind.isCapped(),
+            Long.hashCode(allocation.blockId()) | 1);
     job.defineBlock(info, remaining.sliceRange(0, recordCount), kind.isCapped() ? recordCount : 0);
     Consumer<Message> onReply =
         createReplyStep(

@@ -83,7 +83,7 @@ final class SimulatedStorage {
         SimulatedBlock block = cluster.getJob(verify.jobId()).blocks.get(verify.blockId());
         onReply.accept(
             verifyReplica(block)
-                ? new BlockMessage.BlockVerified(0)
+                ? new BlockMessage.BlockVerified(block.info.checksum())
                 : createUnavailableFailure(block));
       }
       case BlockMessage.VerifyReplicas verify -> onReply.accept(verifyReplicas(verify));

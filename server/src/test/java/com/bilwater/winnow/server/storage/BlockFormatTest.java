@@ -32,8 +32,9 @@ class BlockFormatTest extends StorageFixture {
     Files.write(node.directory.resolve("job7-100000001-1.block"), bytes);
     node.restartStorage(Long.MAX_VALUE);
 
+    // Catalogs store the checksum, so its definition is part of the format.
     assertThat(node.listBlocks())
-        .containsExactly(new BlockInfo(0x100000001L, ROW_COUNT, bytes.length, true));
+        .containsExactly(new BlockInfo(0x100000001L, ROW_COUNT, bytes.length, true, 356751883));
     try (ReadSession session = openSession(node)) {
       session
           .openRuns(

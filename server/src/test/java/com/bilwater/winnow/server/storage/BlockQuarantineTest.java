@@ -3,28 +3,26 @@ package com.bilwater.winnow.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.bilwater.winnow.protocol.message.BlockFileSample;
-import com.bilwater.winnow.protocol.message.BlockIdSet;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of a release before 3.0.0, which do not name their catalog. */
 class BlockQuarantineTest extends StorageFixture {
-  private static final long WRITE_MILLIS = 1_700_000_000_000L;
 
   private TestNode holder;
   private BlockInfo block;
@@ -36,7 +34,7 @@ class BlockQuarantineTest extends StorageFixture {
     block = writeBlocks(holder, 1_000).getFirst();
     assertThat(block.capped()).isTrue();
     Path file = holder.listFiles().getFirst();
-    Files.setLastModifiedTime(file, FileTime.fromMillis(WRITE_MILLIS));
+
     Files.move(file, Path.of(file.toString().replaceFirst("-\\d+\\.block$", "-5.block")));
     holder.restartStorage(block.byteCount());
     assertThat(holder.listBlocks()).containsExactly(block);
@@ -54,7 +52,7 @@ class BlockQuarantineTest extends StorageFixture {
     }
     assertThat(holder.listBlocks()).isEmpty();
     retireJob();
-    assertThat(holder.getStorage().hasConfirmedTag()).isFalse();
+
     assertThat(holder.getStorage().getHighestJobId()).isEqualTo(LEASE.jobId());
 
     holder.restartStorage(Long.MAX_VALUE);
@@ -64,9 +62,8 @@ class BlockQuarantineTest extends StorageFixture {
 
   @Test
   void offersTheFileToTheNextCatalogWithoutARestart() {
-    confirmTags(-100, 100);
     retireJob();
-    assertThat(holder.getStorage().getStoredBytes()).isZero();
+    assertThat(holder.listBlocks()).isEmpty();
 
     holder.getStorage().attachCatalog(7);
     holder.getStorage().scanFiles();
@@ -75,64 +72,60 @@ class BlockQuarantineTest extends StorageFixture {
     assertThat(holder.getStorage().getStoredBytes()).isEqualTo(block.byteCount());
   }
 
-  @Test
-  void deletesTheFileOfAResultThatTheCatalogHasListed() throws IOException {
-    confirmTags(-100, 100);
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_700_000_000_000L, 4_000_000_000_000L})
+  void deletesAFileWhoseChecksumTheCatalogHasNamed(long modifiedMillis) throws IOException {
+    Files.setLastModifiedTime(holder.listFiles().getFirst(), FileTime.fromMillis(modifiedMillis));
+    assertThat(holder.getListing().blocks()).noneMatch(BlockInfo::hasChecksum);
+    checkBlock(block.checksum());
+    assertThat(holder.getListing().blocks()).containsExactly(block);
     retireJob(block.blockId());
-    assertThat(holder.getStorage().hasConfirmedTag()).isTrue();
-
     retireJob();
 
     assertThat(holder.listFiles()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A leader clock that was behind looks like an earlier job of another catalog",
-      withExceptions = AssertionError.class)
-  void deletesTheFileOfAResultIfTheLeaderClockWasBehind() throws IOException {
-    confirmTags(-3_100, -2_900);
-    retireJob(block.blockId());
-
-    retireJob();
-
     assertThat(holder.getStorage().getStoredBytes()).isZero();
   }
 
   @Test
-  void evictsTheFileForAWriteThatNeedsItsSpace() throws IOException {
-    confirmTags(-100, 100);
+  void keepsTheOtherFilesBesideOneThatMatches() throws IOException {
+    holder.restartStorage(Long.MAX_VALUE);
+    BlockInfo other = writeBlocks(holder, 500).getFirst();
+    Path file = holder.listFiles().getLast();
+    Files.move(file, Path.of(file.toString().replaceFirst("-\\d+\\.block$", "-6.block")));
+    holder.restartStorage(Long.MAX_VALUE);
+    checkBlock(block.checksum());
     retireJob();
-    assertThat(holder.directory.resolve("quarantine")).isNotEmptyDirectory();
-    assertThat(holder.getStorage().getFreeBytes()).isEqualTo(block.byteCount());
-
-    List<BlockInfo> newBlocks = writeBlocks(holder, 500);
 
     holder.restartStorage(Long.MAX_VALUE);
-    assertThat(holder.listBlocks()).isEqualTo(newBlocks);
+    assertThat(holder.listBlocks()).containsExactly(other);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7000, 0", "8000, 1"})
+  void forgetsAConfirmationOnlyForAnotherCatalog(long upgradeId, int expectedCount)
+      throws IOException {
+    checkBlock(block.checksum());
+    holder.getStorage().attachCatalog(7_000);
+    holder.getStorage().attachCatalog(upgradeId);
+    retireJob();
+
+    holder.restartStorage(Long.MAX_VALUE);
+    assertThat(holder.listBlocks()).hasSize(expectedCount);
   }
 
   @Test
-  void samplesOnlyTheFilesOfEarlierReleases() throws IOException {
-    holder.restartStorage(Long.MAX_VALUE);
-    writeBlocks(holder, 500);
+  void chargesAQuarantinedFileToTheCapUntilItIsPurged() {
+    Map<Long, Long> expectedCharge = Map.of(block.blockId(), block.recordCount());
+    assertThat(
+            holder.sendRequest(
+                new BlockMessage.DeleteBlocks(LEASE, List.of(block.blockId()), List.of(), 1)))
+        .isEqualTo(new BlockMessage.BlockList(List.of(), Set.of(), Set.of(), expectedCharge));
+    assertThat(holder.getListing().unusableRecordsByBlockId()).isEqualTo(expectedCharge);
+    long damageCount = holder.getStorage().getDamageCount();
 
-    assertThat(holder.getStorage().sampleLegacyFiles())
-        .containsExactly(new BlockFileSample(LEASE.jobId(), block, WRITE_MILLIS));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A quarantined file is neither deleted nor charged to the input-fraction cap",
-      withExceptions = AssertionError.class)
-  void acknowledgesTheDeletionOfACappedBlockOnlyIfItsFileIsGone() throws IOException {
-    Message reply =
-        holder.sendRequest(
-            new BlockMessage.DeleteBlocks(LEASE, List.of(block.blockId()), List.of(), 1));
-
-    try (var paths = Files.walk(holder.directory)) {
-      assertThat(reply instanceof Message.Ack).isEqualTo(paths.noneMatch(Files::isRegularFile));
-    }
+    holder.sendRequest(new BlockMessage.PurgeQuarantine());
+    assertThat(holder.getListing().unusableRecordsByBlockId()).isEmpty();
+    assertThat(holder.getStorage().getDamageCount()).isGreaterThan(damageCount);
   }
 
   @Test
@@ -146,11 +139,9 @@ class BlockQuarantineTest extends StorageFixture {
     assertThat(holder.listBlocks()).containsExactly(block);
   }
 
-  @ParameterizedTest
-  @CsvSource({"5000, 6000", "-6000, -5000", "-5000, 86400000"})
-  void keepsTheFileIfAnotherCatalogDeletesAResultWithEqualIds(
-      long submissionOffsetMillis, long finishOffsetMillis) throws IOException {
-    confirmTags(submissionOffsetMillis, finishOffsetMillis);
+  @Test
+  void keepsTheFileIfAnotherCatalogDeletesAResultWithEqualIds() throws IOException {
+    assertFailure(checkBlock(block.checksum() + 1), ErrorCode.BLOCK_UNAVAILABLE);
     retireJob(block.blockId());
     retireJob();
     assertThat(holder.listBlocks()).isEmpty();
@@ -179,17 +170,17 @@ class BlockQuarantineTest extends StorageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A catalog that is upgraded again looks like another one",
-      withExceptions = AssertionError.class)
-  void releasesTheFilesOfAnUpgradeThatARestoreHasLost() throws IOException {
+  void purgesTheFilesOfAnUpgradeThatARestoreHasLost() throws IOException {
     Files.delete(holder.listFiles().getFirst());
     holder.restartStorage(Long.MAX_VALUE);
     holder.getStorage().attachCatalog(7_000);
-    writeBlocks(holder, 500);
-
+    long byteCount = writeBlocks(holder, 500).getFirst().byteCount();
     holder.getStorage().attachCatalog(8_000);
     retireJob();
+
+    assertThat(holder.sendRequest(new BlockMessage.PurgeQuarantine()))
+        .isEqualTo(new BlockMessage.QuarantinePurged(1, byteCount));
+    assertThat(holder.directory.resolve("quarantine")).isEmptyDirectory();
 
     assertThat(holder.getStorage().getStoredBytes()).isZero();
   }
@@ -205,17 +196,9 @@ class BlockQuarantineTest extends StorageFixture {
     assertThat(holder.getStorage().getFreeBytes()).isEqualTo(block.byteCount());
   }
 
-  /** Lists the block as the result of a job whose times are relative to that of the file. */
-  private void confirmTags(long submissionOffsetMillis, long finishOffsetMillis) {
-    holder
-        .getStorage()
-        .confirmTags(
-            new MembershipMessage.RetiredJob(
-                LEASE.jobId(),
-                LEASE.epoch(),
-                BlockIdSet.encodeIds(List.of(block.blockId())),
-                WRITE_MILLIS + submissionOffsetMillis,
-                WRITE_MILLIS + finishOffsetMillis));
+  private Message checkBlock(int checksum) {
+    return holder.sendRequest(
+        new BlockMessage.CheckBlock(LEASE.jobId(), block.blockId(), checksum));
   }
 
   private void retireJob(Long... retainedBlockIds) {

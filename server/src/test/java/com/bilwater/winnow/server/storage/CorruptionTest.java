@@ -215,14 +215,16 @@ class CorruptionTest extends StorageFixture {
   @Test
   void verificationReturnsEqualChecksumsOnlyForEqualContents() {
     long blockId = blocks.getFirst().blockId();
-    var copyRequest = new BlockMessage.VerifyBlock(LEASE.jobId(), blockId);
+    var copyRequest =
+        new BlockMessage.VerifyBlock(LEASE.jobId(), blockId, BlockInfo.UNKNOWN_CHECKSUM);
     assertThat(damaged.sendRequest(copyRequest))
         .isInstanceOf(BlockMessage.BlockVerified.class)
         .isEqualTo(intact.sendRequest(copyRequest));
 
     intact.sendRequest(new BlockMessage.PutRawBlock(LEASE, blockId + 100, new byte[] {1}));
     damaged.sendRequest(new BlockMessage.PutRawBlock(LEASE, blockId + 100, new byte[] {2}));
-    var foreignRequest = new BlockMessage.VerifyBlock(LEASE.jobId(), blockId + 100);
+    var foreignRequest =
+        new BlockMessage.VerifyBlock(LEASE.jobId(), blockId + 100, BlockInfo.UNKNOWN_CHECKSUM);
     assertThat((BlockMessage.BlockVerified) damaged.sendRequest(foreignRequest))
         .isNotEqualTo((BlockMessage.BlockVerified) intact.sendRequest(foreignRequest));
   }

@@ -63,7 +63,8 @@ class FileErrorTest extends StorageFixture {
       holder.restartStorage(Long.MAX_VALUE);
     }
     assertFailure(
-        holder.sendRequest(new BlockMessage.VerifyBlock(LEASE.jobId(), block.blockId())),
+        holder.sendRequest(
+            new BlockMessage.VerifyBlock(LEASE.jobId(), block.blockId(), block.checksum())),
         ErrorCode.BLOCK_UNAVAILABLE);
     holder.getStorage().scanFiles();
     assertThat(holder.listBlocks()).isEmpty();
@@ -92,7 +93,7 @@ class FileErrorTest extends StorageFixture {
     Files.setLastModifiedTime(file, writeTime);
     var store = new BlockStore(new BlockDirectory(holder.directory, Long.MAX_VALUE), holder);
     StoredBlock recovered = store.getBlocks().getFirst();
-    recovered.markVerified();
+    recovered.markVerified(block.checksum());
     AtomicInteger syncCount = new AtomicInteger();
     try (var syncer =
         new BlockSyncer(
@@ -138,7 +139,8 @@ class FileErrorTest extends StorageFixture {
     List<Long> blockIds = List.of(block.blockId());
     if (unreadable) {
       assertFailure(
-          holder.sendRequest(new BlockMessage.VerifyBlock(LEASE.jobId(), block.blockId())),
+          holder.sendRequest(
+              new BlockMessage.VerifyBlock(LEASE.jobId(), block.blockId(), block.checksum())),
           ErrorCode.BLOCK_UNAVAILABLE);
     }
     var listing = new BlockMessage.ListBlocks(LEASE);

@@ -23,6 +23,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.Reply;
@@ -51,6 +52,7 @@ abstract class StorageFixture {
   static final JobLease LEASE = new JobLease(7, 1);
   static final List<ColumnType> TYPES = List.of(ColumnType.INT64, ColumnType.INT64);
 
+  private static final long BLOCK_ID_ORIGIN = 1L << 32;
   private static final TransportOptions OPTIONS = TransportOptions.createDefault(false);
 
   @TempDir Path directory;
@@ -65,9 +67,9 @@ abstract class StorageFixture {
   volatile int maxPageRecords = Integer.MAX_VALUE;
 
   private final ClusterCredentials credentials = ClusterCredentials.generateInMemory();
-  private final RpcClient<Message> client = RpcClient.create(Message.class, credentials, OPTIONS);
+  final RpcClient<Message> client = RpcClient.create(Message.class, credentials, OPTIONS);
   private final List<TestNode> nodes = new ArrayList<>();
-  private final AtomicLong lastBlockId = new AtomicLong(1L << 32);
+  private final AtomicLong lastBlockId = new AtomicLong(BLOCK_ID_ORIGIN);
   private volatile List<String> targetAddresses = List.of();
   private RpcServer<Message> driver;
 
@@ -127,6 +129,16 @@ abstract class StorageFixture {
 
   /** Writes records 0 to {@code recordCount} on {@code node}. */
   List<BlockInfo> writeBlocks(TestNode node, int recordCount) {
+    return writeOutput(node, 0, recordCount).streams().getFirst().blocks();
+  }
+
+  /** Makes the next blocks repeat the ids of the first ones, as another catalog does. */
+  void restartBlockIds() {
+    lastBlockId.set(BLOCK_ID_ORIGIN);
+  }
+
+  /** Writes {@code recordCount} records from {@code offset} on. */
+  TaskOutput writeOutput(TestNode node, long offset, int recordCount) {
     try (TaskOutputWriter output = openOutput(node, node)) {
       writeRecords(
           output.startRun(
@@ -134,10 +146,10 @@ abstract class StorageFixture {
                   ? OutputKind.ROUND_STATE
                   : OutputKind.ROUND_RECORDS,
               0),
-          0,
+          offset,
           recordCount,
           4096);
-      return output.finishOutput(new byte[0]).streams().getFirst().blocks();
+      return output.finishOutput(new byte[0]);
     }
   }
 
@@ -158,7 +170,7 @@ abstract class StorageFixture {
   }
 
   static StoreBlock createStoreRequest(BlockInfo block, TestNode... sources) {
-    return new StoreBlock(LEASE, block.blockId(), getAddresses(sources), true, 0);
+    return new StoreBlock(LEASE, block.blockId(), getAddresses(sources), true, 0, block.checksum());
   }
 
   static List<String> getAddresses(TestNode... holders) {
@@ -175,7 +187,11 @@ abstract class StorageFixture {
       if (start < end) {
         slices.add(
             new BlockSlice(
-                block.blockId(), start - blockOffset, end - start, getAddresses(holders)));
+                block.blockId(),
+                start - blockOffset,
+                end - start,
+                getAddresses(holders),
+                block.checksum()));
       }
       blockOffset += block.recordCount();
     }

@@ -53,6 +53,7 @@ class TaskOutputWriterTest extends StorageFixture {
         .containsExactly(stream.blocks().getFirst());
     assertThat(BlockDirectory.listBlockFiles(node.directory))
         .extracting(BlockDirectory.BlockFile::info)
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("checksum")
         .containsExactlyInAnyOrderElementsOf(stream.blocks());
   }
 

@@ -102,8 +102,22 @@ final class TestNode implements StorageEnvironment, AutoCloseable {
     return client.callAsync(getAddress(), request, Duration.ofMinutes(1));
   }
 
+  /** Lists the replicas, and asks for the checksums that the listing omits. */
   List<BlockInfo> listBlocks() {
-    return ((BlockList) sendRequest(new ListBlocks(StorageFixture.LEASE))).blocks();
+    return getListing().blocks().stream().map(this::addChecksum).toList();
+  }
+
+  BlockList getListing() {
+    return (BlockList) sendRequest(new ListBlocks(StorageFixture.LEASE));
+  }
+
+  private BlockInfo addChecksum(BlockInfo block) {
+    var request =
+        new BlockMessage.CheckBlock(
+            StorageFixture.LEASE.jobId(), block.blockId(), BlockInfo.UNKNOWN_CHECKSUM);
+    return !block.hasChecksum() && sendRequest(request) instanceof BlockMessage.BlockVerified reply
+        ? block.withChecksum(reply.checksum())
+        : block;
   }
 
   List<Path> listFiles() throws IOException {

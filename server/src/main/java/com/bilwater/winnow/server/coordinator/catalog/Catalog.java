@@ -442,11 +442,7 @@ public final class Catalog {
     }
     StoredResult result = job.getResult();
     return new MembershipMessage.RetiredJob(
-        jobId,
-        job.driver().epoch(),
-        result == null ? BlockIdSet.EMPTY : result.blockIds(),
-        job.submission().time().wallMillis(),
-        Objects.requireNonNull(job.outcome()).time().wallMillis());
+        jobId, job.driver().epoch(), result == null ? BlockIdSet.EMPTY : result.blockIds());
   }
 
   /**
@@ -495,7 +491,9 @@ public final class Catalog {
     return result;
   }
 
-  /** Throws the job's {@code RESULT_LOST} if a block of the table has no holder that is live. */
+  /**
+   * Throws the job's {@code RESULT_LOST} if a block of the table has no checksum or live holder.
+   */
   public void requireTableAvailable(long jobId, @Nullable String tableName) {
     Reason loss = getJob(jobId).getLoss();
     if (loss == null) {
@@ -508,9 +506,10 @@ public final class Catalog {
   }
 
   private boolean isUnavailable(ResultManifest.Replicas replicas) {
-    return replicas.workerIds().stream()
-        .map(workers::findWorker)
-        .allMatch(worker -> worker == null || worker.down());
+    return !replicas.block().hasChecksum()
+        || replicas.workerIds().stream()
+            .map(workers::findWorker)
+            .allMatch(worker -> worker == null || worker.down());
   }
 
   public @Nullable JobEntry findJobByRequestId(String requestId) {

@@ -5,18 +5,22 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.MigrationMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.migration.ChecksumClient;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -31,6 +35,9 @@ import org.slf4j.LoggerFactory;
  * keeps the lease of an unfinished one, so a new leader repeats it. The leader also repeats
  * repairs, at growing intervals, while a result lacks replicas or a second rack, or a heartbeat
  * contradicts its manifest.
+ *
+ * <p>The repair of a result of an earlier release begins with its migration, in which one worker
+ * finds the files that reproduce the published digests. The log then requests another repair.
  *
  * <p>Copies to degraded workers are slow, so a separate fallback repair makes them, for one result
  * at a time. It takes no slot of the others, and stops when its result is due for one of them.
@@ -55,6 +62,10 @@ final class RepairSupervisor {
 
     boolean running;
     boolean retryRequired;
+
+    /** Whether a download waits for the migration. */
+    boolean downloadWaiting;
+
     long endMillis = Long.MIN_VALUE;
     long nextRetryMillis = Long.MIN_VALUE;
     long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
@@ -99,12 +110,34 @@ final class RepairSupervisor {
     this.appender = appender;
     targets = new ReplicaTargets(catalog.getWorkers(), detector, environment);
     census = new ReplicaCensus(catalog, targets);
-    audit = new ReplicaAudit(catalog, census, environment, targets, drivers, detector);
+    audit =
+        new ReplicaAudit(
+            catalog, census, environment, targets, drivers, detector, this::isRepairPending);
     throttle = new RepairThrottle(catalog);
   }
 
   ReplicaAudit getAudit() {
     return audit;
+  }
+
+  /** Returns whether a repair has yet to confirm the manifest of a result that is not lost. */
+  private boolean isRepairPending(JobEntry job) {
+    return job.getLoss() == null
+        && (job.driver().repairRequested()
+            || (job.driver().host() != null && !isFallback(job.id())));
+  }
+
+  /** Migrates a result before those that no client has asked for. */
+  void recordDownload(JobEntry job) {
+    StoredResult result = job.getResult();
+    if (result != null && result.needsMigration()) {
+      getState(job.id()).downloadWaiting = true;
+    }
+  }
+
+  private boolean isDownloadWaiting(JobEntry job) {
+    RepairState state = statesByJobId.get(job.id());
+    return state != null && state.downloadWaiting;
   }
 
   /**
@@ -185,7 +218,8 @@ final class RepairSupervisor {
         catalog.getJobs().stream()
             .filter(job -> isRepairDue(job, nowMillis))
             .sorted(
-                Comparator.comparing((JobEntry job) -> !job.driver().repairRequested())
+                Comparator.comparing((JobEntry job) -> !isDownloadWaiting(job))
+                    .thenComparing(job -> !job.driver().repairRequested())
                     .thenComparingLong(this::getLastRepairMillis))
             .toList();
     throttle.selectRepairs(waitingJobs, runningCount, jobsActive).forEach(this::acquireLease);
@@ -228,6 +262,7 @@ final class RepairSupervisor {
     return result != null
         && job.driver().host() == null
         && job.getLoss() == null
+        && !result.needsMigration()
         && (result.minReplicaCount() < fallbackReplicaCount
             || !result.holderIds().stream().allMatch(targets::canStore));
   }
@@ -275,6 +310,7 @@ final class RepairSupervisor {
       if (result != null
           && job.driver().host() == null
           && (job.getLoss() != null
+              || result.needsMigration()
               || (job.getState() == JobState.FAILED && failedExportIds.add(job.id()))
               || result.minReplicaCount() < replicaCount
               || (replicaCount == StoredResult.TARGET_REPLICA_COUNT
@@ -313,6 +349,7 @@ final class RepairSupervisor {
     RepairState state = getState(job.id());
     JobLease lease = new JobLease(job.id(), catalog.getHistory().getNextEpoch(job));
     state.running = true;
+    state.downloadWaiting = false;
     if (job.driver().repairRequested() || state.endMillis == Long.MIN_VALUE) {
       state.listedProcesses = Set.of();
       state.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
@@ -346,10 +383,43 @@ final class RepairSupervisor {
           .forEach(workerIds::add);
     }
     state.retryRequired &= isFallback(lease.jobId());
+    ResultManifest manifest = result.decodeManifest();
+    List<WorkerInfo> workers =
+        workerIds.stream().map(targets::findAnsweringWorker).filter(Objects::nonNull).toList();
+    if (!result.needsMigration() || workers.isEmpty()) {
+      repairReplicas(lease, manifest, workerIds, state);
+      return;
+    }
+    // Each attempt has another epoch, so a faulty worker does not get them all.
+    WorkerInfo searcher = workers.get(Math.floorMod(lease.jobId() + lease.epoch(), workers.size()));
+    ChecksumClient.findChecksums(
+        new MigrationMessage.FindChecksums(
+            lease,
+            0,
+            workers.stream().map(WorkerInfo::address).toList(),
+            new MigrationMessage.ResultBlocks(manifest)),
+        (request, timeoutMillis, onReply) ->
+            environment.callWorker(searcher, request, timeoutMillis, onReply),
+        checksums -> {
+          List<ResultManifest.Replicas> blocks = ChecksumClient.applyChecksums(manifest, checksums);
+          JobEntry job = catalog.findJob(lease.jobId());
+          if (job == null) {
+            endRepair(lease.jobId(), state);
+          } else if (blocks.isEmpty()) {
+            repairReplicas(lease, manifest, workerIds, state);
+          } else {
+            appender.appendRecord(
+                new CatalogRecord.FinishRepair(lease, blocks, job.getLoss(), true),
+                _ -> endRepair(lease.jobId(), state));
+          }
+        });
+  }
+
+  private void repairReplicas(
+      JobLease lease, ResultManifest manifest, Set<String> workerIds, RepairState state) {
     ResultRepair.Mode mode = selectMode(lease.jobId());
     Consumer<ResultRepair.Outcome> onCommitted =
         mode == ResultRepair.Mode.AUDIT ? audit.createOutcomeConsumer(lease.jobId()) : _ -> {};
-    ResultManifest manifest = result.decodeManifest();
     ResultRepair repair =
         new ResultRepair(
             lease,
@@ -358,7 +428,7 @@ final class RepairSupervisor {
             catalog.getJob(lease.jobId()).driver().stoppedWorkers(),
             environment,
             targets,
-            outcome -> commitOutcome(lease, manifest, outcome, state, onCommitted));
+            outcome -> commitOutcome(lease, outcome, state, onCommitted));
     if (mode == ResultRepair.Mode.FALLBACK) {
       fallback =
           new Fallback(
@@ -376,7 +446,6 @@ final class RepairSupervisor {
 
   private void commitOutcome(
       JobLease lease,
-      ResultManifest manifest,
       ResultRepair.Outcome outcome,
       RepairState state,
       Consumer<ResultRepair.Outcome> onCommitted) {
@@ -390,17 +459,14 @@ final class RepairSupervisor {
         && !unavailableBlock.workerIds().isEmpty()
         && nowMillis < state.lossDeadlineMillis
         && !isLossReported(lease.jobId())) {
-      outcome.blocks().forEach(block -> state.otherHolderIds.addAll(block.workerIds()));
+      outcome.changedBlocks().forEach(block -> state.otherHolderIds.addAll(block.workerIds()));
       endRepair(lease.jobId(), state);
       return;
     }
     Reason loss = describeLoss(outcome);
     appender.appendRecord(
         new CatalogRecord.FinishRepair(
-            lease,
-            outcome.blocks().equals(manifest.blocks()) ? null : outcome.blocks(),
-            loss,
-            true),
+            lease, outcome.changedBlocks().isEmpty() ? null : outcome.changedBlocks(), loss, true),
         rejection -> {
           if (rejection == null && loss == null) {
             state.otherHolderIds.clear();
@@ -409,7 +475,7 @@ final class RepairSupervisor {
             state.listedProcesses = outcome.drainingProcesses();
             onCommitted.accept(outcome);
           }
-          if (!outcome.blocks().equals(manifest.blocks())) {
+          if (!outcome.changedBlocks().isEmpty()) {
             state.nextFallbackMillis = Long.MIN_VALUE;
             state.fallbackDelayMillis = MIN_RETRY_DELAY_MILLIS;
           }
@@ -424,21 +490,21 @@ final class RepairSupervisor {
 
   /** A manifest omits a holder after a read error, so a silent worker may have any block. */
   private static @Nullable Reason describeLoss(ResultRepair.Outcome outcome) {
-    ResultRepair.Conflict conflict = outcome.conflict();
-    if (conflict != null) {
-      return new Reason(
-          ErrorCode.RESULT_LOST,
-          "The contents of result block %x differ between the groups of workers %s, so some run on the data directory of another catalog; check their mounts, and restart those on their own data or on an empty directory"
-              .formatted(conflict.blockId(), conflict.workerIdGroups()));
-    }
     ResultManifest.Replicas block = outcome.unavailableBlock();
     if (block == null) {
       return null;
     }
+    if (!block.block().hasChecksum()) {
+      return new Reason(
+          ErrorCode.RESULT_LOST,
+          "The files on the workers that answer do not reproduce the digest that an earlier release"
+              + " has published; restore any workers that are down, check the workers' mounts, or"
+              + " submit the job again");
+    }
     return new Reason(
         ErrorCode.RESULT_LOST,
         block.workerIds().isEmpty()
-            ? "No worker that answers has an intact replica of result block %x; restore any workers that are down, or submit the job again"
+            ? "No worker that answers has an intact replica of result block %x; restore any workers that are down, check the workers' mounts, or submit the job again"
                 .formatted(block.block().blockId())
             : "Result block %x is only on the workers %s, which do not answer or cannot read it; restore one of them, or submit the job again"
                 .formatted(block.block().blockId(), block.workerIds()));

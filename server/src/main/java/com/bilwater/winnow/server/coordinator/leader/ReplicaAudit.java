@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class ReplicaAudit {
   private final ReplicaTargets targets;
   private final DriverSupervisor drivers;
   private final FailureDetector detector;
+  private final Predicate<JobEntry> repairPending;
   private final Set<Long> jobIds = new TreeSet<>();
   private final Set<Long> pendingJobIds = new HashSet<>();
   private final Map<Long, UnfinishedJobCheck> checksByJobId = new HashMap<>();
@@ -41,7 +43,9 @@ public final class ReplicaAudit {
       LeaderEnvironment environment,
       ReplicaTargets targets,
       DriverSupervisor drivers,
-      FailureDetector detector) {
+      FailureDetector detector,
+      Predicate<JobEntry> repairPending) {
+    this.repairPending = repairPending;
     this.targets = targets;
     this.drivers = drivers;
     this.detector = detector;
@@ -90,6 +94,7 @@ public final class ReplicaAudit {
     List<String> underReplicatedJobIds = new ArrayList<>();
     List<String> lostJobIds = new ArrayList<>();
     int stalledCount = 0;
+    int unconfirmedCount = 0;
     for (long jobId : jobIds) {
       JobEntry job = catalog.getJob(jobId);
       UnfinishedJobCheck check = checksByJobId.get(jobId);
@@ -106,6 +111,9 @@ public final class ReplicaAudit {
           }
           case PENDING -> {}
         }
+      } else if (!isPending(jobId) && repairPending.test(job)) {
+        // A holder has restarted or reported damage since its replicas were read.
+        unconfirmedCount++;
       } else if (!isPending(jobId) && census.countUnderReplicatedBlocks(job) > 0) {
         (job.getLoss() == null ? underReplicatedJobIds : lostJobIds).add(Long.toString(jobId));
       }
@@ -113,7 +121,7 @@ public final class ReplicaAudit {
     return new ReplicaCheck(
         checkId,
         jobIds.size(),
-        pendingJobIds.size() - stalledCount,
+        pendingJobIds.size() - stalledCount + unconfirmedCount,
         verifiedReplicaCount,
         damagedReplicaCount,
         underReplicatedJobIds,

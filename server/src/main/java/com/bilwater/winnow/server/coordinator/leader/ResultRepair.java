@@ -15,10 +15,10 @@ import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.leader.ReplicaInventory.Holder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,9 +26,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * or are too few then has its replicas read and verified, the missing ones copied, and only after
  * that the surplus ones deleted. A worker that fails a request takes no further part.
  *
- * <p>Intact replicas differ if a worker runs on the directory of another catalog from before
- * release 3.0.0. Even a majority may be foreign, so none of them is listed, copied or deleted.
+ * <p>A file is a replica only if it has the catalog's checksum. A block that the migration has not
+ * given one is unavailable, and its files are neither copied nor deleted.
  */
 final class ResultRepair {
   private static final int MAX_CONCURRENT_BLOCKS = 8;
@@ -64,48 +64,20 @@ final class ResultRepair {
   /**
    * What a repair has found.
    *
-   * @param blocks the holders that confirmed each block; for an unavailable block, the former
-   *     holders that did not answer
+   * @param changedBlocks the blocks whose holders differ from the manifest's: those that confirmed
+   *     the block or, if it is unavailable, the former holders that may still have it
    * @param unavailableBlock a block that no worker confirmed, if possible one without any holder.
    *     Its holders include those that cannot read it
-   * @param conflict a block whose intact replicas differ. It has no holder in {@code blocks}
    * @param damagedReplicaCount the replicas of the previous manifest that were absent or corrupt
-   * @param drainingProcesses the draining workers that answered every request, and have no
-   *     unreadable file of an unavailable block, and no replica that differs from another
+   * @param drainingProcesses the draining workers that answered every request, and have no file of
+   *     an unavailable block
    */
   record Outcome(
-      List<Replicas> blocks,
+      List<Replicas> changedBlocks,
       @Nullable Replicas unavailableBlock,
-      @Nullable Conflict conflict,
       long verifiedReplicaCount,
       long damagedReplicaCount,
       Set<WorkerProcess> drainingProcesses) {}
-
-  /** The holders of a block, grouped by the contents of their replicas. */
-  record Conflict(long blockId, List<List<String>> workerIdGroups) {}
-
-  /** A worker process that was asked for its replicas. */
-  private static final class Holder {
-    final WorkerInfo info;
-    final Map<Long, BlockInfo> blocksById = new HashMap<>();
-
-    /** The blocks whose file may still prove intact when the worker reads it again. */
-    final Set<Long> unreadableIds = new HashSet<>();
-
-    /** The capped records in files that are no replicas, or 0 for a block's own count. */
-    final Map<Long, Long> unusableRecordsByBlockId = new HashMap<>();
-
-    final List<Runnable> listingCallbacks = new ArrayList<>();
-    boolean listed;
-    boolean failed;
-    boolean rejectingCopies;
-    boolean lastReplicaUnreadable;
-    boolean conflicting;
-
-    Holder(WorkerInfo info) {
-      this.info = info;
-    }
-  }
 
   private final JobLease lease;
   private final ResultManifest manifest;
@@ -116,9 +88,11 @@ final class ResultRepair {
   private final ReplicaTargets targets;
   private final Consumer<Outcome> onOutcome;
   private final Map<String, Holder> holdersById = new LinkedHashMap<>();
-  private final List<Replicas> repairedBlocks;
+  private final List<Replicas> blocks;
+  private final ReplicaInventory inventory;
+  private final List<Replicas> changedBlocks = new ArrayList<>();
   private @Nullable Replicas unavailableBlock;
-  private @Nullable Conflict conflict;
+
   private int nextBlockIndex;
   private int activeBlockCount;
   private long activeByteCount;
@@ -153,7 +127,8 @@ final class ResultRepair {
     this.targets = targets;
     this.onOutcome = onOutcome;
     racksAvailable = mode != Mode.FALLBACK && targets.canSpanRacks();
-    repairedBlocks = new ArrayList<>(manifest.blocks());
+    blocks = manifest.blocks();
+    inventory = new ReplicaInventory(manifest);
     lastSequence = (long) lease.epoch() << Integer.SIZE;
   }
 
@@ -163,16 +138,18 @@ final class ResultRepair {
         workerIds.stream().map(targets::findAnsweringWorker).filter(Objects::nonNull).toList(),
         () -> {
           copyingToDegraded =
-              mode == Mode.FALLBACK && manifest.blocks().stream().allMatch(this::isConfirmed);
+              mode == Mode.FALLBACK
+                  && IntStream.range(0, blocks.size()).allMatch(this::hasAllFiles);
           startBlocks();
         });
   }
 
-  private boolean isConfirmed(Replicas replicas) {
-    return replicas.workerIds().stream()
-        .map(holdersById::get)
-        .allMatch(
-            holder -> holder != null && holder.blocksById.containsKey(replicas.block().blockId()));
+  private boolean hasAllFiles(int blockIndex) {
+    return inventory
+        .streamAllHolders(blockIndex)
+        .map(holder -> holder.info.id())
+        .toList()
+        .containsAll(blocks.get(blockIndex).workerIds());
   }
 
   /** Ends a fallback repair with the blocks that it has finished, and ignores later replies. */
@@ -185,9 +162,8 @@ final class ResultRepair {
       finished = true;
       onOutcome.accept(
           new Outcome(
-              repairedBlocks,
+              changedBlocks,
               unavailableBlock,
-              conflict,
               verifiedReplicaCount,
               damagedReplicaCount,
               drainingProcesses));
@@ -216,7 +192,8 @@ final class ResultRepair {
           }
         };
     for (WorkerInfo worker : workers) {
-      Holder holder = holdersById.computeIfAbsent(worker.id(), _ -> new Holder(worker));
+      Holder holder =
+          holdersById.computeIfAbsent(worker.id(), _ -> new Holder(worker, holdersById.size()));
       if (holder.listed) {
         countDown.run();
       } else if (holder.listingCallbacks.add(countDown) && holder.listingCallbacks.size() == 1) {
@@ -230,12 +207,10 @@ final class ResultRepair {
     countDown.run();
   }
 
-  private static void applyListing(Holder holder, Message reply) {
+  private void applyListing(Holder holder, Message reply) {
     holder.listed = true;
     if (reply instanceof BlockMessage.BlockList listing) {
-      listing.blocks().forEach(block -> holder.blocksById.put(block.blockId(), block));
-      holder.unreadableIds.addAll(listing.unreadableIds());
-      holder.unusableRecordsByBlockId.putAll(listing.unusableRecordsByBlockId());
+      inventory.addListing(holder, listing);
     } else {
       holder.failed = true;
     }
@@ -244,9 +219,9 @@ final class ResultRepair {
 
   private void startBlocks() {
     startingBlocks = true;
-    while (nextBlockIndex < repairedBlocks.size() && canStartBlock()) {
+    while (nextBlockIndex < blocks.size() && canStartBlock()) {
       activeBlockCount++;
-      activeByteCount += repairedBlocks.get(nextBlockIndex).block().byteCount();
+      activeByteCount += blocks.get(nextBlockIndex).block().byteCount();
       new BlockRepair(nextBlockIndex++).startRepair();
     }
     startingBlocks = false;
@@ -254,7 +229,7 @@ final class ResultRepair {
       finishRepair(
           holdersById.values().stream()
               .filter(holder -> isAnswering(holder) && targets.isDraining(holder.info.id()))
-              .filter(holder -> !holder.lastReplicaUnreadable && !holder.conflicting)
+              .filter(holder -> !holder.awaited)
               .map(holder -> new WorkerProcess(holder.info.id(), holder.info.incarnation()))
               .collect(Collectors.toSet()));
     }
@@ -262,7 +237,7 @@ final class ResultRepair {
 
   /** Concurrent large copies over the slow link of a degraded worker would all time out. */
   private boolean canStartBlock() {
-    long byteCount = activeByteCount + repairedBlocks.get(nextBlockIndex).block().byteCount();
+    long byteCount = activeByteCount + blocks.get(nextBlockIndex).block().byteCount();
     return activeBlockCount < MAX_CONCURRENT_BLOCKS
         && (mode != Mode.FALLBACK || activeBlockCount == 0 || byteCount <= BlockQuota.BLOCK_BYTES);
   }
@@ -300,32 +275,16 @@ final class ResultRepair {
         // It may have stopped before it collected the job's other blocks.
         return false;
       }
-      // Earlier repairs have removed a silent worker from the manifest, but not its files.
-      Collection<BlockInfo> blocks =
-          holder != null && listed
-              ? holder.blocksById.values()
-              : manifest.blocks().stream()
-                  .filter(replicas -> silent || replicas.workerIds().contains(neighbor.id()))
-                  .map(Replicas::block)
-                  .toList();
-      recordCount +=
-          Math.max(
-              blocks.stream().filter(BlockInfo::capped).mapToLong(BlockInfo::recordCount).sum(),
-              silent ? loggedCount.orElseThrow() : 0);
-      recordCount += holder != null && listed ? countUnusableRecords(holder) : 0;
+      if (holder != null && listed) {
+        recordCount += inventory.countListedRecords(holder);
+      } else if (silent) {
+        // Earlier repairs have removed a silent worker from the manifest, but not its files.
+        recordCount += Math.max(inventory.countManifestRecords(), loggedCount.orElseThrow());
+      } else {
+        recordCount += inventory.countManifestRecords(neighbor.id());
+      }
     }
     return recordCount <= manifest.maxStoredRecords();
-  }
-
-  private long countUnusableRecords(Holder holder) {
-    Map<Long, Long> recordsByBlockId = new HashMap<>(holder.unusableRecordsByBlockId);
-    if (recordsByBlockId.containsValue(0L)) {
-      manifest.blocks().stream()
-          .map(Replicas::block)
-          .filter(BlockInfo::capped)
-          .forEach(block -> recordsByBlockId.replace(block.blockId(), 0L, block.recordCount()));
-    }
-    return recordsByBlockId.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** The steps for one block, with one request at a time. */
@@ -334,7 +293,7 @@ final class ResultRepair {
     private final BlockInfo block;
     private final List<String> previousIds;
     private final Set<Holder> verifiedHolders = new HashSet<>();
-    private final Map<String, Long> checksumsByWorkerId = new TreeMap<>();
+
     private final Set<Holder> suspectHolders = new HashSet<>();
     private final List<Holder> keptHolders = new ArrayList<>();
     private final List<Holder> deletedHolders = new ArrayList<>();
@@ -346,34 +305,48 @@ final class ResultRepair {
     /** Whether the last replica must be outside the rack of the others, until no target remains. */
     private boolean secondRackRequired = racksAvailable;
 
+    /** Whether the replicas have been compared with the manifest. */
+    private boolean compared;
+
     BlockRepair(int blockIndex) {
       this.blockIndex = blockIndex;
-      block = manifest.blocks().get(blockIndex).block();
-      previousIds = manifest.blocks().get(blockIndex).workerIds();
+      block = blocks.get(blockIndex).block();
+      previousIds = blocks.get(blockIndex).workerIds();
     }
 
     void startRepair() {
-      List<Holder> sources = listSources();
-      sources.stream().filter(this::wasDurable).forEach(this::keepReplica);
-      if (mode != Mode.AUDIT
-          && keptHolders.size() == sources.size()
-          && sources.size() == previousIds.size()
-          && hasEnoughReplicas()) {
-        finishBlock(previousIds);
-      } else {
-        keptHolders.clear();
+      if (block.hasChecksum()) {
         advanceRepair();
+        return;
       }
+      List<Holder> holders =
+          inventory.streamAllHolders(blockIndex).filter(ResultRepair.this::isAnswering).toList();
+      List<String> workerIds = listSilentIds(holders);
+      workerIds.removeIf(workerId -> !targets.isMember(workerId));
+      recordUnavailableBlock(workerIds, holders);
+      holders.stream().filter(this::wasDurable).forEach(holder -> workerIds.add(holder.info.id()));
+      finishBlock(workerIds);
+    }
+
+    private boolean matchesManifest(List<Holder> sources) {
+      sources.stream().filter(this::wasDurable).forEach(this::keepReplica);
+      boolean matching =
+          keptHolders.size() == sources.size()
+              && sources.size() == previousIds.size()
+              && hasEnoughReplicas();
+      keptHolders.clear();
+      return matching;
     }
 
     /** Returns the workers that have the block, the preferred ones first. */
     private List<Holder> listSources() {
-      return holdersById.values().stream()
-          .filter(holder -> holder.blocksById.containsKey(block.blockId()) && isAnswering(holder))
+      return inventory.getHolders(blockIndex).stream()
+          .filter(ResultRepair.this::isAnswering)
           .sorted(
               Comparator.comparing((Holder holder) -> !isRetaining(holder))
                   .thenComparing(holder -> !targets.isRetaining(holder.info.id()))
-                  .thenComparing(holder -> !wasDurable(holder)))
+                  .thenComparing(holder -> !wasDurable(holder))
+                  .thenComparingInt(holder -> holder.rank))
           .toList();
     }
 
@@ -410,22 +383,33 @@ final class ResultRepair {
     }
 
     private void advanceRepair() {
+      for (Holder holder : inventory.getUncheckedHolders(blockIndex)) {
+        if (isAnswering(holder)) {
+          checkReplica(
+              holder,
+              new BlockMessage.CheckBlock(lease.jobId(), block.blockId(), block.checksum()));
+          return;
+        }
+      }
       List<Holder> sources = listSources();
+      if (!compared && mode != Mode.AUDIT && matchesManifest(sources)) {
+        finishBlock(previousIds);
+        return;
+      }
+      compared = true;
       keptHolders.removeIf(holder -> !sources.contains(holder));
       if (!damagedHolders.isEmpty()) {
         listUnreadableBlocks(damagedHolders.removeLast());
         return;
       }
       for (Holder holder : sources) {
-        if (!verifiedHolders.contains(holder) && requiresVerification(holder, sources.size())) {
-          verifyReplica(holder);
+        if (!verifiedHolders.contains(holder) && requiresVerification(holder)) {
+          verifiedHolders.add(holder);
+          checkReplica(
+              holder,
+              new BlockMessage.VerifyBlock(lease.jobId(), block.blockId(), block.checksum()));
           return;
         }
-      }
-      if (Set.copyOf(checksumsByWorkerId.values()).size() > 1) {
-        recordConflict(sources);
-        finishBlock(List.of());
-        return;
       }
       for (Holder holder : sources) {
         if (isRetaining(holder) && canKeep(holder.info)) {
@@ -462,41 +446,22 @@ final class ResultRepair {
       finishBlock(listFinalHolderIds(sources));
     }
 
-    private boolean requiresVerification(Holder holder, int sourceCount) {
-      if (mode == Mode.AUDIT || isRetaining(holder) || suspectHolders.contains(holder)) {
-        return true;
-      }
-      // Other holders may be slow. They are read only after a possible conflict, or if a drain
-      // would otherwise copy a replica without any comparison.
-      return sourceCount > 1
-          && (previousIds.isEmpty()
-              || (targets.isDraining(holder.info.id()) && checksumsByWorkerId.size() < 2));
+    /** The other holders may be slow, and a copy from one verifies its pages and its checksum. */
+    private boolean requiresVerification(Holder holder) {
+      return mode == Mode.AUDIT || isRetaining(holder) || suspectHolders.contains(holder);
     }
 
-    private void recordConflict(List<Holder> sources) {
-      sources.forEach(holder -> holder.conflicting = true);
-      Map<Long, List<String>> workerIdsByChecksum = new LinkedHashMap<>();
-      checksumsByWorkerId.forEach(
-          (workerId, checksum) ->
-              workerIdsByChecksum.computeIfAbsent(checksum, _ -> new ArrayList<>()).add(workerId));
-      // Repeated repairs report the same block, whatever the order of the replies.
-      if (conflict == null || block.blockId() < conflict.blockId()) {
-        conflict = new Conflict(block.blockId(), List.copyOf(workerIdsByChecksum.values()));
-      }
-    }
-
-    private void verifyReplica(Holder holder) {
+    private void checkReplica(Holder holder, BlockMessage request) {
       callHolder(
           holder,
-          new BlockMessage.VerifyBlock(lease.jobId(), block.blockId()),
+          request,
           reply -> {
-            verifiedHolders.add(holder);
-            if (reply instanceof BlockMessage.BlockVerified(long checksum)) {
-              checksumsByWorkerId.put(holder.info.id(), checksum);
-              verifiedReplicaCount++;
+            if (reply instanceof BlockMessage.BlockVerified) {
+              inventory.addReplica(holder, blockIndex);
+              verifiedReplicaCount += request instanceof BlockMessage.VerifyBlock ? 1 : 0;
             } else if (reply instanceof Message.Failure(Reason reason)
                 && reason.code() == ErrorCode.BLOCK_UNAVAILABLE) {
-              holder.blocksById.remove(block.blockId());
+              inventory.removeReplica(holder, blockIndex);
               // The file counts against the cap until the next listing shows otherwise.
               holder.unusableRecordsByBlockId.putIfAbsent(block.blockId(), 0L);
               damagedHolders.add(holder);
@@ -518,7 +483,7 @@ final class ResultRepair {
             holder.unusableRecordsByBlockId.compute(
                 block.blockId(), (id, _) -> listing.unusableRecordsByBlockId().get(id));
             if (listing.unreadableIds().contains(block.blockId())
-                || listing.blocks().contains(block)) {
+                || listing.blocks().stream().anyMatch(file -> file.blockId() == block.blockId())) {
               holder.unreadableIds.add(block.blockId());
             }
           });
@@ -567,17 +532,18 @@ final class ResultRepair {
     private void storeReplica(Holder holder, List<Holder> sources) {
       List<String> addresses = sources.stream().map(source -> source.info.address()).toList();
       // The replica counts against the cap from now on.
-      boolean copying = holder.blocksById.put(block.blockId(), block) == null;
+      boolean copying = inventory.addReplica(holder, blockIndex);
       callHolder(
           holder,
-          new BlockMessage.StoreBlock(lease, block.blockId(), addresses, true, ++lastSequence),
+          new BlockMessage.StoreBlock(
+              lease, block.blockId(), addresses, true, ++lastSequence, block.checksum()),
           reply -> {
             if (reply instanceof BlockMessage.StoreOutcome outcome) {
               applyStoreOutcome(holder, sources, outcome);
             } else if (reply instanceof Message.Failure) {
               holder.rejectingCopies = true;
               if (copying) {
-                holder.blocksById.remove(block.blockId());
+                inventory.removeReplica(holder, blockIndex);
               }
             } else {
               holder.failed = true;
@@ -597,11 +563,11 @@ final class ResultRepair {
         }
       }
       if (outcome.stored()) {
-        holder.blocksById.put(block.blockId(), block);
+        inventory.addReplica(holder, blockIndex);
         verifiedHolders.add(holder);
         keepReplica(holder);
       } else {
-        holder.blocksById.remove(block.blockId());
+        inventory.removeReplica(holder, blockIndex);
       }
     }
 
@@ -612,7 +578,10 @@ final class ResultRepair {
           new BlockMessage.DeleteBlocks(lease, List.of(block.blockId()), List.of(), ++lastSequence),
           reply -> {
             if (reply instanceof Message.Ack) {
-              holder.blocksById.remove(block.blockId());
+              inventory.removeReplica(holder, blockIndex);
+            } else if (reply instanceof BlockMessage.BlockList remainingFiles) {
+              inventory.removeReplica(holder, blockIndex);
+              holder.unusableRecordsByBlockId.putAll(remainingFiles.unusableRecordsByBlockId());
             } else {
               holder.failed = true;
             }
@@ -627,8 +596,8 @@ final class ResultRepair {
           onReply.andThen(_ -> advanceRepair()));
     }
 
-    /** A draining worker stays in the manifest, and so is not drained, until others suffice. */
-    private List<String> listFinalHolderIds(List<Holder> sources) {
+    /** Returns the former holders that do not answer, and counts those that lack the block. */
+    private List<String> listSilentIds(List<Holder> sources) {
       List<String> silentIds = new ArrayList<>();
       for (String workerId : previousIds) {
         Holder holder = holdersById.get(workerId);
@@ -638,9 +607,15 @@ final class ResultRepair {
           damagedReplicaCount++;
         }
       }
+      return silentIds;
+    }
+
+    /** A draining worker stays in the manifest, and so is not drained, until others suffice. */
+    private List<String> listFinalHolderIds(List<Holder> sources) {
+      List<String> silentIds = listSilentIds(sources);
       if (sources.isEmpty()) {
         silentIds.removeIf(workerId -> !targets.isMember(workerId));
-        recordUnavailableBlock(silentIds);
+        recordUnavailableBlock(silentIds, List.of());
         return silentIds;
       }
       boolean sufficient = hasEnoughReplicas();
@@ -654,11 +629,12 @@ final class ResultRepair {
       return keptHolders.stream().map(holder -> holder.info.id()).sorted().toList();
     }
 
-    private void recordUnavailableBlock(List<String> silentIds) {
+    private void recordUnavailableBlock(List<String> silentIds, List<Holder> uncheckedHolders) {
       List<String> awaitedIds = new ArrayList<>(silentIds);
       for (Holder holder : holdersById.values()) {
-        if (isAnswering(holder) && holder.unreadableIds.contains(block.blockId())) {
-          holder.lastReplicaUnreadable = true;
+        if ((holder.unreadableIds.contains(block.blockId()) || uncheckedHolders.contains(holder))
+            && isAnswering(holder)) {
+          holder.awaited = true;
           awaitedIds.add(holder.info.id());
         }
       }
@@ -669,7 +645,7 @@ final class ResultRepair {
 
     private void finishBlock(List<String> workerIds) {
       if (!Set.copyOf(workerIds).equals(Set.copyOf(previousIds))) {
-        repairedBlocks.set(blockIndex, new Replicas(block, workerIds));
+        changedBlocks.add(new Replicas(block, workerIds));
       }
       activeBlockCount--;
       activeByteCount -= block.byteCount();

@@ -69,13 +69,12 @@ final class WorkerRequestHandler {
       }
       case MembershipMessage.RegisterWorker registration -> {
         validateRegistration(registration);
-        LegacyDirectoryCheck.requireOwnDirectory(catalog, registration);
+
         identities.checkRegistration(
             registration.worker(),
             () ->
                 registrations.registerWorker(
-                    registration.withoutLegacyFiles(),
-                    rejection -> onReply.accept(createReply(rejection))),
+                    registration, rejection -> onReply.accept(createReply(rejection))),
             conflict -> onReply.accept(new Message.Failure(conflict)));
       }
       case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);
@@ -180,6 +179,7 @@ final class WorkerRequestHandler {
   }
 
   private CatalogMessage.PublishedResult createPublishedResult(long jobId) {
+    repairs.recordDownload(catalog.getJob(jobId));
     return catalog.getJob(jobId).describeResult(catalog.getResult(jobId));
   }
 }

@@ -216,7 +216,7 @@ final class ContinuityGuard {
     long version = foreign ? 0 : registration.catalogVersion();
     boolean jobsLost = hasLostJobs(registration);
     if (jobsLost || catalog.getVersions().isLost(version)) {
-      MembershipMessage.RegisterWorker rejected = registration.withoutLegacyFiles();
+      MembershipMessage.RegisterWorker rejected = registration;
       localRejection = new Rejection(rejected, receivedNanos);
       long jobId = jobsLost ? registration.highestJobId() : 0;
       return Optional.of(

@@ -39,7 +39,8 @@ public record BlockRange(Block block, long firstRecord, long recordCount) {
   }
 
   public BlockSlice toSlice(List<String> addresses) {
-    return new BlockSlice(block.getId(), firstRecord, recordCount, addresses);
+    return new BlockSlice(
+        block.getId(), firstRecord, recordCount, addresses, block.info.checksum());
   }
 
   /** Returns the bytes of {@code ranges} that each worker holds. */

@@ -127,9 +127,23 @@ public final class BlockTable {
     changedBlocks.add(block);
   }
 
-  /** Returns the block that a manifest or an inventory describes, adding it if it is new. */
+  /** Returns the block that a manifest describes. That description replaces a worker's. */
   public Block registerBlock(BlockInfo info) {
-    Block block = blocks.computeIfAbsent(info.blockId(), _ -> new Block(info, true));
+    Block block = registerListedBlock(info);
+    BlockInfo newInfo = info.hasChecksum() ? info : info.withChecksum(block.info.checksum());
+    if (block.complete && !newInfo.equals(block.info)) {
+      block.replicas.forEach(replica -> chargeMachine(block, replica, -1));
+      block.info = newInfo;
+      block.replicas.forEach(replica -> chargeMachine(block, replica, 1));
+    }
+    return block;
+  }
+
+  /** Returns the block that a worker lists, whose file may be another catalog's. */
+  Block registerListedBlock(BlockInfo info) {
+    Block block =
+        blocks.computeIfAbsent(
+            info.blockId(), _ -> new Block(info.withChecksum(BlockInfo.UNKNOWN_CHECKSUM), true));
     unusableFiles.recordBlockSize(block);
     return block;
   }

@@ -152,7 +152,7 @@ public final class Inventory {
   private void addReplica(WorkerState worker, BlockInfo info, boolean durable) {
 
     boolean unreferenced = referencesKnown && blocks.findBlock(info.blockId()) == null;
-    Block block = blocks.registerBlock(info);
+    Block block = blocks.registerListedBlock(info);
     if (block.findReplica(worker) == null) {
       blocks.addReplica(block, worker, Replica.State.PRESENT).durable = durable;
       blocks.getChangedBlocks().add(block);

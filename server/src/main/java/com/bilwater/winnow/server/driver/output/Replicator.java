@@ -336,7 +336,8 @@ public final class Replicator {
             block.getId(),
             block.getCopySources(),
             block.durable,
-            context.createId());
+            context.createId(),
+            block.info.checksum());
     context.callWorker(
         replica.worker,
         request,

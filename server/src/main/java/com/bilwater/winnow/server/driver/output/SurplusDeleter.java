@@ -63,7 +63,7 @@ final class SurplusDeleter {
     Replica replica = replicas.next();
     context.callWorker(
         replica.worker,
-        new BlockMessage.VerifyBlock(context.lease.jobId(), block.getId()),
+        new BlockMessage.VerifyBlock(context.lease.jobId(), block.getId(), block.info.checksum()),
         VERIFICATION_TIMEOUT_MILLIS,
         reply -> {
           if (reply instanceof BlockMessage.BlockVerified) {

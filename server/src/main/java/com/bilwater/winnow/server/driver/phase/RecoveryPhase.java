@@ -4,11 +4,13 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.MigrationMessage;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
@@ -27,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds an accepted job's state from its committed manifests and the workers' inventories. */
@@ -43,6 +46,7 @@ public final class RecoveryPhase implements Phase {
   private boolean readPending;
   private boolean columnsReserved;
   private Planner.@Nullable Choice cachedChoice;
+  private @Nullable BlockMigration inputMigration;
 
   public RecoveryPhase(JobServices job, Algorithm algorithm) {
     this.job = job;
@@ -90,12 +94,38 @@ public final class RecoveryPhase implements Phase {
         || !job.storage.inventory.isComplete()) {
       return this;
     }
-    Manifest.Input input = decodeInput();
-    if (choice.limits().equals(getStoredLimits(input))) {
-      return replayManifests(input, choice);
+    if (inputMigration == null) {
+      Manifest.Input input = decodeInput();
+      if (!choice.limits().equals(getStoredLimits(input))) {
+        job.replanner.changeLimits(choice, /* keepsRounds= */ false);
+        return this;
+      }
+      if (hasRoundWithoutChecksums()) {
+        job.replanner.repeatRounds(choice, "The rounds of an earlier release are repeated");
+        return this;
+      }
+      inputMigration =
+          new BlockMigration(
+              job,
+              input.tasks().stream()
+                  .map(task -> new MigrationMessage.InputBlocks(task.output()))
+                  .toList(),
+              ErrorCode.INPUT_LOST);
     }
-    job.replanner.changeLimits(choice, /* keepsRounds= */ false);
-    return this;
+    return inputMigration.advanceMigration() ? replayManifests(decodeInput(), choice) : this;
+  }
+
+  private boolean hasRoundWithoutChecksums() {
+    return manifests.stream()
+        .skip(1)
+        .map(Manifest::decodeManifest)
+        .flatMap(
+            manifest ->
+                manifest instanceof Manifest.Round round
+                    ? Stream.concat(round.mapTasks().stream(), round.reduceTasks().stream())
+                    : Stream.empty())
+        .flatMap(task -> task.output().streams().stream())
+        .anyMatch(stream -> !stream.blocks().stream().allMatch(BlockInfo::hasChecksum));
   }
 
   private Manifest.Input decodeInput() {

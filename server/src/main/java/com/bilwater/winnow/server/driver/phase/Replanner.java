@@ -186,6 +186,15 @@ final class Replanner {
 
   /** Ends the lease with {@code choice}, which a successor driver then follows. */
   void changeLimits(Planner.Choice choice, boolean keepsRounds) {
+    changeLimits(choice, keepsRounds, null);
+  }
+
+  /** Discards the committed rounds for {@code cause}, and ends the lease. */
+  void repeatRounds(Planner.Choice choice, String cause) {
+    changeLimits(choice, false, cause);
+  }
+
+  private void changeLimits(Planner.Choice choice, boolean keepsRounds, @Nullable String cause) {
     context.logEvent("is planned again for " + choice.limits());
     var change =
         new CatalogMessage.ChangeLimits(
@@ -194,7 +203,8 @@ final class Replanner {
                 Manifest.encodeManifest(new Manifest.Limits(choice.limits()))),
             choice.plan(),
             choice.limits().taskMemoryBytes(),
-            keepsRounds);
+            keepsRounds,
+            cause);
     context.endJob(
         new CatalogMessage.CommitBatch(context.lease, stoppedWorkers.prependChanges(change)),
         () -> {});

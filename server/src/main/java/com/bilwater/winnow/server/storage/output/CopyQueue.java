@@ -235,7 +235,8 @@ final class CopyQueue {
             info.blockId(),
             List.of(quota.target().address()),
             quota.durable(),
-            quota.firstBlockId());
+            quota.firstBlockId(),
+            info.checksum());
     environment.callNode(
         holder.address(),
         new TaskMessage.StoreOutput(holder.incarnation(), store),

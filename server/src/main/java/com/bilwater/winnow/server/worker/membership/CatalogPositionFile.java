@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.worker.membership;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.runtime.ScopedLock;
-import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,25 +72,16 @@ public final class CatalogPositionFile implements AutoCloseable {
   }
 
   /**
-   * Returns whether a leader must check the files of earlier releases. A version does not exempt
-   * them, because a recovered catalog with id 0 accepts the versions of all others.
-   */
-  public boolean requiresLegacyCheck() {
-    return catalogId == 0
-        && !Files.exists(file.resolveSibling(DataDirectory.CONFIRMATION_FILE_NAME));
-  }
-
-  /**
    * Raises the version, and stores it in the background, so that a slow disk delays no caller. The
-   * first version binds an upgraded directory to its catalog, so it is stored only once the catalog
-   * has changed, or {@code blocksConfirmed}.
+   * first version binds an upgraded directory to its catalog, so a worker that {@code
+   * startedWithBlocks} stores it only once the catalog has changed.
    */
-  public void advanceVersion(long newVersion, long newUpgradeId, BooleanSupplier blocksConfirmed) {
+  public void advanceVersion(long newVersion, long newUpgradeId, boolean startedWithBlocks) {
     if (firstSeenVersion == 0) {
       firstSeenVersion = newVersion;
     }
     boolean unbound = catalogId == 0 && version == 0 && newVersion == firstSeenVersion;
-    if (newVersion > version && (!unbound || blocksConfirmed.getAsBoolean())) {
+    if (newVersion > version && !(unbound && startedWithBlocks)) {
       upgradeId = newUpgradeId;
       version = newVersion;
       writeRequests.release();

@@ -66,7 +66,7 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile boolean connected;
   private volatile @Nullable Thread thread;
   private volatile @Nullable Reason rejection;
-  private volatile boolean registeredOnce;
+
   private boolean registered;
   private long generationId;
 
@@ -119,11 +119,6 @@ public final class MembershipAgent implements AutoCloseable {
   /** Returns whether a leader accepted the last heartbeat. */
   public boolean isConnected() {
     return connected;
-  }
-
-  /** Returns whether a leader has ever accepted this process. */
-  public boolean hasRegistered() {
-    return registeredOnce;
   }
 
   /** Returns why the latest registration was rejected, if it was. */
@@ -194,7 +189,7 @@ public final class MembershipAgent implements AutoCloseable {
     }
     LOG.info("Registered as worker {}", registration.worker().id());
     registered = true;
-    registeredOnce = true;
+
     rejection = null;
     VersionedView current = view;
     // The catalog may be a new one, whose versions are unrelated to this view's.

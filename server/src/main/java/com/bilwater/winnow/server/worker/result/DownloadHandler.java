@@ -8,7 +8,9 @@ import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.MappedList;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.PackedRows;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.http.HttpCall;
@@ -20,10 +22,9 @@ import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class DownloadHandler implements HttpEndpoint.Handler {
   public static final String PATH = "/v1/jobs/{job}/result";
 
+  private static final Duration MIGRATION_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration TIME_SLICE = Duration.ofMillis(100);
 
   /** About twice what a download without a slot keeps for its connection and one batch. */
@@ -75,7 +77,7 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
       throw DownloadSession.createBusyFailure();
     }
     try {
-      reserveAndSendTable(call);
+      sendMigratedTable(call);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, "The worker is stopping", e);
@@ -86,11 +88,27 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
     }
   }
 
-  private void reserveAndSendTable(HttpCall call) throws IOException, InterruptedException {
-    long jobId = call.getLongPathParameter("job");
-    ResultFormat format = parseFormat(call.getQueryParameter("format"));
+  /** Waits while a table of an earlier release has no checksums, which every read must name. */
+  private void sendMigratedTable(HttpCall call) throws IOException, InterruptedException {
     // The client of a later range has already asked the leader, for the list of parts.
     boolean cached = call.getLongQueryParameter("first_row", 0) > 0;
+    long maxPollCount = DownloadSession.QUEUE_TIMEOUT.dividedBy(MIGRATION_POLL_INTERVAL);
+    for (int pollCount = 0; !trySendTable(call, cached && pollCount == 0); pollCount++) {
+      if (pollCount == maxPollCount) {
+        throw new WinnowException(
+            ErrorCode.CLUSTER_UNAVAILABLE,
+            "The result of job %d is from an earlier release, and is being checked against its digest; retry"
+                .formatted(call.getLongPathParameter("job")));
+      }
+      Thread.sleep(MIGRATION_POLL_INTERVAL);
+    }
+  }
+
+  /** Returns false, and sends nothing, if a block of the table has no checksum. */
+  private boolean trySendTable(HttpCall call, boolean cached)
+      throws IOException, InterruptedException {
+    long jobId = call.getLongPathParameter("job");
+    ResultFormat format = parseFormat(call.getQueryParameter("format"));
     String tableName = call.getQueryParameter("table");
     try (DownloadHeap.Reservation reservation =
         heap.reserveDownload(
@@ -101,7 +119,14 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
       if (reservation == null) {
         throw DownloadSession.createBusyFailure();
       }
+      ResultManifest manifest = reservation.result.manifest();
+      if (!manifest
+          .streamBlocks(manifest.getTable(tableName))
+          .allMatch(replicas -> replicas.block().hasChecksum())) {
+        return false;
+      }
       sendTable(call, jobId, reservation.result, format);
+      return true;
     }
   }
 
@@ -181,24 +206,21 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
 
   private List<BlockSlice> locateSlices(ResultManifest manifest, ResultManifest.Table table) {
     Map<String, WorkerInfo> workers = membership.getView().workers();
-    Map<Long, List<String>> addressesByBlockId = new HashMap<>();
-    for (ResultManifest.Replicas replicas : manifest.blocks()) {
-      List<String> addresses = new ArrayList<>();
-      for (String workerId : replicas.workerIds()) {
-        WorkerInfo worker = workers.get(workerId);
-        if (worker != null) {
-          addresses.add(worker.address());
-        }
-      }
-      addressesByBlockId.put(replicas.block().blockId(), addresses);
-    }
-    List<BlockSlice> slices = new ArrayList<>();
-    for (BlockSlice slice : table.slices()) {
-      List<String> addresses = addressesByBlockId.getOrDefault(slice.blockId(), List.of());
-      slices.add(
-          new BlockSlice(slice.blockId(), slice.firstRecord(), slice.recordCount(), addresses));
-    }
-    return slices;
+    PackedRows.View<ResultManifest.Replicas> blocks = manifest.blocks();
+    List<BlockSlice> slices = table.slices();
+    return new MappedList<>(
+        slices.size(),
+        index -> {
+          BlockSlice slice = slices.get(index);
+          ResultManifest.Replicas replicas = blocks.getByKey(slice.blockId());
+          return slice.withReplicas(
+              replicas.workerIds().stream()
+                  .map(workers::get)
+                  .filter(Objects::nonNull)
+                  .map(WorkerInfo::address)
+                  .toList(),
+              replicas.block().checksum());
+        });
   }
 
   private static ResultFormat parseFormat(@Nullable String name) {

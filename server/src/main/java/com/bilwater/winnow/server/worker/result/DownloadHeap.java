@@ -25,7 +25,7 @@ final class DownloadHeap {
   private static final int MANIFEST_COLUMN_BYTES = 64;
   private static final int CSV_COLUMN_BYTES = 128;
   private static final int PARQUET_COLUMN_BYTES = 576;
-  private static final int BLOCK_BYTES = 384;
+  private static final int BLOCK_BYTES = 64;
   private static final int SLICE_BYTES = 192;
   private static final int ROW_GROUP_BYTES = 80;
 

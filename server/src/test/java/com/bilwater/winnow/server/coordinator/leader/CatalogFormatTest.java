@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.PackedReplicas;
+import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.GoldenFiles;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -61,9 +64,13 @@ class CatalogFormatTest {
       assertThat(running.submission().spec().priority()).isEqualTo(3);
       assertThat(running.execution().rounds())
           .containsExactly(CoordinatorFixtures.createCommit(running.getLease(), 0).report());
+      ResultManifest manifest =
+          CoordinatorFixtures.createPublication(running.getLease(), "a", "b").manifest();
+      var storedBlock =
+          new ResultManifest.Replicas(new BlockInfo(9, 5, 10, true), List.of("a", "b"));
       assertThat(catalog.getResult(1).decodeManifest())
-          .isEqualTo(
-              CoordinatorFixtures.createPublication(running.getLease(), "a", "b").manifest());
+          .isEqualTo(manifest.withBlocks(PackedReplicas.packReplicas(List.of(storedBlock))));
+      assertThat(catalog.getResult(1).needsMigration()).isTrue();
     }
   }
 }

@@ -6,10 +6,10 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -26,8 +26,7 @@ final class FakeBlockStore {
 
   final Map<Long, BlockInfo> unreadableByJobId = new TreeMap<>();
 
-  /** Differs from 0 if the blocks are those of another catalog with equal ids and sizes. */
-  long checksum;
+  final Map<Long, BlockInfo> quarantinedByJobId = new TreeMap<>();
 
   Message handleRequest(BlockMessage request, Function<String, FakeBlockStore> storesByAddress) {
     return switch (request) {
@@ -40,16 +39,25 @@ final class FakeBlockStore {
                   .collect(Collectors.toSet()),
               Stream.ofNullable(unreadableByJobId.get(lease.jobId()))
                   .collect(Collectors.toMap(BlockInfo::blockId, BlockInfo::recordCount)));
-      case BlockMessage.VerifyBlock verify ->
-          readBlock(verify.jobId()) == null
-              ? new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, "absent"))
-              : new BlockMessage.BlockVerified(checksum);
+      case BlockMessage.VerifyBlock verify -> {
+        readBlock(verify.jobId());
+        yield checkBlock(verify.jobId(), verify.checksum());
+      }
+      case BlockMessage.CheckBlock check -> checkBlock(check.jobId(), check.checksum());
+      case BlockMessage.PurgeQuarantine _ -> {
+        var purged =
+            new BlockMessage.QuarantinePurged(
+                quarantinedByJobId.size(),
+                quarantinedByJobId.values().stream().mapToLong(BlockInfo::byteCount).sum());
+        quarantinedByJobId.clear();
+        yield purged;
+      }
       case BlockMessage.VerifyReplicas _ -> new BlockMessage.ReplicasVerified(0, 0, 0, 0);
       case BlockMessage.StoreBlock store -> {
         long jobId = store.lease().jobId();
         store.sourceAddresses().stream()
             .map(address -> storesByAddress.apply(address).readBlock(jobId))
-            .filter(Objects::nonNull)
+            .filter(block -> block != null && block.checksum() == store.checksum())
             .findFirst()
             .ifPresent(block -> blocksByJobId.put(jobId, block));
         yield new BlockMessage.StoreOutcome(blocksByJobId.containsKey(jobId), List.of());
@@ -63,7 +71,24 @@ final class FakeBlockStore {
   }
 
   boolean hasIntactReplica(long jobId) {
-    return blocksByJobId.containsKey(jobId) && !corruptJobIds.contains(jobId);
+    return blocksByJobId.containsKey(jobId)
+        && blocksByJobId.get(jobId).checksum() == CoordinatorFixtures.CHECKSUM
+        && !corruptJobIds.contains(jobId);
+  }
+
+  /** Replaces the replica with a file of another catalog that has equal ids and an equal size. */
+  void storeForeignFile(long jobId) {
+    blocksByJobId.compute(
+        jobId, (_, block) -> block.withChecksum(CoordinatorFixtures.CHECKSUM + 1));
+  }
+
+  private Message checkBlock(long jobId, int checksum) {
+    if (blocksByJobId.containsKey(jobId) && blocksByJobId.get(jobId).checksum() != checksum) {
+      quarantinedByJobId.put(jobId, blocksByJobId.remove(jobId));
+    }
+    return blocksByJobId.containsKey(jobId)
+        ? new BlockMessage.BlockVerified(checksum)
+        : new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, "absent"));
   }
 
   void restoreUnreadableBlocks() {

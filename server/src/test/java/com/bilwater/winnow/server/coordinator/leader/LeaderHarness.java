@@ -14,6 +14,7 @@ import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -21,6 +22,7 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.MigrationMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -45,6 +47,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * A real {@link Leader} and {@link Catalog} with a manual clock, an immediate log and scripted
@@ -300,6 +303,21 @@ final class LeaderHarness implements LeaderEnvironment {
     if (request instanceof BlockMessage message) {
       return worker.store.handleRequest(
           message, address -> workers.get(address.split(":", 2)[0]).store);
+    }
+    if (request instanceof MigrationMessage.FindChecksums search) {
+      boolean found =
+          workers.values().stream()
+              .filter(
+                  holder ->
+                      holder.state == ProcessState.RUNNING
+                          && search.addresses().contains(holder.info.address()))
+              .anyMatch(holder -> holder.store.hasIntactReplica(search.lease().jobId()));
+      return new MigrationMessage.ChecksumsFound(
+          search
+              .blocks()
+              .streamBlocks()
+              .filter(_ -> found)
+              .collect(Collectors.toMap(BlockInfo::blockId, _ -> CoordinatorFixtures.CHECKSUM)));
     }
     if (request instanceof TaskMessage.ListParts) {
       return new TaskMessage.PartList(worker.listedFiles, null);

@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultRepairTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
@@ -406,61 +405,50 @@ class ResultRepairTest {
   }
 
   @Test
-  void checkReportsDifferentReplicasUntilTheForeignOneIsGone() throws IOException {
-    getStore("a").checksum = 1;
+  void checkReplacesAForeignFile() {
+    getStore("a").storeForeignFile(jobId);
     cluster.leader.getAudit().startCheck();
     cluster.advanceTime(100);
-    assertEquals(
-        List.of(Long.toString(jobId)), cluster.leader.getAudit().getProgress().lostJobIds());
-    assertConflict("[[a], [b, c]]", "a", "b", "c");
 
-    cluster.failOver();
-    cluster.advanceTime(60_000);
-    assertConflict("[[a], [b, c]]", "a", "b", "c");
+    assertReplicaCount(3);
+    assertQuarantined("a");
+  }
 
-    getStore("a").checksum = 0;
+  @Test
+  void checkWaitsForTheRepairOfAHolderThatHasRestartedSinceItWasRead() {
+    cluster.leader.getAudit().startCheck();
+    cluster.advanceTime(100);
     getStore("a").blocksByJobId.clear();
     cluster.startWorker("a");
+    assertEquals(1, cluster.leader.getAudit().getProgress().pendingResultCount());
+
     cluster.advanceTime(2_000);
-    assertNull(cluster.getStatus(jobId).reason());
+    assertEquals(0, cluster.leader.getAudit().getProgress().pendingResultCount());
     assertReplicaCount(3);
   }
 
   @Test
-  void copiesNoReplicaThatAnotherHolderContradicts() {
-    getStore("a").checksum = 1;
-    killWorkers("b");
+  void countsNoForeignFileOfARestartedHolder() {
+    getStore("a").storeForeignFile(jobId);
+    cluster.startWorker("a");
+    cluster.advanceTime(100);
 
-    assertConflict("[[a], [c]]", "a", "b", "c");
+    assertReplicaCount(3);
+    assertQuarantined("a");
   }
 
   @Test
-  void drainWaitsIfTheRemainingReplicaDiffers() {
-    getStore("a").checksum = 1;
-    cluster.commitRecord(
-        new CatalogRecord.SetWorkerMode(List.of("b", "c"), WorkerEntry.Mode.DRAINING));
-    cluster.advanceTime(60_000);
-
-    assertConflict("[[a], [b, c]]", "a", "b", "c");
-    assertEquals(List.of("UP", "DRAINING", "DRAINING", "UP"), cluster.getWorkerStates());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A draining replica is not read if two others agree",
-      withExceptions = AssertionError.class)
-  void drainWaitsIfBothRemainingReplicasDiffer() {
-    List.of("a", "b").forEach(workerId -> getStore(workerId).checksum = 1);
+  void drainCopiesTheOnlyReplicaThatIsNotForeign() {
+    List.of("a", "b").forEach(workerId -> getStore(workerId).storeForeignFile(jobId));
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("c"), WorkerEntry.Mode.DRAINING));
     cluster.advanceTime(60_000);
 
-    assertEquals(List.of("UP", "UP", "DRAINING", "UP"), cluster.getWorkerStates());
+    assertEquals(List.of("UP", "UP", "DRAINED", "UP"), cluster.getWorkerStates());
+    assertEquals(List.of("a", "b", "c", "d"), listIntactHolders());
+    assertQuarantined("a", "b");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The only other replica is compared with the draining one",
-      withExceptions = AssertionError.class)
   void copiesAHealthyReplicaWithoutWaitingForADrainingHolder() {
     // The first read removes this entry.
     getStore("c").failingJobIds.add(jobId);
@@ -475,29 +463,34 @@ class ResultRepairTest {
   @Test
   void keepsAReturningReplicaThatDiffersFromAllListedOnes() {
     killWorkers("a");
-    List.of("b", "c", "d").forEach(workerId -> getStore(workerId).checksum = 1);
+    List.of("b", "c", "d").forEach(workerId -> getStore(workerId).storeForeignFile(jobId));
     cluster.startWorker("a");
     cluster.advanceTime(60_000);
 
-    assertConflict("[[a], [b, c, d]]", "a", "b", "c", "d");
+    assertReplicaCount(3);
+    assertQuarantined("b", "c", "d");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The catalog has no checksum of a block, so only another replica can contradict one",
-      withExceptions = AssertionError.class)
   void copiesNoForeignReplicaWhileAllOtherHoldersAreDown() {
-    getStore("a").checksum = 1;
+    getStore("a").storeForeignFile(jobId);
     killWorkers("b", "c");
+    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertTrue(getStore("d").blocksByJobId.isEmpty());
+    assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
 
-    assertFalse(getStore("d").hasIntactReplica(jobId));
+    cluster.startWorker("b");
+    cluster.advanceTime(2_000);
+    assertNull(cluster.getStatus(jobId).reason());
+    assertQuarantined("a");
   }
 
-  private void assertConflict(String expectedGroups, String... expectedHolderIds) {
-    assertEquals(List.of(expectedHolderIds), listIntactHolders());
-    assertEquals(List.of(), cluster.catalog.getResult(jobId).holderIds());
-    String message = cluster.getStatus(jobId).reason().message();
-    assertTrue(message.contains(expectedGroups), message);
+  private void assertQuarantined(String... expectedWorkerIds) {
+    assertEquals(
+        List.of(expectedWorkerIds),
+        cluster.workers.keySet().stream()
+            .filter(workerId -> getStore(workerId).quarantinedByJobId.containsKey(jobId))
+            .toList());
   }
 
   private void killWorkers(String... workerIds) {

@@ -38,12 +38,12 @@ class CatalogPositionFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"7, false, 0", "7, true, 7", "8, false, 8"})
-  void bindsAnUpgradedWorkerOnlyAfterAConfirmationOrAChange(
-      long secondVersion, boolean confirmed, long expectedVersion) throws IOException {
+  @CsvSource({"7, true, 0", "7, false, 7", "8, true, 8"})
+  void bindsAnUpgradedWorkerWithBlocksOnlyAfterAChange(
+      long secondVersion, boolean hasBlocks, long expectedVersion) throws IOException {
     try (var position = new CatalogPositionFile(directory)) {
-      position.advanceVersion(7, 5, () -> false);
-      position.advanceVersion(secondVersion, 5, () -> confirmed);
+      position.advanceVersion(7, 5, hasBlocks);
+      position.advanceVersion(secondVersion, 5, hasBlocks);
 
       assertThat(position.getVersion()).isEqualTo(expectedVersion);
       assertThat(position.getUpgradeId()).isEqualTo(expectedVersion == 0 ? 0 : 5);
@@ -54,7 +54,7 @@ class CatalogPositionFileTest {
   @Timeout(60)
   void storesTheUpgradeIdWithTheVersion() throws Exception {
     try (var position = new CatalogPositionFile(directory)) {
-      position.advanceVersion(7, 5, () -> true);
+      position.advanceVersion(7, 5, false);
       while (Files.notExists(directory.resolve("catalog-id"))) {
         Thread.sleep(10);
       }
@@ -63,30 +63,6 @@ class CatalogPositionFileTest {
     try (var position = new CatalogPositionFile(directory)) {
       assertThat(position.getVersion()).isEqualTo(7);
       assertThat(position.getUpgradeId()).isEqualTo(5);
-    }
-  }
-
-  @Test
-  void requiresTheLegacyCheckOfABoundDirectoryUntilItHasACatalogId() throws IOException {
-    try (var position = new CatalogPositionFile(directory)) {
-      position.advanceVersion(7, 5, () -> true);
-      assertThat(position.getVersion()).isEqualTo(7);
-      assertThat(position.requiresLegacyCheck()).isTrue();
-
-      position.writeCatalogId(0x12ab);
-
-      assertThat(position.requiresLegacyCheck()).isFalse();
-    }
-  }
-
-  @Test
-  void skipsTheLegacyCheckOnceAnOperatorConfirmsTheDirectory() throws IOException {
-    try (var position = new CatalogPositionFile(directory)) {
-      assertThat(position.requiresLegacyCheck()).isTrue();
-
-      Files.createFile(directory.resolve("legacy-files-confirmed"));
-
-      assertThat(position.requiresLegacyCheck()).isFalse();
     }
   }
 }

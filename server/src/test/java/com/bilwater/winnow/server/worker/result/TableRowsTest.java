@@ -22,7 +22,22 @@ class TableRowsTest {
     assertThat(new TableRows(List.of()).selectRows(0, 0, 0)).isEmpty();
   }
 
+  @Test
+  void skipsEmptySlicesAtTheEndsOfARange() {
+    List<BlockSlice> slices =
+        List.of(
+            createSlice(1, 0, 0),
+            createSlice(2, 0, 0),
+            createSlice(3, 0, 10),
+            createSlice(4, 0, 0));
+
+    assertThat(new TableRows(slices).selectRows(0, 10, 0).getFirst().slices())
+        .containsExactly(createSlice(3, 0, 10));
+    assertThat(new TableRows(slices).selectRows(10, 0, 0)).isEmpty();
+  }
+
   private static BlockSlice createSlice(long blockId, long firstRecord, long recordCount) {
-    return new BlockSlice(blockId, firstRecord, recordCount, List.of("worker-" + blockId));
+    return new BlockSlice(
+        blockId, firstRecord, recordCount, List.of("worker-" + blockId), (int) blockId);
   }
 }
