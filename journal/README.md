@@ -152,6 +152,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | [coordinator-scale](coordinator-scale.md) | One leader for 2,000 workers |
 | [catalog-restore](catalog-restore.md) | Job ids, backups and replicated cluster settings |
 | [wait-for-input](wait-for-input.md) | Waiting for a late export |
+| [sealed-inputs](sealed-inputs.md) | Seals, strict input and consumed markers in place of file times |
 | [resubmission](resubmission.md) | Repeated request ids after the input has changed; stale local results; delayed changes of the settings |
 | [finish-estimate](finish-estimate.md) | Estimating when a batch will finish |
 

@@ -1,0 +1,60 @@
+# Sealed inputs and consumed markers
+
+## Problem
+
+Waiting for input caused 33 of the 363 journaled bugs. The leader, the workers' marker probe, the driver and both clients each judged
+readiness from file times, with tolerances of a minute and an hour. None could recognize an export that had not begun, so
+`--wait-for-input` on a reused directory succeeded at once with the previous night's export. Three wrong inputs also equal valid ones
+([bug 206](bug-206-undetectable-inputs.md)), so no rule about their bytes can refuse them.
+
+Both faults have one cause: the facts were never recorded. This design records two. The exporter states the version and the parts
+in a seal, and the catalog stores which marker each job has consumed.
+
+## Who decides
+
+| Option | Outcome |
+|---|---|
+| The probe runs the whole listing, and the leader merges the results | Rejected on paper. The leader is a second judge again, and a listing that is slower than the probe's timeout never ends the wait |
+| A driver lists once a second | Rejected on paper. Each listing takes three log entries, or 43,200 in four hours |
+| The probe reads only the marker. A driver lists for each new marker, with a doubling delay for an unchanged one, and at the deadline | Kept. An unchanged, incomplete export costs three entries a minute |
+
+`ExportLister` is that listing, on the workers and in the Java client. Python has a copy. One comparison of times remains in it: an unsealed
+marker that is over a minute older than a part. It can only delay a job, the manual promises it, and it covers an appending export that no job
+has consumed. `UnfinishedExport`, the hour between workers, the scans in the probe and the deadline's extensions are deleted. That ends bugs 202, 224 and 238.
+It also gives up the fixes of [bug 179](bug-179-export-without-parts.md) and its relatives where no job has consumed the old marker.
+
+The deadline schedules one last listing. A first idea was to refuse a job whenever a listing returns it after the deadline, but that is the failed attempt of
+[bug 339](bug-339-second-listing-with-down-worker.md), which refused a complete export. So a listing that ran across the deadline is followed
+by another exactly if a marker has changed. That ends bugs 317 and 339 without restoring bug 354. The driver, not the catalog, turns the last
+`INPUT_NOT_READY` into a refusal, because older logs contain returns after the deadline and must replay unchanged.
+
+## What a seal means on the workers' disks
+
+| Option | Outcome |
+|---|---|
+| Each machine seals its own parts, and every worker needs a seal | Rejected. A machine that was removed or has not joined is missed, and a new worker without parts blocks the night |
+| One seal lists the parts of all machines | Rejected. It needs a step that sees every disk, and 2,000 copies of the whole list |
+| Each seal names its shard, `INDEX/COUNT` | Kept. The driver needs one line per worker, and all shards prove that no other worker matters |
+
+A seal without a shard is refused there. Treating it as shard 0 of 1 would accept the first machine that finishes.
+
+A seal is text with counts in its first line, not JSON. A probe then reads one line whatever the part count, a truncated seal is detected, and
+the JSON that S3 committers write into `_SUCCESS` cannot be mistaken for one. A job compares only the sealed parts that its glob selects, so
+several jobs can share a directory. The comparison streams the seal and keeps one bit per listed file.
+
+## When a marker is consumed
+
+| Time | Outcome |
+|---|---|
+| At the listing | Rejected. A job that is refused for a wrong `--columns` could not be submitted again |
+| At success | Rejected. After a night that failed, the next one would read the old export |
+| At acceptance | Kept. It rides on the existing entry |
+
+The identity is the marker's size and version, not its parts: new parts beside the old marker are a running export. It is compared for equality,
+so no clock matters. Entries are per batch, because a night must stay retryable after an experiment has reused its export.
+Two batches that both list one export before either is accepted both read it.
+
+## Notes
+
+The notes come from the load, not from the inspection's sample, so they cover every part and need no further request to S3. They are not in
+`InputStatistics`, whose encoded state is also the stored output of a round.
