@@ -17,6 +17,7 @@ import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.api.SourceComparison.Verdict;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -36,7 +37,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -89,6 +89,7 @@ final class AttachmentCheck {
     }
   }
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final CoordinatorService service;
   private final RpcClient<Message> workerClient;
 
@@ -108,7 +109,7 @@ final class AttachmentCheck {
             attachment,
             _ ->
                 CompletableFuture.supplyAsync(
-                    () -> findRefusal(attachment), Thread::startVirtualThread));
+                    () -> findRefusal(attachment), runtime::startVirtualThread));
     var _ = check.whenComplete((_, _) -> pendingChecks.remove(attachment, check));
     Optional<Reason> refusal =
         waitForValue(check, REPLY_TIMEOUT)
@@ -126,7 +127,7 @@ final class AttachmentCheck {
   }
 
   private Optional<Reason> findRefusal(Attachment attachment) {
-    long startNanos = System.nanoTime();
+    long startNanos = runtime.getTimeNanos();
     int firstEpoch = Integer.MAX_VALUE;
     do {
       JobEntry job =
@@ -154,13 +155,13 @@ final class AttachmentCheck {
         return compareInputs(attachment, job, sources);
       }
       if (!(reply instanceof Message.Unreachable)
-          && System.nanoTime() - startNanos > LISTING_RESTART_DELAY.toNanos()
+          && runtime.getTimeNanos() - startNanos > LISTING_RESTART_DELAY.toNanos()
           && job.driver().attemptCount() < MAX_RESTARTED_ATTEMPT_COUNT) {
         restartListing(job, host);
       } else {
         service.waitUntil(_ -> false, POLL_INTERVAL);
       }
-    } while (System.nanoTime() - startNanos < REPLY_TIMEOUT.toNanos());
+    } while (runtime.getTimeNanos() - startNanos < REPLY_TIMEOUT.toNanos());
     return Optional.of(describePendingListing(attachment.jobId()));
   }
 
@@ -238,7 +239,7 @@ final class AttachmentCheck {
       String location, @Nullable FileSetDigest recorded, boolean localPath) {
     List<WorkerEntry> workers = new ArrayList<>(listWorkers());
     workers.removeIf(WorkerEntry::down);
-    Collections.shuffle(workers);
+    Collections.shuffle(workers, runtime.getRandom());
     List<Message> replies = new ArrayList<>();
     for (WorkerEntry worker : workers.subList(0, Math.min(workers.size(), MAX_TRIED_WORKERS))) {
       Message reply = digestInput(worker, location);
@@ -302,9 +303,9 @@ final class AttachmentCheck {
         .orElse(null);
   }
 
-  private static <T> Optional<T> waitForValue(CompletableFuture<T> future, Duration timeout) {
+  private <T> Optional<T> waitForValue(CompletableFuture<T> future, Duration timeout) {
     try {
-      return Optional.of(future.get(timeout.toMillis(), TimeUnit.MILLISECONDS));
+      return Optional.of(runtime.awaitResult(future, timeout));
     } catch (TimeoutException _) {
       return Optional.empty();
     } catch (ExecutionException e) {
