@@ -141,6 +141,12 @@ public abstract class NodeRuntime {
    */
   public abstract boolean hasNativeAccess();
 
+  /**
+   * Registers the release of a resource that the kernel reclaims when a process exits. It runs only
+   * where the JVM outlives the node, after the node's last thread has stopped, and must not block.
+   */
+  public abstract void addExitAction(Runnable action);
+
   /** Resolves {@code address} and listens on it. Port 0 selects a free port. */
   public abstract StreamListener openListener(InetSocketAddress address) throws IOException;
 

@@ -170,6 +170,9 @@ final class SystemRuntime extends NodeRuntime {
   }
 
   @Override
+  public void addExitAction(Runnable action) {}
+
+  @Override
   public StreamListener openListener(InetSocketAddress address) throws IOException {
     return TcpListener.bindAddress(resolveAddress(address));
   }

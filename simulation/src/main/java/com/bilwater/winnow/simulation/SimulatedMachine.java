@@ -34,8 +34,7 @@ public final class SimulatedMachine {
 
   /** Kills all processes without closing their connections, and loses unsynced writes. */
   public void losePower() {
-    host.powerOff();
-    processes.forEach(SimulatedProcess::kill);
+    powerOff();
     disk.losePower();
   }
 
@@ -50,6 +49,11 @@ public final class SimulatedMachine {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  void powerOff() {
+    host.powerOff();
+    processes.forEach(SimulatedProcess::kill);
   }
 
   long getWallTimeMillis() {

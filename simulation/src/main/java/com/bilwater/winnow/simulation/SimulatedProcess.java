@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.FileSystem;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,7 @@ public final class SimulatedProcess extends NodeRuntime {
   private final Scheduler scheduler;
   private final SimulatedMachine machine;
   private final ProcessState state = new ProcessState();
+  private final List<Runnable> exitActions = new ArrayList<>();
   private final RandomGenerator random;
 
   /** Differs between processes, which must not compare their monotonic clocks. */
@@ -87,6 +90,8 @@ public final class SimulatedProcess extends NodeRuntime {
     }
     state.kill();
     machine.getHost().closeSockets(state);
+    exitActions.forEach(Runnable::run);
+    exitActions.clear();
   }
 
   public boolean isKilled() {
@@ -253,6 +258,11 @@ public final class SimulatedProcess extends NodeRuntime {
   @Override
   public boolean hasNativeAccess() {
     return false;
+  }
+
+  @Override
+  public void addExitAction(Runnable action) {
+    exitActions.add(action);
   }
 
   @Override

@@ -3,6 +3,8 @@ package com.bilwater.winnow.simulation;
 import com.bilwater.winnow.simulation.network.SimulatedNetwork;
 import com.bilwater.winnow.simulation.scheduler.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
@@ -11,14 +13,13 @@ import java.util.random.RandomGenerator;
  * function of the seed. See journal/node-runtime.md.
  */
 public final class Simulation {
-  /** The host name of the machine on which the scenario runs. */
-  public static final String SCENARIO_HOST = "scenario";
 
   private static final Duration TIME_LIMIT = Duration.ofHours(6);
 
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
+  private final List<SimulatedMachine> machines = new ArrayList<>();
 
   /** Starts nodes, injects faults and checks invariants, on a simulated thread. */
   @FunctionalInterface
@@ -40,7 +41,7 @@ public final class Simulation {
   }
 
   /**
-   * Runs until {@code scenario} returns, and abandons all other threads.
+   * Runs until {@code scenario} returns, and kills all processes.
    *
    * @throws AssertionError that names the seed, if any thread ends with an exception or the
    *     scenario does not return within 6 virtual hours
@@ -54,6 +55,8 @@ public final class Simulation {
       throw new AssertionError(
           "Seed %d failed at %s: %s".formatted(seed, simulation.getElapsedTime(), e.getMessage()),
           e);
+    } finally {
+      simulation.machines.forEach(SimulatedMachine::powerOff);
     }
     return new Outcome(
         scheduler.getTraceHash(), scheduler.getEventCount(), simulation.getElapsedTime());
@@ -61,7 +64,8 @@ public final class Simulation {
 
   /** Adds a machine with an empty disk, which the others reach as {@code hostName}. */
   public SimulatedMachine addMachine(String hostName) {
-    return new SimulatedMachine(scheduler, network.addHost(hostName));
+    machines.add(new SimulatedMachine(scheduler, network.addHost(hostName)));
+    return machines.getLast();
   }
 
   public SimulatedNetwork getNetwork() {
@@ -85,7 +89,7 @@ public final class Simulation {
   private void runToCompletion(Scenario scenario) {
     AtomicBoolean finished = new AtomicBoolean();
     Thread thread =
-        addMachine(SCENARIO_HOST)
+        addMachine("scenario")
             .startProcess()
             .startAction(
                 () -> {

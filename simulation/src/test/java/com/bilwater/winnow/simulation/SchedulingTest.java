@@ -133,6 +133,19 @@ class SchedulingTest {
   }
 
   @Test
+  void stateThatOutlivesASimulationFails() {
+    Semaphore staticPermits = new Semaphore(0);
+    Simulation.runSeed(
+        1,
+        _ -> {
+          NodeRuntime.getCurrent().startVirtualThread(staticPermits::acquireUninterruptibly);
+          sleepSeconds(1);
+        });
+
+    assertFailure("of another simulation", _ -> staticPermits.release());
+  }
+
+  @Test
   void waitInsideAContendedMonitorFails() {
     AtomicLong monitor = new AtomicLong();
     SimulatedProcess.Action action =

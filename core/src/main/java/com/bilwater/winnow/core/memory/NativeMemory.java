@@ -5,6 +5,7 @@ import static com.bilwater.winnow.core.system.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
@@ -35,9 +36,9 @@ final class NativeMemory {
             "mmap",
             FunctionDescriptor.of(
                 JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    long length = byteCount + HUGE_PAGE_BYTES;
     long address;
     try {
-      long length = byteCount + HUGE_PAGE_BYTES;
       address =
           (long)
               mmap.invokeExact(
@@ -49,16 +50,29 @@ final class NativeMemory {
       throw new IllegalStateException(
           "Cannot map " + byteCount + " bytes of task memory; lower the memory budget");
     }
+    NodeRuntime.getCurrent().addExitAction(() -> unmapPages(address, length));
     return MemorySegment.ofAddress((address + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES)
         .reinterpret(byteCount);
   }
 
   static void requestHugePages(MemorySegment segment) {
-    adviseKernel(segment, MADV_HUGEPAGE);
+    if (NodeRuntime.getCurrent().hasNativeAccess()) {
+      adviseKernel(segment, MADV_HUGEPAGE);
+    }
   }
 
   static void discardPages(MemorySegment segment) {
     adviseKernel(segment, MADV_DONTNEED);
+  }
+
+  private static void unmapPages(long address, long length) {
+    MethodHandle munmap =
+        linkFunction("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
+    try {
+      int _ = (int) munmap.invokeExact(address, length);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call munmap", e);
+    }
   }
 
   private static void adviseKernel(MemorySegment segment, int advice) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.core.memory;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +15,9 @@ public final class ProcessMemory {
 
   /** Returns {@code VmHWM} in bytes, or 0 on a system that does not report it. */
   public static long readPeakResidentBytes() {
+    if (!NodeRuntime.getCurrent().hasNativeAccess()) {
+      return 0;
+    }
     try (InputStream input = new FileInputStream("/proc/self/status")) {
       String status = new String(input.readAllBytes(), ISO_8859_1);
       int start = status.indexOf(PEAK_FIELD);

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.transport;
 
+import com.bilwater.winnow.runtime.NodeLocal;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Totals over all node connections of this process. Byte counts exclude TLS and TCP framing. */
@@ -11,13 +12,13 @@ public enum TrafficCounter {
   RECEIVED_MESSAGES,
   HANDSHAKES;
 
-  private final AtomicLong total = new AtomicLong();
+  private final NodeLocal<AtomicLong> total = new NodeLocal<>(AtomicLong::new);
 
   public long getTotal() {
-    return total.get();
+    return total.getValue().get();
   }
 
   void addCount(long count) {
-    total.addAndGet(count);
+    total.getValue().addAndGet(count);
   }
 }

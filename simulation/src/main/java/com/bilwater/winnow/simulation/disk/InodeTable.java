@@ -28,7 +28,7 @@ final class InodeTable {
   private final DirectoryInode root;
   private final Set<Inode> unsyncedInodes = new LinkedHashSet<>();
   private long inodeCount = 1;
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = SimulatedDisk.DEFAULT_CAPACITY_BYTES;
   private long usedBytes;
 
   InodeTable(LongSupplier wallClockMillis, long deviceId) {

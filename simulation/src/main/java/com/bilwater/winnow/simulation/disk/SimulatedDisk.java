@@ -19,6 +19,14 @@ import org.jspecify.annotations.Nullable;
  * an fsync of a directory covers its entries.
  */
 public final class SimulatedDisk {
+  public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
+  /** The mean latencies, and the rate at which fsyncs write, which they share. */
+  public record Speed(Duration callLatency, Duration syncLatency, long bytesPerSecond) {
+    public static final Speed DEFAULT =
+        new Speed(Duration.ofNanos(20_000), Duration.ofMillis(2), 500_000_000);
+  }
+
   /** A class of system calls. */
   public enum Operation {
     /** Opening, listing, renaming, deleting and reading attributes. */
@@ -37,13 +45,11 @@ public final class SimulatedDisk {
   private final WaitQueue hungThreads = new WaitQueue();
   private boolean hung;
   private boolean syncIgnored;
-  private long callLatencyNanos = 20_000;
-  private long syncLatencyNanos = 2_000_000;
-  private long bytesPerSecond = 500_000_000;
+  private Speed speed = Speed.DEFAULT;
   private long transferEndNanos;
   private long syncCount;
 
-  /** Creates an empty disk of 1 TiB, whose file times come from {@code wallClockMillis}. */
+  /** Creates an empty disk, whose file times come from {@code wallClockMillis}. */
   public SimulatedDisk(Scheduler scheduler, LongSupplier wallClockMillis) {
     this.scheduler = scheduler;
     random = scheduler.createSource().getRandom();
@@ -65,14 +71,8 @@ public final class SimulatedDisk {
     inodes.setCapacityBytes(capacityBytes);
   }
 
-  /**
-   * Sets the mean latencies, at first 0.02 ms and 2 ms, and the rate at which fsyncs write, which
-   * they share, at first 500 MB/s.
-   */
-  public void setSpeed(Duration callLatency, Duration syncLatency, long bytesPerSecond) {
-    callLatencyNanos = callLatency.toNanos();
-    syncLatencyNanos = syncLatency.toNanos();
-    this.bytesPerSecond = bytesPerSecond;
+  public void setSpeed(Speed speed) {
+    this.speed = speed;
   }
 
   /** While set, every call blocks, and an interrupt does not end it. */
@@ -113,7 +113,7 @@ public final class SimulatedDisk {
 
   /** Takes the time of a call, and throws if it fails. Its effect follows atomically. */
   void beginOperation(Operation operation) throws IOException {
-    delayCaller(drawLatencyNanos(callLatencyNanos));
+    delayCaller(drawLatencyNanos(speed.callLatency()));
     if (drawFailure(operation)) {
       throw createIoError();
     }
@@ -121,7 +121,7 @@ public final class SimulatedDisk {
 
   /** Covers only the changes before the call, not those that other threads make during it. */
   void syncInode(Inode inode) throws IOException {
-    delayCaller(drawLatencyNanos(callLatencyNanos));
+    delayCaller(drawLatencyNanos(speed.callLatency()));
     syncCount++;
     if (drawFailure(Operation.SYNC)) {
       inode.failSync();
@@ -130,15 +130,16 @@ public final class SimulatedDisk {
     long byteCount = syncIgnored ? 0 : inodes.syncInode(inode);
     long nowNanos = scheduler.getTimeNanos();
     transferEndNanos =
-        Math.max(nowNanos, transferEndNanos) + byteCount * 1_000_000_000L / bytesPerSecond;
-    delayCaller(transferEndNanos - nowNanos + drawLatencyNanos(syncLatencyNanos));
+        Math.max(nowNanos, transferEndNanos) + byteCount * 1_000_000_000L / speed.bytesPerSecond();
+    delayCaller(transferEndNanos - nowNanos + drawLatencyNanos(speed.syncLatency()));
   }
 
   private boolean drawFailure(Operation operation) {
     return random.nextDouble() < failureProbabilities.getOrDefault(operation, 0.0);
   }
 
-  private long drawLatencyNanos(long meanNanos) {
+  private long drawLatencyNanos(Duration mean) {
+    long meanNanos = mean.toNanos();
     return meanNanos / 2 + random.nextLong(meanNanos + 1);
   }
 

@@ -100,7 +100,8 @@ public final class Scheduler {
       }
     }
     if (failure != null) {
-      throw new AssertionError(failure.toString(), failure);
+      throw new AssertionError(
+          failure instanceof AssertionError ? failure.getMessage() : failure.toString(), failure);
     }
     return true;
   }

@@ -159,7 +159,13 @@ public final class SimulatedThread {
     } else if (scheduler.isCalledByEvent()) {
       nextStep = source.scheduleEvent(source.drawWakeUpNanos(), process, this::runStepIfRunnable);
     } else {
-      var _ = reportViolation("was woken by the real thread " + Thread.currentThread());
+      // Reading the stack of a runnable thread would call this method again.
+      var violation =
+          new IllegalStateException(
+              "Thread %s was woken by %s, which is real or of another simulation; use a NodeLocal instead of a static field"
+                  .formatted(thread.getName(), Thread.currentThread()));
+      scheduler.reportFailure(violation);
+      throw violation;
     }
   }
 

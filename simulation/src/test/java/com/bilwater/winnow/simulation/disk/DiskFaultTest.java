@@ -137,7 +137,9 @@ class DiskFaultTest {
   void slowDiskDelaysAnFsyncByItsLatencyAndItsBytes() {
     runOnDisk(
         (disk, root) -> {
-          disk.setSpeed(Duration.ZERO, Duration.ofSeconds(2), 10 * FileInode.PAGE_BYTES);
+          disk.setSpeed(
+              new SimulatedDisk.Speed(
+                  Duration.ZERO, Duration.ofSeconds(2), 10 * FileInode.PAGE_BYTES));
           Path file = Files.writeString(root.resolve("a"), PAGE.repeat(100));
           long startNanos = NodeRuntime.getCurrent().getTimeNanos();
 
