@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class RoutingWorkerClient extends DelegatingRpcClient<Message> {
 
   private record Relay(String address, long foundNanos) {}
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private volatile Supplier<List<String>> followerAddresses = List::of;
   private final Map<String, Relay> relaysByAddress = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> searchesByAddress =
@@ -50,7 +52,7 @@ final class RoutingWorkerClient extends DelegatingRpcClient<Message> {
   @Override
   public CompletableFuture<Message> callAsync(String address, Message request, Duration timeout) {
     Relay relay = relaysByAddress.get(address);
-    if (relay != null && System.nanoTime() - relay.foundNanos() > RELAY_LIFETIME.toNanos()) {
+    if (relay != null && runtime.getTimeNanos() - relay.foundNanos() > RELAY_LIFETIME.toNanos()) {
       var _ = searchRoute(address);
     }
     String nextHop = getNextHop(address);
@@ -132,7 +134,7 @@ final class RoutingWorkerClient extends DelegatingRpcClient<Message> {
     if (running != null) {
       return running;
     }
-    Thread.startVirtualThread(
+    runtime.startVirtualThread(
         () -> {
           try {
             updateRoute(address, followers);
@@ -156,7 +158,7 @@ final class RoutingWorkerClient extends DelegatingRpcClient<Message> {
     if (nextHop.equals(address)) {
       relaysByAddress.remove(address);
     } else {
-      relaysByAddress.put(address, new Relay(nextHop, System.nanoTime()));
+      relaysByAddress.put(address, new Relay(nextHop, runtime.getTimeNanos()));
     }
   }
 

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Interrupts a request's thread, which closes its connection, if the request's headers or one read
@@ -23,21 +23,22 @@ final class StallWatchdog {
 
   private final Map<Thread, Deadline> deadlines = new ConcurrentHashMap<>();
   private final Thread scannerThread =
-      Thread.ofPlatform().daemon().name("http-watchdog").start(this::interruptStalledRequests);
+      NodeRuntime.getCurrent().startThread("http-watchdog", this::interruptStalledRequests);
 
   /** Runs {@code request} on a new thread, with its deadline armed for reading the headers. */
   void startRequestThread(Runnable request) {
-    Thread.startVirtualThread(
-        () -> {
-          Deadline deadline = new Deadline();
-          deadline.arm();
-          deadlines.put(Thread.currentThread(), deadline);
-          try {
-            request.run();
-          } finally {
-            deadlines.remove(Thread.currentThread());
-          }
-        });
+    NodeRuntime.getCurrent()
+        .startVirtualThread(
+            () -> {
+              Deadline deadline = new Deadline();
+              deadline.arm();
+              deadlines.put(Thread.currentThread(), deadline);
+              try {
+                request.run();
+              } finally {
+                deadlines.remove(Thread.currentThread());
+              }
+            });
   }
 
   Deadline getCurrentDeadline() {
@@ -52,10 +53,12 @@ final class StallWatchdog {
 
   private void interruptStalledRequests() {
     while (!Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(SCAN_INTERVAL_NANOS);
+      NodeRuntime.getCurrent().parkNanos(SCAN_INTERVAL_NANOS);
       deadlines.forEach(
           (thread, deadline) -> {
-            if (deadline.armed && System.nanoTime() - deadline.startNanos > STALL_TIMEOUT_NANOS) {
+            if (deadline.armed
+                && NodeRuntime.getCurrent().getTimeNanos() - deadline.startNanos
+                    > STALL_TIMEOUT_NANOS) {
               thread.interrupt();
             }
           });
@@ -68,7 +71,7 @@ final class StallWatchdog {
     private volatile boolean armed;
 
     void arm() {
-      startNanos = System.nanoTime();
+      startNanos = NodeRuntime.getCurrent().getTimeNanos();
       armed = true;
     }
 

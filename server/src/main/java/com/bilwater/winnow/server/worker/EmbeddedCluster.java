@@ -23,6 +23,7 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.RequestLimits;
 import com.bilwater.winnow.server.node.ResourceStack;
@@ -152,7 +153,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             Map.of(),
             null,
             List.of(),
-            System.currentTimeMillis());
+            NodeRuntime.getCurrent().getWallTimeMillis());
     Message request = new DriverMessage.StartDriver(assignment, host.incarnation(), 0);
     CoordinatorClient.requireReply(
         client.call(host.address(), request, TIMEOUT), Message.Ack.class);

@@ -2,12 +2,13 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -57,7 +58,8 @@ final class RequestHeap {
   /** Throws {@code CLUSTER_UNAVAILABLE} after a timeout, so that the client retries. */
   static void acquirePermits(Semaphore permits, int permitCount) throws IOException {
     try {
-      if (!permits.tryAcquire(permitCount, PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      if (!NodeRuntime.getCurrent()
+          .tryAcquire(permits, permitCount, Duration.ofSeconds(PERMIT_TIMEOUT_SECONDS))) {
         throw new WinnowException(
             ErrorCode.CLUSTER_UNAVAILABLE, "Too many large requests are in progress; retry later");
       }

@@ -12,6 +12,7 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -25,7 +26,7 @@ import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.node.ProcessInfo;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +35,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
@@ -62,17 +62,16 @@ public final class CoordinatorService implements AutoCloseable {
           ErrorCode.CLUSTER_UNAVAILABLE,
           "This coordinator does not lead, or cannot reach a majority; retry on any coordinator");
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Catalog catalog;
   private final ReplicatedLog log;
   private final LeaderSettings settings;
   private final AlgorithmRegistry algorithms;
   private final RpcClient<Message> workerClient;
-  private final ScheduledExecutorService eventThread =
-      new ScheduledThreadPoolExecutor(
-          1, Thread.ofPlatform().daemon().name("coordinator").factory(), (_, _) -> {});
+  private final ScheduledExecutorService eventThread = runtime.startEventLoop("coordinator");
 
   /** The checks of {@link #waitUntil} callers, which run after every event. */
-  private final Set<Runnable> waiters = new HashSet<>();
+  private final Set<Runnable> waiters = new LinkedHashSet<>();
 
   /** Lets one request at a time wait for the monitor, so the log never queues behind thousands. */
   private final ReentrantLock requestLock = new ReentrantLock();
@@ -209,7 +208,7 @@ public final class CoordinatorService implements AutoCloseable {
 
   private static <T> Optional<T> waitForValue(CompletableFuture<T> future, Duration timeout) {
     try {
-      return Optional.of(future.get(timeout.toMillis(), TimeUnit.MILLISECONDS));
+      return Optional.of(NodeRuntime.getCurrent().awaitResult(future, timeout));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return Optional.empty();
@@ -282,7 +281,7 @@ public final class CoordinatorService implements AutoCloseable {
   /** Throws while workers show that the catalog has lost jobs, or most have yet to register. */
   public void requireNoLoss() {
     waitUntil(
-        _ -> !continuity.isAwaitingWorkers(System.currentTimeMillis()),
+        _ -> !continuity.isAwaitingWorkers(runtime.getWallTimeMillis()),
         ContinuityGuard.GRACE_PERIOD);
     synchronized (catalog) {
       // The first request of a term can precede the event thread's check of the evidence.
@@ -392,7 +391,7 @@ public final class CoordinatorService implements AutoCloseable {
 
     @Override
     public long getWallClockMillis() {
-      return System.currentTimeMillis();
+      return runtime.getWallTimeMillis();
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.service;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.raft.MemberState;
 import com.bilwater.winnow.server.coordinator.raft.RaftConfiguration;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
@@ -12,8 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -31,7 +30,7 @@ public final class PeerDirectory implements AutoCloseable {
   private final Map<Integer, PeerMessage.NodeDescription> descriptions = new ConcurrentHashMap<>();
   private final Set<Integer> answeringIndexes = ConcurrentHashMap.newKeySet();
   private final ObjIntConsumer<PeerMessage.NodeDescription> peerListener;
-  private final ExecutorService pollers = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<Thread> pollers;
 
   /** Starts polling, and passes each peer's description and index to {@code peerListener}. */
   public PeerDirectory(
@@ -47,15 +46,19 @@ public final class PeerDirectory implements AutoCloseable {
     this.log = log;
     this.client = client;
     this.localDescription = localDescription;
-    IntStream.range(0, raftAddresses.size())
-        .filter(index -> index != localIndex)
-        .forEach(index -> pollers.execute(() -> pollUntilClosed(index)));
+    pollers =
+        IntStream.range(0, raftAddresses.size())
+            .filter(index -> index != localIndex)
+            .mapToObj(
+                index -> NodeRuntime.getCurrent().startVirtualThread(() -> pollUntilClosed(index)))
+            .toList();
   }
 
   private void pollUntilClosed(int index) {
     try {
       while (true) {
-        Thread.sleep(refreshDescription(index) ? REFRESH_INTERVAL : RETRY_INTERVAL);
+        NodeRuntime.getCurrent()
+            .sleep(refreshDescription(index) ? REFRESH_INTERVAL : RETRY_INTERVAL);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -150,6 +153,6 @@ public final class PeerDirectory implements AutoCloseable {
 
   @Override
   public void close() {
-    pollers.shutdownNow();
+    pollers.forEach(Thread::interrupt);
   }
 }

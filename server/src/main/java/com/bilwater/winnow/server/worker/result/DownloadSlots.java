@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.result;
 
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -53,14 +54,15 @@ final class DownloadSlots {
   /** Returns the slot's buffer, or null if {@code holder} got no slot within {@code timeout}. */
   @Nullable MemorySegment acquireSlot(Holder holder, long maxJobSlotCount, Duration timeout)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = NodeRuntime.getCurrent().getTimeNanos();
     boolean preempted = true;
-    while (preempted || System.nanoTime() - startNanos < timeout.toNanos()) {
+    while (preempted || NodeRuntime.getCurrent().getTimeNanos() - startNanos < timeout.toNanos()) {
       List<Slot> blockingSlots;
       lock.lock();
       try {
         if (!preempted && !listBlockingSlots(holder, maxJobSlotCount).isEmpty()) {
-          var _ = slotReleased.awaitNanos(POLL_NANOS);
+          var _ =
+              NodeRuntime.getCurrent().awaitCondition(slotReleased, Duration.ofNanos(POLL_NANOS));
         }
         blockingSlots = listBlockingSlots(holder, maxJobSlotCount);
         if (blockingSlots.isEmpty()) {
@@ -68,7 +70,7 @@ final class DownloadSlots {
               freeBuffers.isEmpty()
                   ? Arena.global().allocate(BUFFER_BYTES, Long.BYTES)
                   : freeBuffers.removeLast();
-          usedSlots.add(new Slot(holder, buffer, System.nanoTime()));
+          usedSlots.add(new Slot(holder, buffer, NodeRuntime.getCurrent().getTimeNanos()));
           return buffer;
         }
       } finally {
@@ -76,7 +78,9 @@ final class DownloadSlots {
       }
       preempted =
           blockingSlots.stream()
-              .filter(slot -> System.nanoTime() - slot.startNanos() >= timeSliceNanos)
+              .filter(
+                  slot ->
+                      NodeRuntime.getCurrent().getTimeNanos() - slot.startNanos() >= timeSliceNanos)
               .anyMatch(slot -> slot.holder().tryPreemption());
     }
     return null;

@@ -9,6 +9,8 @@ import com.bilwater.winnow.core.result.CsvWriter;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.ScopedLock;
 import com.bilwater.winnow.server.storage.ReadSession;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import com.bilwater.winnow.server.worker.result.DigestCheckpoints.Checkpoint;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -45,6 +48,8 @@ public final class TableDigester {
   private static final int MAX_THREAD_COUNT = 12;
 
   private final List<Column> columns;
+  private final ScopedLock lock = new ScopedLock();
+  private final Condition progressMade = lock.newCondition();
   private final TableRows rows;
   private final ReadSession session;
   private final long rangeRowCount;
@@ -147,7 +152,7 @@ public final class TableDigester {
       helpers.add(
           CompletableFuture.runAsync(
               () -> hashRanges(buffers.get(threadIndex), threadIndex),
-              Thread.ofPlatform().daemon().name("digest")::start));
+              action -> NodeRuntime.getCurrent().startThread("digest", action)));
     }
     helpers.add(CompletableFuture.runAsync(() -> hashRanges(buffers.getFirst(), 0), Runnable::run));
     try {
@@ -189,30 +194,38 @@ public final class TableDigester {
   }
 
   /** Returns true once the rows before {@code firstRow} are hashed, or false after a failure. */
-  private synchronized boolean awaitPrecedingRows(long firstRow) {
-    try {
-      while (hashedRowCount < firstRow && !failed) {
-        wait();
+  private boolean awaitPrecedingRows(long firstRow) {
+    try (var _ = lock.acquireLock()) {
+      try {
+        while (hashedRowCount < firstRow && !failed) {
+          progressMade.await();
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new WinnowException(ErrorCode.CANCELLED, "The digest task was interrupted", e);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new WinnowException(ErrorCode.CANCELLED, "The digest task was interrupted", e);
+      return !failed;
     }
-    return !failed;
   }
 
-  private synchronized void finishRange(long rowCount) {
-    hashedRowCount += rowCount;
-    notifyAll();
+  private void finishRange(long rowCount) {
+    try (var _ = lock.acquireLock()) {
+      hashedRowCount += rowCount;
+      progressMade.signalAll();
+    }
   }
 
-  private synchronized void reportFailure() {
-    failed = true;
-    notifyAll();
+  private void reportFailure() {
+    try (var _ = lock.acquireLock()) {
+      failed = true;
+      progressMade.signalAll();
+    }
   }
 
-  private synchronized boolean hasFailed() {
-    return failed;
+  private boolean hasFailed() {
+    try (var _ = lock.acquireLock()) {
+      return failed;
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +99,8 @@ final class InputLister {
 
   private <T> T runLargeListing(Supplier<T> listing, CompletableFuture<Boolean> release) {
     ThreadStateProbe probe = new ThreadStateProbe();
-    Thread watchdog = Thread.startVirtualThread(() -> releasePermitOnStall(probe, release));
+    Thread watchdog =
+        NodeRuntime.getCurrent().startVirtualThread(() -> releasePermitOnStall(probe, release));
     try {
       return listing.get();
     } finally {
@@ -112,7 +114,7 @@ final class InputLister {
       long ticks;
       do {
         ticks = probe.readCpuTicks();
-        Thread.sleep(stallTimeout);
+        NodeRuntime.getCurrent().sleep(stallTimeout);
       } while (ticks < 0 || probe.readCpuTicks() != ticks || probe.isRunnable());
     } catch (InterruptedException _) {
       // The listing has ended.
