@@ -33,6 +33,7 @@ class Table:
     """A result table; digest and byte_count are the SHA-256 and the size of its CSV form.
 
     location is the object that the workers have written, if the job has an output.
+    immutable_location is the object of an extra table that only this job writes, until another job replaces the result.
     If the table has segment_byte_counts, digest is the SHA-256 of its segments' digests as lines.
     """
 
@@ -41,6 +42,7 @@ class Table:
     byte_count: int = 0
     location: str | None = None
     segment_byte_counts: tuple[int, ...] = ()
+    immutable_location: str | None = None
 
 
 @dataclass(frozen=True)
@@ -70,6 +72,7 @@ class Job:
                     table.get("byte_count", 0),
                     table.get("location"),
                     tuple(table.get("segment_byte_counts", ())),
+                    table.get("immutable_location"),
                 )
                 for table in tables
             },

@@ -18,6 +18,13 @@ import org.junit.jupiter.api.Test;
 
 /** Writes to an S3Proxy on loopback that verifies Signature Version 4. */
 class S3OutputTest {
+  private static final S3ObjectWriter.Metadata METADATA =
+      new S3ObjectWriter.Metadata(
+          "abc",
+          "abc,def,ghi",
+          "id",
+          Map.of("first", "_winnow/a, b=+ü%/id/first.csv", "second", "_winnow/a/id/second.csv"));
+
   @AutoClose private static final S3TestServer SERVER = new S3TestServer();
 
   private static S3ObjectWriter openObject(String key, String secretKey) {
@@ -33,7 +40,7 @@ class S3OutputTest {
     byte[] content = new byte[(int) S3ObjectWriter.MIN_PART_BYTES + 3];
     new SplittableRandom(1).nextBytes(content);
     S3ObjectWriter writer = openObject(key, S3TestServer.SECRET_KEY);
-    String uploadId = writer.createUpload("text/csv", "abc", "abc");
+    String uploadId = writer.createUpload("text/csv", METADATA);
     writer.uploadPart(
         uploadId,
         2,
@@ -50,7 +57,7 @@ class S3OutputTest {
 
     writer.completeUpload(uploadId, new long[] {content.length - 3, 3}, _ -> false);
     assertThat(SERVER.readObject(key)).isEqualTo(content);
-    assertThat(writer.findObject().orElseThrow().digest()).isEqualTo("abc");
+    assertThat(writer.findObject().orElseThrow().metadata()).isEqualTo(METADATA);
   }
 
   @Test
@@ -58,7 +65,7 @@ class S3OutputTest {
     S3ObjectWriter writer = openObject("out/replaced", S3TestServer.SECRET_KEY);
     writer.putObject("text/plain", "first");
     String firstTag = writer.findObject().orElseThrow().entityTag();
-    String uploadId = writer.createUpload("text/csv", "abc", "abc");
+    String uploadId = writer.createUpload("text/csv", METADATA);
     writer.uploadPart(
         uploadId, 1, Payload.measureContent(output -> output.write(new byte[] {'x'})));
     writer.putObject("text/plain", "second");
@@ -77,7 +84,7 @@ class S3OutputTest {
 
   @Test
   void rejectsWrongKeysAndLocationsOutsideTheRoots() {
-    assertThatThrownBy(() -> openObject("out/a", "wrong").createUpload("text/csv", "abc", "abc"))
+    assertThatThrownBy(() -> openObject("out/a", "wrong").createUpload("text/csv", METADATA))
         .hasFieldOrPropertyWithValue("code", ErrorCode.OUTPUT_NOT_ALLOWED);
     for (String key : List.of("outside", "out/../a")) {
       assertThatThrownBy(() -> openObject(key, S3TestServer.SECRET_KEY))

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,9 +24,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One S3 bucket in memory, with injected faults. It does not verify signatures. */
@@ -38,7 +40,10 @@ public final class MockS3Server implements AutoCloseable {
   private final NavigableMap<String, S3Object> objects = new ConcurrentSkipListMap<>();
   private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
   private final AtomicInteger createdUploadCount = new AtomicInteger();
+  private final List<Supplier<Response>> delayedRequests = new ArrayList<>();
   private final HttpServer server;
+  private volatile Runnable requestListener = () -> {};
+  private volatile boolean conditionsIgnored;
   private volatile Function<HttpExchange, Fault> faultSelector = _ -> Fault.NONE;
 
   /** A deviation from the normal response. */
@@ -48,8 +53,10 @@ public final class MockS3Server implements AutoCloseable {
     TRUNCATED_BODY(0, ""),
     IGNORED_PRECONDITION(0, ""),
     WRONG_RANGE(0, ""),
-    /** An upload gets the metadata that release 2.0.0 wrote. */
-    OMITTED_RESULT_DIGESTS(0, ""),
+    /** The connection closes, and the request takes effect in {@link #applyDelayedRequest}. */
+    DELAYED_REQUEST(0, ""),
+    /** The request takes effect, and does so again in {@link #applyDelayedRequest}. */
+    DUPLICATED_REQUEST(0, ""),
     /** The request takes effect, but the connection closes before the response. */
     LOST_RESPONSE(0, ""),
     ERROR_WITH_STATUS_OK(200, "InternalError"),
@@ -111,6 +118,23 @@ public final class MockS3Server implements AutoCloseable {
     objects.put(key, new S3Object(content, Map.of()));
   }
 
+  /** Stores an object with metadata, whose names lack the prefix {@code x-amz-meta-}. */
+  public void putObject(String key, byte[] content, Map<String, String> metadata) {
+    Map<String, List<String>> headers = new HashMap<>();
+    metadata.forEach((name, value) -> headers.put(METADATA_PREFIX + name, List.of(value)));
+    objects.put(key, new S3Object(content, headers));
+  }
+
+  public Optional<String> findMetadata(String key, String name) {
+    return Optional.ofNullable(objects.get(key))
+        .map(object -> object.metadata().get(METADATA_PREFIX + name))
+        .map(List::getFirst);
+  }
+
+  public List<String> listKeys(String prefix) {
+    return objects.keySet().stream().filter(key -> key.startsWith(prefix)).toList();
+  }
+
   public void deleteObject(String key) {
     objects.remove(key);
   }
@@ -126,6 +150,30 @@ public final class MockS3Server implements AutoCloseable {
   /** Returns the ids of the unfinished uploads. Removing one aborts it. */
   public Set<String> getOpenUploadIds() {
     return uploads.keySet();
+  }
+
+  /** Returns how many parts the unfinished uploads have. */
+  public synchronized int countOpenParts() {
+    return uploads.values().stream().mapToInt(upload -> upload.parts().size()).sum();
+  }
+
+  /** Sets whether writes and deletions ignore {@code If-Match} and {@code If-None-Match}. */
+  public void setConditionsIgnored(boolean ignored) {
+    conditionsIgnored = ignored;
+  }
+
+  /** Sets the action that follows each request for an object, before the next one takes effect. */
+  public void setRequestListener(Runnable listener) {
+    requestListener = listener;
+  }
+
+  /** Applies one of the delayed requests, and returns false if there is none. */
+  public synchronized boolean applyDelayedRequest(RandomGenerator random) {
+    if (delayedRequests.isEmpty()) {
+      return false;
+    }
+    var _ = delayedRequests.remove(random.nextInt(delayedRequests.size())).get();
+    return true;
   }
 
   /** Sets the function that is called before each response, on the request's own thread. */
@@ -165,16 +213,12 @@ public final class MockS3Server implements AutoCloseable {
           Response.createError(fault.status, fault.errorCode).body().getBytes(UTF_8),
           fault);
     } else if (key.isEmpty()) {
-      String listing =
-          getParameter(exchange, "list-type").isEmpty()
-              ? listUploads(exchange)
-              : listObjects(exchange);
-      sendResponse(exchange, 200, listing.getBytes(UTF_8), fault);
+      sendResponse(exchange, 200, listObjects(exchange).getBytes(UTF_8), fault);
     } else if (exchange.getRequestHeaders().containsKey("Range")) {
       sendRange(exchange, key, fault);
     } else {
       Response response =
-          applyRequest(exchange, key, exchange.getRequestBody().readAllBytes(), fault);
+          receiveRequest(exchange, key, exchange.getRequestBody().readAllBytes(), fault);
       if (fault == Fault.LOST_RESPONSE) {
         throw new IOException(fault.name());
       } else if (response.body().isEmpty()) {
@@ -186,8 +230,25 @@ public final class MockS3Server implements AutoCloseable {
     exchange.close();
   }
 
-  private synchronized Response applyRequest(
-      HttpExchange exchange, String key, byte[] body, Fault fault) {
+  private synchronized Response receiveRequest(
+      HttpExchange exchange, String key, byte[] body, Fault fault) throws IOException {
+    Supplier<Response> request =
+        () -> {
+          Response response = applyRequest(exchange, key, body);
+          requestListener.run();
+          return response;
+        };
+    boolean read = Set.of("GET", "HEAD").contains(exchange.getRequestMethod());
+    if (!read && (fault == Fault.DELAYED_REQUEST || fault == Fault.DUPLICATED_REQUEST)) {
+      delayedRequests.add(request);
+    }
+    if (fault == Fault.DELAYED_REQUEST) {
+      throw new IOException(fault.name());
+    }
+    return request.get();
+  }
+
+  private Response applyRequest(HttpExchange exchange, String key, byte[] body) {
     DigestSink digest = new DigestSink();
     digest.write(body);
     if (!digest
@@ -197,7 +258,7 @@ public final class MockS3Server implements AutoCloseable {
     }
     String uploadId = getParameter(exchange, "uploadId");
     if (uploadId.isEmpty()) {
-      return applyObjectRequest(exchange, key, body, fault);
+      return applyObjectRequest(exchange, key, body);
     }
     Upload upload = uploads.get(uploadId);
     if (upload == null) {
@@ -222,15 +283,12 @@ public final class MockS3Server implements AutoCloseable {
     };
   }
 
-  private Response applyObjectRequest(HttpExchange exchange, String key, byte[] body, Fault fault) {
+  private Response applyObjectRequest(HttpExchange exchange, String key, byte[] body) {
     switch (exchange.getRequestMethod()) {
       case "POST" -> {
         String uploadId = "upload+" + createdUploadCount.incrementAndGet();
         Map<String, List<String>> metadata = new HashMap<>(exchange.getRequestHeaders());
         metadata.keySet().removeIf(name -> !name.startsWith(METADATA_PREFIX));
-        if (fault == Fault.OMITTED_RESULT_DIGESTS) {
-          metadata.remove(METADATA_PREFIX + "winnow-result-digests");
-        }
         uploads.put(uploadId, new Upload(key, metadata, new TreeMap<>()));
         return new Response(
             200,
@@ -244,12 +302,7 @@ public final class MockS3Server implements AutoCloseable {
         putObject(key, body);
       }
       case "DELETE" -> {
-        S3Object object = objects.get(key);
-        String requiredTag = exchange.getRequestHeaders().getFirst("If-Match");
-        if (object != null
-            && requiredTag != null
-            && !requiredTag.equals(object.entityTag())
-            && fault != Fault.IGNORED_PRECONDITION) {
+        if (violatesCondition(exchange, key)) {
           return Response.createError(412, "PreconditionFailed");
         }
         objects.remove(key);
@@ -292,9 +345,13 @@ public final class MockS3Server implements AutoCloseable {
   private boolean violatesCondition(HttpExchange exchange, String key) {
     S3Object previous = objects.get(key);
     String requiredTag = exchange.getRequestHeaders().getFirst("If-Match");
-    return previous != null
-        && (exchange.getRequestHeaders().containsKey("If-None-Match")
-            || (requiredTag != null && !requiredTag.equals(previous.entityTag())));
+    if (conditionsIgnored) {
+      return false;
+    }
+    return previous == null
+        ? requiredTag != null
+        : exchange.getRequestHeaders().containsKey("If-None-Match")
+            || (requiredTag != null && !requiredTag.equals(previous.entityTag()));
   }
 
   private Response completeUpload(HttpExchange exchange, String key, String uploadId, String body) {
@@ -324,18 +381,6 @@ public final class MockS3Server implements AutoCloseable {
         200,
         " \n<CompleteMultipartUploadResult><Key>%s</Key></CompleteMultipartUploadResult>"
             .formatted(key));
-  }
-
-  private String listUploads(HttpExchange exchange) {
-    return uploads.entrySet().stream()
-        .filter(entry -> entry.getValue().key().startsWith(getParameter(exchange, "prefix")))
-        .map(
-            entry ->
-                "<Upload><Key>%s</Key><UploadId>%s</UploadId></Upload>"
-                    .formatted(entry.getValue().key(), entry.getKey()))
-        .collect(
-            Collectors.joining(
-                "", "<ListMultipartUploadsResult>", "</ListMultipartUploadsResult>"));
   }
 
   private String listObjects(HttpExchange exchange) {

@@ -13,22 +13,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs and batches whose S3 output already has objects. */
 class S3ReplacementIT {
@@ -62,6 +65,8 @@ class S3ReplacementIT {
   @BeforeEach
   void resetFaults() {
     server.setFaultSelector(_ -> Fault.NONE);
+    server.setRequestListener(() -> {});
+    server.setConditionsIgnored(false);
   }
 
   @AfterAll
@@ -105,6 +110,18 @@ class S3ReplacementIT {
     return new String(server.findObject(prefix + "/" + name).orElse(new byte[0]), UTF_8);
   }
 
+  /** Returns the key of the extra table that the primary object names, relative to the prefix. */
+  private String getNamedKey() {
+    return server
+        .findMetadata(prefix + "/" + PRIMARY, "winnow-extra-tables")
+        .orElseThrow()
+        .replace("components=", "");
+  }
+
+  private List<String> listImmutableKeys() {
+    return server.listKeys(prefix + "/_winnow/");
+  }
+
   private void writeObject(String name, String text) {
     server.putObject(prefix + "/" + name, text.getBytes(UTF_8));
   }
@@ -141,54 +158,70 @@ class S3ReplacementIT {
     assertThat(server.getOpenUploadIds()).isEmpty();
   }
 
-  @Test
-  void neverHasANewExtraTableBesideAnOldPrimaryTable() throws Exception {
-    assertThat(listPrimaryTextsBesideNewTable(Fault.NONE))
-        .isNotEmpty()
-        .noneMatch(text -> text.contains("first"));
-    assertThat(readObject(PRIMARY)).contains("second");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void neverMixesTablesIfTheServerIgnoresDeletionConditions() throws Exception {
-    assertThat(listPrimaryTextsBesideNewTable(Fault.IGNORED_PRECONDITION))
-        .noneMatch(text -> text.contains("first"));
-  }
-
-  private List<String> listPrimaryTextsBesideNewTable(Fault fault) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void neverHasANewExtraTableBesideAnOldPrimaryTable(boolean conditionsIgnored) throws Exception {
     runJob(0, "first --list-components");
-    List<String> primaryTexts = new CopyOnWriteArrayList<>();
-    server.setFaultSelector(
-        _ -> {
-          if (readObject(COMPONENTS).contains("second")) {
-            primaryTexts.add(readObject(PRIMARY));
-          }
-          return fault;
-        });
-    runJob(0, "second --list-components");
-    return primaryTexts;
+    server.setConditionsIgnored(conditionsIgnored);
+    Set<List<Boolean>> states = new CopyOnWriteArraySet<>();
+    server.setRequestListener(
+        () ->
+            states.add(
+                Stream.of(PRIMARY, getNamedKey(), COMPONENTS)
+                    .map(name -> readObject(name).contains("second"))
+                    .toList()));
+
+    String status = runJob(0, "second --list-components");
+
+    assertThat(states)
+        .containsExactly(
+            List.of(false, false, false), List.of(true, true, false), List.of(true, true, true));
+    assertThat(getNamedKey()).matches("_winnow/forest/[-0-9a-f]{36}/components.csv");
+    assertThat(status).contains(prefixUrl + getNamedKey(), prefixUrl + COMPONENTS);
+    assertThat(listImmutableKeys()).containsExactly(prefix + "/" + getNamedKey());
   }
 
   @Test
-  void keepsTheOldPrimaryTableIfTheServerIgnoresDeletionConditions() throws Exception {
+  void failedCommitKeepsTheWholeEarlierResult() throws Exception {
     runJob(0, "first --list-components");
     server.setFaultSelector(
-        exchange ->
-            isUploadRequest(exchange, "POST", PRIMARY)
-                ? Fault.ACCESS_DENIED
-                : Fault.IGNORED_PRECONDITION);
+        exchange -> isUploadRequest(exchange, "POST", PRIMARY) ? Fault.ACCESS_DENIED : Fault.NONE);
 
     assertThat(runJob(1, "second --list-components")).contains("OUTPUT_NOT_ALLOWED");
-    assertThat(readObject(PRIMARY)).contains("first");
-    assertThat(readObject(COMPONENTS)).isEmpty();
+    assertThat(List.of(PRIMARY, getNamedKey(), COMPONENTS))
+        .allMatch(name -> readObject(name).contains("first"));
+    assertThat(listImmutableKeys()).hasSize(1);
+    assertThat(server.getOpenUploadIds()).isEmpty();
   }
 
   @Test
-  void removesItsExtraTableIfAnotherWriterStoresThePrimaryTable() throws Exception {
+  void leaderCompletesTheCopyOfAJobThatFailedAfterItsCommit() throws Exception {
+    runJob(0, "first --list-components");
+    server.setFaultSelector(
+        _ -> readObject(PRIMARY).contains("second") ? Fault.ACCESS_DENIED : Fault.NONE);
+    assertThat(runJob(1, "second --list-components")).contains("OUTPUT_NOT_ALLOWED");
+    assertThat(readObject(getNamedKey())).contains("second");
+    assertThat(readObject(COMPONENTS)).contains("first");
+
+    CompletableFuture<Boolean> replacedTableDeleted = new CompletableFuture<>();
+    resetFaults();
+    server.setRequestListener(
+        () -> {
+          if (listImmutableKeys().size() == 1) {
+            replacedTableDeleted.complete(true);
+          }
+        });
+    replacedTableDeleted.get(2, TimeUnit.MINUTES);
+
+    assertThat(readObject(COMPONENTS)).contains("second");
+    assertThat(server.getOpenUploadIds()).isEmpty();
+  }
+
+  @Test
+  void leavesNoTableIfAnotherWriterStoresThePrimaryTable() throws Exception {
     server.setFaultSelector(
         exchange -> {
-          if (isUploadRequest(exchange, "POST", COMPONENTS)) {
+          if (isUploadRequest(exchange, "POST", "components.csv")) {
             writeObject(PRIMARY, "another writer");
           }
           return Fault.NONE;
@@ -196,18 +229,52 @@ class S3ReplacementIT {
 
     assertThat(runJob(1, "first --list-components")).contains("OUTPUT_CHANGED");
     assertThat(readObject(PRIMARY)).isEqualTo("another writer");
-    assertThat(readObject(COMPONENTS)).isEmpty();
+    assertThat(server.listKeys(prefix + "/")).hasSize(1);
   }
 
   @Test
-  void deletesAnObsoleteTableOnlyIfAJobWroteIt() throws Exception {
+  void refusesToLeaveAnObsoleteCopy() throws Exception {
     runJob(0, "first --list-components");
-    runJob(0, "second");
-    assertThat(readObject(COMPONENTS)).isEmpty();
+    assertThat(runJob(ExitStatus.REFUSED, "second"))
+        .contains("OUTPUT_NOT_ALLOWED", prefixUrl + COMPONENTS);
+    assertThat(readObject(PRIMARY)).contains("first");
 
     writeObject(COMPONENTS, "own object");
-    runJob(0, "first");
+    runJob(0, "second");
     assertThat(readObject(COMPONENTS)).isEqualTo("own object");
+    assertThat(listImmutableKeys()).isEmpty();
+  }
+
+  /** Release 2.0.0 wrote no result digests, and a primary table comes first in those of 3.0.0. */
+  @ParameterizedTest
+  @CsvSource({"'', true", "'primary,table', true", "table, false"})
+  void recognizesTheCopiesOfEarlierReleases(String resultDigests, boolean expectedRefused)
+      throws Exception {
+    server.putObject(
+        prefix + "/" + COMPONENTS,
+        new byte[1],
+        Map.of("winnow-digest", "table", "winnow-result-digests", resultDigests));
+
+    assertThat(runJob(expectedRefused ? ExitStatus.REFUSED : 0, "first").contains(COMPONENTS))
+        .isEqualTo(expectedRefused);
+  }
+
+  @Test
+  void rerunWithEqualTablesKeepsNoManifestOfDeletedKeys() throws Exception {
+    Files.writeString(
+        directory.resolve("night.json"),
+        """
+        {"jobs": [{"name": "forest", "type": "msf", "input": "first", "list_components": true}]}
+        """);
+    String command = "batch night.json --output " + prefixUrl + " --request-id " + prefix;
+    runWinnow(0, command, Map.of());
+    assertThat(readObject(MANIFEST)).contains('"' + getNamedKey() + '"');
+
+    runJob(0, "first --list-components");
+    assertThat(readObject(MANIFEST)).isEmpty();
+
+    runWinnow(0, command, Map.of());
+    assertThat(readObject(MANIFEST)).contains("SUCCEEDED", '"' + getNamedKey() + '"');
   }
 
   @Test
@@ -246,14 +313,20 @@ class S3ReplacementIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A batch cannot distinguish the old table from an equal table of a later result",
-      withExceptions = AssertionError.class)
-  void batchDeletesItsEarlierResultInAnotherFormat() throws Exception {
+  void batchWarnsAboutAnEarlierResultInAnotherFormat() throws Exception {
     runBatch(0, "first", "csv", Map.of());
-    runBatch(0, "second", "parquet", Map.of());
 
-    assertThat(readObject(PRIMARY)).isEmpty();
+    String warnings =
+        runner
+            .startProgram(
+                CommandRunner.WINNOW,
+                "batch night.json --cluster cluster --output-format parquet --output " + prefixUrl,
+                server.getEnvironment())
+            .expectExit(0)
+            .readStderr();
+
+    assertThat(warnings).contains("warning: " + prefixUrl + PRIMARY + " is an earlier result");
+    assertThat(readObject(PRIMARY)).contains("first");
   }
 
   @Test
@@ -312,42 +385,13 @@ class S3ReplacementIT {
   }
 
   @Test
-  void failedExportKeepsAnEqualExtraTableOfTheJobThatOvertookIt() throws Exception {
-    for (int weight = 1; weight <= 3; weight++) {
-      Files.writeString(
-          directory.resolve("weight" + weight), "source,target,weight\n1,2," + weight + "\n");
-    }
-    runJob(0, "weight1 --list-components");
-    CompletableFuture<String> delayedUploadId = new CompletableFuture<>();
-    server.setFaultSelector(
-        exchange -> {
-          if (!isUploadRequest(exchange, "POST", COMPONENTS)) {
-            return Fault.NONE;
-          }
-          String uploadId = MockS3Server.getParameter(exchange, "uploadId");
-          delayedUploadId.complete(uploadId);
-          return uploadId.equals(delayedUploadId.join()) ? Fault.SLOW_DOWN : Fault.NONE;
-        });
-    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-      Future<String> delayedJob = executor.submit(() -> runJob(1, "weight2 --list-components"));
-      delayedUploadId.get(2, TimeUnit.MINUTES);
-      runJob(0, "weight3 --list-components");
-      resetFaults();
-      assertThat(delayedJob.get()).contains("OUTPUT_CHANGED");
-    }
-
-    assertThat(readObject(PRIMARY)).contains("1,2,3");
-    assertThat(readObject(COMPONENTS)).contains("2,1");
-  }
-
-  @Test
   void failedExportKeepsItsOwnInitialCenters() throws Exception {
     Files.writeString(directory.resolve("points.csv"), "x,y\n0,0\n1,1\n8,8\n9,9\n");
     String centers = "x,y\n0,0\n9,9\n";
     writeObject("caches.csv", centers);
     server.setFaultSelector(
         exchange ->
-            isUploadRequest(exchange, "POST", "caches.assignments.csv")
+            isUploadRequest(exchange, "POST", "assignments.csv")
                 ? Fault.ACCESS_DENIED
                 : Fault.NONE);
     String command =
@@ -444,47 +488,11 @@ class S3ReplacementIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"csv", "parquet"})
-  void distinguishesTheTablesOfRelease2ByTheirColumns(String format) throws Exception {
-    String command = "run msf --output " + prefixUrl + "forest%s." + format + " --input %s";
-    server.setFaultSelector(_ -> Fault.OMITTED_RESULT_DIGESTS);
-    runWinnow(0, command.formatted("", "first --list-components"), Map.of());
-    runWinnow(0, command.formatted(".unmatched", "first"), Map.of());
-    resetFaults();
-
-    runWinnow(0, command.formatted("", "second"), Map.of());
-
-    assertThat(readObject("forest.unmatched." + format)).contains("first");
-    assertThat(readObject("forest.components." + format)).isEmpty();
-  }
-
-  @Test
-  void deletesTheProbeThatAnEarlierExportLeft() throws Exception {
-    runJob(0, "first --list-components");
-    List<String> probeNames = new CopyOnWriteArrayList<>();
-    server.setFaultSelector(
-        exchange -> {
-          String name = exchange.getRequestURI().getPath().replaceAll(".*/", "");
-          if (name.startsWith(".winnow-") && exchange.getRequestMethod().equals("PUT")) {
-            probeNames.add(name);
-            return Fault.NONE;
-          }
-          return probeNames.contains(name) ? Fault.ACCESS_DENIED : Fault.NONE;
-        });
-    runJob(0, "second --list-components");
-    String probeKey = prefix + "/" + probeNames.getFirst();
-    assertThat(server.findObject(probeKey)).isPresent();
-    resetFaults();
-
-    runJob(0, "first --list-components");
-    assertThat(server.findObject(probeKey)).isEmpty();
-  }
-
-  @Test
-  void refusesAJobWhoseExtraTableIsNotWritable() throws Exception {
+  @ValueSource(strings = {COMPONENTS, "/_winnow/"})
+  void refusesAJobWhoseExtraTableIsNotWritable(String deniedPath) throws Exception {
     server.setFaultSelector(
         exchange ->
-            exchange.getRequestURI().getPath().endsWith(COMPONENTS)
+            exchange.getRequestURI().getPath().contains(deniedPath)
                 ? Fault.ACCESS_DENIED
                 : Fault.NONE);
     assertThat(runJob(ExitStatus.REFUSED, "first --list-components"))

@@ -179,8 +179,11 @@ class S3OutputIT {
     for (JobStatus.Table table : job.result().tables()) {
       assertThat(saveObject(table.location())).hasDigest("SHA-256", table.digest());
     }
-    // Each table has one more upload, which checks the access before loading.
-    assertThat(server.getCreatedUploadCount() - uploadCount).isEqualTo(4);
+    JobStatus.Table components = job.result().tables().getLast();
+    assertThat(saveObject(components.immutableLocation()))
+        .hasDigest("SHA-256", components.digest());
+    // Each of the three objects has one more upload, which checks the access before loading.
+    assertThat(server.getCreatedUploadCount() - uploadCount).isEqualTo(6);
     assertThat(server.getOpenUploadIds()).isEmpty();
   }
 
@@ -309,49 +312,49 @@ class S3OutputIT {
     assertThat(saveObject("s3://bucket/results/unconditional.csv")).hasBinaryContent(OTHER_CONTENT);
   }
 
-  /** The loser runs up to one of its completions while the winner's last one is in flight. */
+  /** The second job is published while one of the first job's completions is in flight. */
   @ParameterizedTest
-  @CsvSource({"deleted, false, .csv", "replaced, true, .csv", "late, true, .components.csv"})
-  void winnerOfThePrimaryTableKeepsItsExtraTable(
-      String name, boolean loserHasExtraTable, String delayedSuffix) throws Exception {
+  @CsvSource({"before, true, .csv", "after, true, .components.csv", "obsolete, false, .csv"})
+  void secondJobOnAKeyWaitsForTheLease(
+      String name, boolean secondHasExtraTable, String delayedSuffix) throws Exception {
     Files.writeString(directory.resolve("other"), "source,target,weight\n7,8,9\n");
-    JobSpec loser =
-        createJob("other", name + ".csv").parameter("list_components", loserHasExtraTable).build();
-    CompletableFuture<String> winnerUploadId = new CompletableFuture<>();
-    CompletableFuture<Boolean> loserDelayed = new CompletableFuture<>();
-    CompletableFuture<JobStatus> winner = new CompletableFuture<>();
+    JobSpec second =
+        createJob("other", name + ".csv").parameter("list_components", secondHasExtraTable).build();
+    CompletableFuture<String> firstUploadId = new CompletableFuture<>();
+    CompletableFuture<String> waitingJobId = new CompletableFuture<>();
     setHook(
         exchange -> {
-          String path = exchange.getRequestURI().getPath();
           String uploadId = MockS3Server.getParameter(exchange, "uploadId");
           if (isCompletion(exchange)
-              && path.endsWith(name + ".csv")
-              && winnerUploadId.complete(uploadId)) {
-            var _ = client.submitJob(name + "-loser", loser, false, _ -> {});
-          }
-          if (isCompletion(exchange) && winnerUploadId.isDone()) {
-            if (uploadId.equals(winnerUploadId.join())) {
-              loserDelayed.get(2, TimeUnit.MINUTES);
-            } else if (path.endsWith(name + delayedSuffix)) {
-              loserDelayed.complete(true);
-              winner.get(2, TimeUnit.MINUTES);
+              && exchange.getRequestURI().getPath().endsWith(name + delayedSuffix)) {
+            if (firstUploadId.complete(uploadId)) {
+              String jobId = client.submitJob(name + "-second", second, false, _ -> {}).id();
+              Polling.waitUntil(
+                  "the second job waits for the lease",
+                  () -> isWaitingForLease(client.getJob(jobId)));
+              waitingJobId.complete(jobId);
             }
+            waitingJobId.get(2, TimeUnit.MINUTES);
           }
           return Fault.NONE;
         });
 
-    winner.complete(
+    JobStatus first =
         runJob(
-            name + "-winner",
-            createJob("small", name + ".csv").parameter("list_components", true)));
-    JobStatus loserStatus =
-        client.waitForJob(
-            client.listJobs(name + "-loser").getFirst().id(), Polling.TIMEOUT, _ -> {});
+            name + "-first", createJob("small", name + ".csv").parameter("list_components", true));
+    JobStatus secondStatus =
+        client.waitForJob(waitingJobId.get(2, TimeUnit.MINUTES), Polling.TIMEOUT, _ -> {});
 
-    assertThat(loserDelayed).isCompleted();
-    assertThat(loserStatus.reason().code()).isEqualTo(ErrorCode.OUTPUT_CHANGED);
-    assertExported(winner.join());
+    assertThat(first.state()).isEqualTo(JobState.SUCCEEDED);
+    assertExported(secondHasExtraTable ? secondStatus : first);
+    if (!secondHasExtraTable) {
+      assertThat(secondStatus.reason().message()).contains(name + ".components.csv of an earlier");
+    }
     assertThat(server.getOpenUploadIds()).isEmpty();
+  }
+
+  private static boolean isWaitingForLease(JobStatus job) {
+    return job.progress() != null && String.valueOf(job.progress().waitingFor()).contains("lease");
   }
 
   @Test

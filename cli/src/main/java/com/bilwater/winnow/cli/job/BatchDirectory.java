@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -307,7 +308,8 @@ final class BatchDirectory implements BatchOutput {
             outcomes,
             job ->
                 Objects.requireNonNullElse(job.output(), BatchOutput.formatFileName(job, format)),
-            versionsByFile);
+            versionsByFile,
+            (_, table) -> Optional.ofNullable(table.immutableLocation()));
     AtomicFile.writeString(manifestFile, manifestText);
     if (!linksUnknown) {
       deleteReplacedFiles(deliveredJobNames);

@@ -7,12 +7,14 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
 import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredText;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The S3 prefix of a batch. The workers write the results. The client writes {@code _MANIFEST.json}
@@ -68,7 +70,7 @@ final class BatchPrefix implements BatchOutput {
       manifestWriter.deleteObject();
       manifestWritable = true;
     } catch (WinnowException e) {
-      requireDeniedAccess(e);
+      S3ObjectWriter.requireDeniedAccess(e);
       if (manifestVisible) {
         throw new WinnowException(
             e.getCode(),
@@ -80,21 +82,30 @@ final class BatchPrefix implements BatchOutput {
           "warning: %s%s is not written, because this client has no access: %s%n",
           prefix, OutputManifest.FILE_NAME, e.getMessage());
     }
+    warnAboutOtherFormats();
   }
 
   private Optional<StoredText> findManifestText() {
     try {
       return manifestWriter.findText();
     } catch (WinnowException e) {
-      requireDeniedAccess(e);
+      S3ObjectWriter.requireDeniedAccess(e);
       return Optional.empty();
     }
   }
 
-  /** Rethrows throttling and network failures, which say nothing about the client's access. */
-  private static void requireDeniedAccess(WinnowException failure) {
-    if (failure.getCode() != ErrorCode.OUTPUT_NOT_ALLOWED) {
-      throw failure;
+  /** Another format is another key, and no client deletes a table. */
+  private void warnAboutOtherFormats() {
+    List<String> locations = new ArrayList<>();
+    for (ResultFormat format : ResultFormat.values()) {
+      jobs.forEach(job -> locations.add(prefix + BatchOutput.formatFileName(job, format)));
+    }
+    locations.removeAll(jobs.stream().map(BatchPrefix::getLocation).collect(Collectors.toSet()));
+    for (String location : objects.selectWrittenLocations(locations)) {
+      System.err.printf(
+          "warning: %s is an earlier result that this batch does not replace; delete it and its"
+              + " extra tables%n",
+          location);
     }
   }
 
@@ -148,11 +159,17 @@ final class BatchPrefix implements BatchOutput {
 
   private String formatManifest(String requestId, List<JobOutcome> outcomes) {
     return OutputManifest.formatManifest(
-        requestId, outcomes, this::formatRelativeLocation, Map.of());
+        requestId,
+        outcomes,
+        job -> formatRelativeLocation(getLocation(job)),
+        Map.of(),
+        (job, table) ->
+            objects
+                .findImmutableLocation(getLocation(job), table)
+                .map(this::formatRelativeLocation));
   }
 
-  private String formatRelativeLocation(JobSpec job) {
-    String location = getLocation(job);
+  private String formatRelativeLocation(String location) {
     return location.startsWith(prefix) ? location.substring(prefix.length()) : location;
   }
 }

@@ -6,13 +6,18 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.formats.source.S3Location;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
+import com.bilwater.winnow.formats.source.S3ObjectWriter.Metadata;
+import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
 import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** Compares the objects in S3 with the results of the jobs that wrote them. */
@@ -21,12 +26,43 @@ final class ExportedObjects {
 
   private final S3OutputStore store;
 
+  /** The exports of the primary objects that have been verified. */
+  private final Map<String, String> exportIdsByOutput = new ConcurrentHashMap<>();
+
   ExportedObjects(Map<String, String> environment) {
     store = new S3OutputStore(List.of(S3Location.SCHEME), environment);
   }
 
   S3ObjectWriter openObject(String location) {
     return store.openObject(location, () -> {});
+  }
+
+  /** Returns those of {@code locations} that have a table of some job. */
+  List<String> selectWrittenLocations(List<String> locations) {
+    return locations.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_REQUESTS,
+                location ->
+                    S3ObjectWriter.findPermittedObject(this::openObject, location)
+                        .filter(object -> !object.metadata().digest().isEmpty())
+                        .map(_ -> location)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /**
+   * Returns the immutable location of an extra table. It differs from that in the job's status if
+   * another job has written an equal result since.
+   */
+  Optional<String> findImmutableLocation(String output, JobStatus.Table table) {
+    String exportId = exportIdsByOutput.get(output);
+    if (exportId == null || table.name().equals(ResultTable.PRIMARY_NAME)) {
+      return Optional.ofNullable(table.immutableLocation());
+    }
+    return exportId.isEmpty()
+        ? Optional.empty()
+        : Optional.of(ResultTable.formatImmutableLocation(output, exportId, table.name()));
   }
 
   /**
@@ -55,13 +91,20 @@ final class ExportedObjects {
       return outcome;
     }
     String jobId = Objects.requireNonNull(outcome.status()).id();
+    String resultDigests =
+        result.tables().stream().map(JobStatus.Table::digest).collect(Collectors.joining(","));
     for (JobStatus.Table table : result.tables()) {
       String location = ResultTable.formatLocation(output, table.name());
       try {
-        if (openObject(location)
-            .findObject()
-            .filter(object -> object.digest().equals(table.digest()))
-            .isEmpty()) {
+        Metadata metadata =
+            openObject(location).findObject().map(StoredObject::metadata).orElse(Metadata.NONE);
+        if (location.equals(output)) {
+          exportIdsByOutput.put(output, metadata.exportId());
+        }
+        // Release 2.0.0 wrote no result digests.
+        if (!metadata.digest().equals(table.digest())
+            || !(metadata.resultDigests().isEmpty()
+                || metadata.resultDigests().equals(resultDigests))) {
           return outcome.withError(
               new Reason(
                   ErrorCode.OUTPUT_CHANGED,

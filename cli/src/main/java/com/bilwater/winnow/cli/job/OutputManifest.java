@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +47,22 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
         return Objects.requireNonNullElse(tables, List.of());
       }
       return ResultFiles.listLocations(type, file).stream()
-          .map(location -> new Table(location, location.equals(file) ? digest : null, null))
+          .map(location -> new Table(location, location.equals(file) ? digest : null, null, null))
           .toList();
     }
   }
 
-  /** A file or object. {@code fileVersion} identifies a file that the client wrote. */
-  record Table(String file, @Nullable String digest, @Nullable String fileVersion) {
+  /**
+   * A file or object.
+   *
+   * @param fileVersion identifies a file that the client wrote
+   * @param immutableFile the object of an extra table that only one export writes
+   */
+  record Table(
+      String file,
+      @Nullable String digest,
+      @Nullable String fileVersion,
+      @Nullable String immutableFile) {
     Table {
       Objects.requireNonNull(file);
     }
@@ -122,7 +133,8 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
       String requestId,
       List<JobOutcome> outcomes,
       Function<JobSpec, String> fileNamer,
-      Map<String, String> versionsByFile) {
+      Map<String, String> versionsByFile,
+      BiFunction<JobSpec, JobStatus.Table, Optional<String>> immutableFileFinder) {
     List<Entry> entries = new ArrayList<>();
     for (JobOutcome outcome : outcomes) {
       JobSpec job = outcome.spec();
@@ -132,7 +144,12 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
       if (result != null) {
         for (JobStatus.Table table : result.tables()) {
           String file = ResultTable.formatLocation(fileNamer.apply(job), table.name());
-          tables.add(new Table(file, table.digest(), versionsByFile.get(file)));
+          tables.add(
+              new Table(
+                  file,
+                  table.digest(),
+                  versionsByFile.get(file),
+                  immutableFileFinder.apply(job, table).orElse(null)));
         }
       }
       entries.add(

@@ -19,12 +19,32 @@ public record ResultTable(String name, List<Column> columns, List<Run> runs) {
     if (tableName.equals(PRIMARY_NAME)) {
       return primaryLocation;
     }
-    int dotIndex = primaryLocation.lastIndexOf('.');
-    int extensionIndex =
-        dotIndex > primaryLocation.lastIndexOf('/') + 1 ? dotIndex : primaryLocation.length();
+    int extensionIndex = findExtensionIndex(primaryLocation);
     return primaryLocation.substring(0, extensionIndex)
         + "."
         + tableName
         + primaryLocation.substring(extensionIndex);
+  }
+
+  /**
+   * Returns the location that only the export {@code exportId} writes an extra table to: NAME.csv
+   * becomes _winnow/NAME/EXPORT_ID/TABLE.csv.
+   */
+  public static String formatImmutableLocation(
+      String primaryLocation, String exportId, String tableName) {
+    int nameIndex = primaryLocation.lastIndexOf('/') + 1;
+    int extensionIndex = findExtensionIndex(primaryLocation);
+    return "%s_winnow/%s/%s/%s%s"
+        .formatted(
+            primaryLocation.substring(0, nameIndex),
+            primaryLocation.substring(nameIndex, extensionIndex),
+            exportId,
+            tableName,
+            primaryLocation.substring(extensionIndex));
+  }
+
+  private static int findExtensionIndex(String location) {
+    int dotIndex = location.lastIndexOf('.');
+    return dotIndex > location.lastIndexOf('/') + 1 ? dotIndex : location.length();
   }
 }

@@ -2,12 +2,12 @@ package com.bilwater.winnow.formats.source;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputFile;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,12 +19,15 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,10 @@ public final class S3ObjectWriter {
 
   private static final String DIGEST_HEADER = "x-amz-meta-winnow-digest";
   private static final String RESULT_DIGESTS_HEADER = "x-amz-meta-winnow-result-digests";
-  private static final String ORIGINAL_DIGEST_HEADER = "x-amz-meta-winnow-original-digest";
+  private static final String EXPORT_ID_HEADER = "x-amz-meta-winnow-export-id";
+  private static final String EXTRA_TABLES_HEADER = "x-amz-meta-winnow-extra-tables";
+  private static final Pattern EXTRA_TABLE =
+      Pattern.compile("(\\w+)=((?:[\\w./~-]|%\\p{XDigit}{2})++)");
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
   private static final int SEARCH_BLOCK_BYTES = 64 << 10;
   private static final int MAX_MATCH_BYTES = 8 << 10;
@@ -50,18 +56,26 @@ public final class S3ObjectWriter {
       Set.of(NOT_FOUND, HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_PRECON_FAILED);
 
   /**
-   * An existing object. The digests are empty unless a job wrote it.
+   * What a job stores with an object. Each component is empty unless a job wrote it.
    *
-   * @param resultDigests those of all tables of its result, the primary table first
-   * @param originalDigest for an extra table that was written beside a primary object of release
-   *     2.0.0, the digest of that object's own table; otherwise empty
+   * @param resultDigests those of all tables of its result, the primary table first; empty before
+   *     release 3.0.0
+   * @param exportId empty before release 4.0.0
+   * @param keysByTable for a primary object, the immutable key of each extra table, relative to the
+   *     object's directory
    */
-  public record StoredObject(
-      String entityTag,
-      long byteCount,
-      String digest,
-      String resultDigests,
-      String originalDigest) {}
+  public record Metadata(
+      String digest, String resultDigests, String exportId, Map<String, String> keysByTable) {
+    public static final Metadata NONE = new Metadata("", "", "", Map.of());
+
+    /** Release 2.0.0 did not mark its primary tables, so all of its tables count as extra ones. */
+    public boolean isExtraTable() {
+      return !resultDigests.startsWith(digest);
+    }
+  }
+
+  /** An existing object. */
+  public record StoredObject(String entityTag, Metadata metadata) {}
 
   /** The content of an object. */
   public record StoredText(String entityTag, String text) {}
@@ -106,32 +120,61 @@ public final class S3ObjectWriter {
         : Optional.of(
             new StoredObject(
                 response.headers().apply("ETag").orElseThrow(),
-                Long.parseLong(response.headers().apply("Content-Length").orElse("0")),
-                response.headers().apply(DIGEST_HEADER).orElse(""),
-                response.headers().apply(RESULT_DIGESTS_HEADER).orElse(""),
-                response.headers().apply(ORIGINAL_DIGEST_HEADER).orElse("")));
+                parseMetadata(name -> response.headers().apply(name).orElse(""))));
   }
 
-  /** Returns the id of a new upload, whose object will have the digests in its metadata. */
-  public String createUpload(String contentType, String digest, String resultDigests) {
-    return createUpload(contentType, digest, resultDigests, "");
-  }
-
-  /** Also stores {@link StoredObject#originalDigest}, unless {@code originalDigest} is empty. */
-  public String createUpload(
-      String contentType, String digest, String resultDigests, String originalDigest) {
-    Map<String, String> headers =
-        new HashMap<>(
-            Map.of(
-                "content-type",
-                contentType,
-                DIGEST_HEADER,
-                digest,
-                RESULT_DIGESTS_HEADER,
-                resultDigests));
-    if (!originalDigest.isEmpty()) {
-      headers.put(ORIGINAL_DIGEST_HEADER, originalDigest);
+  /** No job has written an object to which this process has no access. */
+  public static Optional<StoredObject> findPermittedObject(
+      Function<String, S3ObjectWriter> objectOpener, String location) {
+    try {
+      return objectOpener.apply(location).findObject();
+    } catch (WinnowException e) {
+      requireDeniedAccess(e);
+      return Optional.empty();
     }
+  }
+
+  /** Rethrows throttling and network failures, which say nothing about the access. */
+  public static void requireDeniedAccess(WinnowException failure) {
+    if (failure.getCode() != ErrorCode.OUTPUT_NOT_ALLOWED) {
+      throw failure;
+    }
+  }
+
+  private static Metadata parseMetadata(UnaryOperator<String> headers) {
+    Map<String, String> keysByTable = new TreeMap<>();
+    EXTRA_TABLE
+        .matcher(headers.apply(EXTRA_TABLES_HEADER))
+        .results()
+        .forEach(
+            match ->
+                keysByTable.put(
+                    match.group(1), URLDecoder.decode(match.group(2), StandardCharsets.UTF_8)));
+    return new Metadata(
+        headers.apply(DIGEST_HEADER),
+        headers.apply(RESULT_DIGESTS_HEADER),
+        headers.apply(EXPORT_ID_HEADER),
+        keysByTable);
+  }
+
+  /** Returns the id of a new upload, whose object will have {@code metadata}. */
+  public String createUpload(String contentType, Metadata metadata) {
+    Map<String, String> headers = new HashMap<>();
+    headers.put("content-type", contentType);
+    headers.put(DIGEST_HEADER, metadata.digest());
+    headers.put(RESULT_DIGESTS_HEADER, metadata.resultDigests());
+    headers.put(EXPORT_ID_HEADER, metadata.exportId());
+    headers.put(
+        EXTRA_TABLES_HEADER,
+        metadata.keysByTable().entrySet().stream()
+            .map(
+                table ->
+                    table.getKey()
+                        + "="
+                        + S3Signer.encodeText(table.getValue()).replace("%2F", "/"))
+            .sorted()
+            .collect(Collectors.joining(",")));
+    headers.values().removeIf(String::isEmpty);
     return runWithRetries(
         client ->
             sendRequest(client, "POST", Map.of("uploads", ""), headers, createPayload(""), Set.of())
@@ -255,23 +298,6 @@ public final class S3ObjectWriter {
         expectedStatuses);
   }
 
-  /** Returns up to 1,000 open uploads of this key, or nothing if the server cannot list them. */
-  public Optional<List<String>> listUploadIds() {
-    S3Request request =
-        new S3Request("GET", "", Map.of("uploads", "", "prefix", location.key()), Map.of(), null);
-    return runWithRetries(
-        client -> {
-          Response response = sendRequest(client, request, Set.of(NOT_IMPLEMENTED));
-          return response.status() == NOT_IMPLEMENTED
-              ? Optional.empty()
-              : Optional.of(
-                  response.parseBody().childrenWithName("Upload").stream()
-                      .filter(upload -> upload.content("Key").equals(location.key()))
-                      .map(upload -> upload.content("UploadId"))
-                      .toList());
-        });
-  }
-
   /** Deletes the parts of an upload, unless it has already ended. */
   public void abortUpload(String uploadId) {
     runWithRetries(
@@ -329,24 +355,17 @@ public final class S3ObjectWriter {
   }
 
   /**
-   * Deletes the object unless it has another tag, and returns whether it is gone. Some servers
-   * ignore the condition.
+   * Deletes the object unless it has another tag. Some servers ignore the condition.
+   *
+   * @param stillRequired is asked before each request
    */
-  public boolean deleteObject(String entityTag) {
-    return deleteObject(entityTag, () -> true);
-  }
-
-  /**
-   * Asks {@code stillRequired} before each request, and returns true without one if it declines.
-   */
-  public boolean deleteObject(String entityTag, BooleanSupplier stillRequired) {
+  public void deleteObject(String entityTag, BooleanSupplier stillRequired) {
     Set<Integer> expectedStatuses = new HashSet<>(CHANGE_STATUSES);
     expectedStatuses.add(NOT_IMPLEMENTED);
-    int status = sendDeletion(Map.of("if-match", entityTag), expectedStatuses, stillRequired);
-    if (status == NOT_IMPLEMENTED) {
-      status = sendDeletion(Map.of(), Set.of(), stillRequired);
+    if (sendDeletion(Map.of("if-match", entityTag), expectedStatuses, stillRequired)
+        == NOT_IMPLEMENTED) {
+      sendDeletion(Map.of(), Set.of(), stillRequired);
     }
-    return status == NOT_FOUND || !CHANGE_STATUSES.contains(status);
   }
 
   private int sendDeletion(
@@ -402,22 +421,6 @@ public final class S3ObjectWriter {
         });
   }
 
-  /** Applies {@code reader} to the content of {@code object}. */
-  public <T> T readObject(StoredObject object, Function<OpenFile, T> reader) {
-    InputFile file =
-        new InputFile(location.formatLocation(), object.byteCount(), object.entityTag());
-    return runWithRetries(
-        client -> {
-          try (ByteSource source = new S3ByteSource(file, client, location.key())) {
-            return reader.apply(
-                new OpenFile(file, source, FileSignature.readSignature(file, source)));
-          } catch (WinnowException e) {
-            // The codes of a source do not tell a network failure from denied access.
-            throw new IOException(e.getReason().message(), e);
-          }
-        });
-  }
-
   private static Payload createPayload(String text) {
     return Payload.measureContent(output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
   }
@@ -437,12 +440,7 @@ public final class S3ObjectWriter {
       @Nullable Payload payload,
       Set<Integer> expectedStatuses)
       throws IOException {
-    return sendRequest(
-        client, new S3Request(method, location.key(), query, headers, payload), expectedStatuses);
-  }
-
-  private Response sendRequest(S3Client client, S3Request request, Set<Integer> expectedStatuses)
-      throws IOException {
+    S3Request request = new S3Request(method, location.key(), query, headers, payload);
     cancellationCheck.run();
     try (ResponseInputStream response = client.openResponse(request, expectedStatuses)) {
       return new Response(

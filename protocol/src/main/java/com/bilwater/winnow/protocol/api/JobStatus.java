@@ -102,8 +102,12 @@ public record JobStatus(
    * this object.
    */
   public record Result(long recordCount, String digest, List<Table> tables, ResultMetrics metrics) {
-    /** Returns this result with the locations of a job whose output is {@code output}. */
-    public Result withLocations(String output) {
+    /**
+     * Returns this result with the locations of a job whose output is {@code output}.
+     *
+     * @param exportId null for an export of a release before 4.0.0
+     */
+    public Result withLocations(String output, @Nullable String exportId) {
       return new Result(
           recordCount,
           digest,
@@ -116,7 +120,11 @@ public record JobStatus(
                           table.byteCount(),
                           table.digest(),
                           table.segmentByteCounts(),
-                          ResultTable.formatLocation(output, table.name())))
+                          ResultTable.formatLocation(output, table.name()),
+                          exportId == null || table.name().equals(ResultTable.PRIMARY_NAME)
+                              ? null
+                              : ResultTable.formatImmutableLocation(
+                                  output, exportId, table.name())))
               .toList(),
           metrics);
     }
@@ -128,6 +136,8 @@ public record JobStatus(
    * @param digest the SHA-256 of its CSV form, or of the digests of that text's segments
    * @param segmentByteCounts the size of each segment; empty except for a very large extra table
    * @param location the object that the workers have written, or null
+   * @param immutableLocation for an extra table with a {@code location}, the object that only this
+   *     job writes. It is deleted when another job replaces the result.
    */
   public record Table(
       String name,
@@ -135,10 +145,22 @@ public record JobStatus(
       long byteCount,
       String digest,
       List<Long> segmentByteCounts,
-      @Nullable String location) {
+      @Nullable String location,
+      @Nullable String immutableLocation) {
     public Table {
       // JSON may omit the member.
       segmentByteCounts = Objects.requireNonNullElse(segmentByteCounts, List.of());
+    }
+
+    /** Creates a table without an immutable location. */
+    public Table(
+        String name,
+        long recordCount,
+        long byteCount,
+        String digest,
+        List<Long> segmentByteCounts,
+        @Nullable String location) {
+      this(name, recordCount, byteCount, digest, segmentByteCounts, location, null);
     }
   }
 }

@@ -100,18 +100,41 @@ public sealed interface CatalogMessage extends Message {
       implements DriverRequest {}
 
   /**
-   * Sets the upload of a table of an EXPORTING job.
+   * Sets the upload of a table of an EXPORTING job, in the logs of releases before 4.0.0.
    *
    * @param retainedOnFailure whether a failed job keeps its uploads for their cleanup; false before
    *     release 3.0.0
    */
   record RecordUpload(
       JobLease lease, String tableName, ObjectUpload upload, boolean retainedOnFailure)
-      implements DriverRequest {
-    public RecordUpload(JobLease lease, String tableName, ObjectUpload upload) {
-      this(lease, tableName, upload, true);
-    }
-  }
+      implements DriverRequest {}
+
+  /**
+   * Asks for the lease of an EXPORTING job's keys. The reply is {@link ExportLeaseHeld} or {@link
+   * ExportLeaseGranted}.
+   *
+   * @param exportId ignored if the job already has a lease
+   */
+  record AcquireExportLease(JobLease lease, String exportId) implements DriverRequest {}
+
+  /** The lease, with what earlier drivers have logged. */
+  record ExportLeaseGranted(ExportLease lease) implements CatalogMessage {}
+
+  /**
+   * The driver must ask again, because the job {@code jobId} has the lease of one of its keys.
+   *
+   * @param exporting whether a driver is running that export; otherwise it awaits its cleanup or a
+   *     driver
+   */
+  record ExportLeaseHeld(long jobId, boolean exporting) implements CatalogMessage {}
+
+  /** Adds an upload to the job's export lease, in place of {@code endedUpload}. */
+  record RecordExportUpload(
+      JobLease lease, String location, ExportUpload upload, @Nullable ExportUpload endedUpload)
+      implements DriverRequest {}
+
+  /** Keeps later drivers from resuming the export, so that its cleanup can begin. */
+  record AbandonExport(JobLease lease, Reason reason) implements DriverRequest {}
 
   /**
    * Sets the holders and checksums of some blocks of an EXPORTING job's result.
@@ -142,8 +165,13 @@ public sealed interface CatalogMessage extends Message {
   record RecordStoppedWorkers(JobLease lease, List<StoppedWorker> workers)
       implements DriverRequest {}
 
-  /** Moves a job from EXPORTING to SUCCEEDED and ends the lease. */
-  record FinishExport(JobLease lease, JobCounters counters) implements DriverRequest {}
+  /**
+   * Moves a job from EXPORTING to SUCCEEDED, and ends its lease and its export lease.
+   *
+   * @param exportId null before release 4.0.0
+   */
+  record FinishExport(JobLease lease, JobCounters counters, @Nullable String exportId)
+      implements DriverRequest {}
 
   /** Applies {@code requests}, which all have {@code lease}, in order and atomically. */
   record CommitBatch(JobLease lease, List<DriverRequest> requests) implements DriverRequest {}

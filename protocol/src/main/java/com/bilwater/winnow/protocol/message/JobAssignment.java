@@ -28,7 +28,7 @@ public record JobAssignment(
     List<ManifestPointer> manifests,
     JobCounters counters,
     Map<String, ListingDigest> listingsByLocation,
-    @Nullable Export export,
+    CatalogMessage.@Nullable PublishedResult export,
     List<StoppedWorker> stoppedWorkers,
     long submittedAtMillis,
     InputPolicy inputPolicy) {
@@ -43,7 +43,7 @@ public record JobAssignment(
       List<ManifestPointer> manifests,
       JobCounters counters,
       Map<String, ListingDigest> listingsByLocation,
-      @Nullable Export export,
+      CatalogMessage.@Nullable PublishedResult export,
       List<StoppedWorker> stoppedWorkers,
       long submittedAtMillis) {
     this(
@@ -60,10 +60,6 @@ public record JobAssignment(
         submittedAtMillis,
         InputPolicy.DEFAULT);
   }
-
-  /** A published result, and the uploads that earlier drivers have logged for its tables. */
-  public record Export(
-      CatalogMessage.PublishedResult result, Map<String, ObjectUpload> uploadsByTable) {}
 
   /** Returns a copy that a driver can keep for the whole job without retaining the listing. */
   public JobAssignment withoutUpload() {

@@ -2,28 +2,33 @@ package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.data.Column;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One step of writing a table to an object. Every step can be repeated. */
+/** One step of writing a result to objects. Every step can be repeated, at any later time. */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface ObjectOperation {
-  /** Fails unless the worker could write the object, and leaves it unchanged. */
-  record CheckAccess() implements ObjectOperation {}
+  /**
+   * Looks beside the primary object for copies of the tables {@code knownTableNames}, and of those
+   * that its metadata names. It changes no object. The summary is a {@link StoredCopies}.
+   *
+   * @param checksAccess whether it also fails unless the worker could write each object
+   */
+  record CheckOutput(ExportDescriptor export, List<String> knownTableNames, boolean checksAccess)
+      implements ObjectOperation {}
+
+  /** The extra tables of which a job has written a copy. */
+  record StoredCopies(List<String> tableNames) {}
 
   /**
    * Resumes {@code loggedUpload} if possible, and otherwise creates an upload. The summary is an
    * {@link UploadState}.
    */
   record OpenUpload(
-      String primaryLocation,
-      String digest,
-      String resultDigests,
-      @Nullable ObjectUpload loggedUpload)
+      ExportDescriptor export, String digest, int partCount, @Nullable ExportUpload loggedUpload)
       implements ObjectOperation {}
 
   /** The upload and the parts that it has. It is null if the object has already been written. */
-  record UploadState(@Nullable ObjectUpload upload, List<Integer> storedPartNumbers) {}
+  record UploadState(@Nullable ExportUpload upload, List<Integer> storedPartNumbers) {}
 
   /**
    * Formats {@code rows} as one part. The summary is a {@link PartSummary}.
@@ -33,7 +38,7 @@ public sealed interface ObjectOperation {
    * @param precedingLayouts for the last part of a Parquet file, those of the earlier parts
    */
   record WritePart(
-      ObjectUpload upload,
+      String uploadId,
       int partNumber,
       boolean stored,
       List<Column> columns,
@@ -44,50 +49,17 @@ public sealed interface ObjectOperation {
   /** The size of a part, and its {@code layout}, which is opaque to the driver. */
   record PartSummary(long byteCount, byte[] layout) {}
 
-  /** An object beside the primary table. {@code digest} is null if the result lacks that table. */
-  record ExtraTable(String location, @Nullable String digest, boolean completed) {}
-
   /**
-   * Precedes each completion, at the primary table's location. It fails if another writer has
-   * replaced a table, and deletes the objects that would describe the earlier result, except the
-   * job's input. The summary is a {@link MissingTables}.
-   *
-   * @param uploadId the upload at {@code uploadLocation} that is completed next. Once it has ended,
-   *     the attempt is stale and deletes nothing.
-   * @param primaryUpload null once the primary table is complete
+   * Makes the object appear. For the primary object this is the commit, and the deletion of a
+   * batch's manifest that would contradict the result precedes it.
    */
-  record PrepareCompletion(
-      String uploadLocation,
-      String uploadId,
-      String primaryDigest,
-      String resultDigests,
-      @Nullable ObjectUpload primaryUpload,
-      boolean primaryIsInput,
-      List<ExtraTable> extraTables)
+  record CompleteUpload(ExportDescriptor export, ExportUpload upload, long[] partSizes)
       implements ObjectOperation {}
 
-  /**
-   * Follows the last completion, at the primary table's location. Unless that table has been
-   * replaced again, it aborts the other uploads of the extra tables, and deletes the objects that
-   * describe another result. The summary is a {@link MissingTables}.
-   */
-  record VerifyResult(String primaryDigest, String resultDigests, List<ExtraTable> extraTables)
+  /** Follows the commit, and deletes what describes the result that it has replaced. */
+  record DeleteReplacedObjects(ExportDescriptor export, ExportUpload primaryUpload)
       implements ObjectOperation {}
 
-  /** The completed extra tables that have to be written again. */
-  record MissingTables(List<String> locations) {}
-
-  /** Deletes a failed export's extra tables that no primary table needs, and never fails. */
-  record DeleteExtraTables(
-      String primaryDigest,
-      String resultDigests,
-      List<ExtraTable> extraTables,
-      Map<String, ObjectUpload> uploadsByLocation)
-      implements ObjectOperation {}
-
-  /** Makes the object appear. */
-  record CompleteUpload(ObjectUpload upload, long[] partSizes) implements ObjectOperation {}
-
-  /** Deletes the parts if it can, and never fails. */
-  record AbortUpload(ObjectUpload upload) implements ObjectOperation {}
+  /** Ends the uploads of an abandoned export if it can, and never fails. */
+  record EndUploads(ExportLease lease) implements ObjectOperation {}
 }

@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.MarkerIdentity;
 import com.bilwater.winnow.core.job.MarkerRequirement;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,14 +55,8 @@ public sealed interface TaskMessage extends Message {
   record CheckMarker(long jobId, String location, MarkerRequirement requirement)
       implements TaskMessage {}
 
-  /**
-   * Aborts the uploads of a failed export, and then applies {@code deletion}. It fails if S3 does.
-   */
-  record CleanUpExport(
-      String output,
-      Map<String, ObjectUpload> uploadsByTable,
-      ObjectOperation.DeleteExtraTables deletion)
-      implements TaskMessage {}
+  /** Ends every upload of a failed export. It fails if S3 does. */
+  record CleanUpExport(ExportLease lease) implements TaskMessage {}
 
   /**
    * Asks for the {@link PartList} of a path on the worker's own disk.

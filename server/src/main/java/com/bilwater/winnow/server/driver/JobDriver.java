@@ -197,7 +197,7 @@ public final class JobDriver {
     if (assignment.export() != null) {
       return new ExportMigrationPhase(
           job,
-          assignment.export().result(),
+          assignment.export(),
           result -> new ExportPhase(job, result, algorithms.listExtraTableNames()));
     }
     if (job.workers.getUpMachineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
@@ -227,10 +227,9 @@ public final class JobDriver {
     }
     UploadOffer loadOffer = offer;
     Supplier<Phase> loadPhase = () -> new LoadPhase(job, algorithm, loadOffer);
-    String output = assignment.spec().output();
-    return output == null
+    return assignment.spec().output() == null
         ? loadPhase.get()
-        : new OutputCheckPhase(job, algorithm, output, loadPhase);
+        : new OutputCheckPhase(job, algorithm, algorithms.listExtraTableNames(), loadPhase);
   }
 
   private boolean isUploadRequired() {

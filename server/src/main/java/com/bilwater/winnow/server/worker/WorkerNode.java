@@ -43,7 +43,7 @@ import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
-import com.bilwater.winnow.server.worker.result.ObjectReplacement;
+import com.bilwater.winnow.server.worker.result.ExportCleanup;
 import com.bilwater.winnow.server.worker.task.DiskInspector;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import com.bilwater.winnow.server.worker.task.RemotePartSource;
@@ -397,9 +397,9 @@ public final class WorkerNode implements AutoCloseable {
         case TaskMessage.GetActivity(JobLease lease) -> Reply.of(storage.describeActivity(lease));
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.CleanUpExport cleanup -> {
-          new ObjectReplacement(
-                  cleanup.output(), location -> outputStore.openObject(location, () -> {}))
-              .cleanUpExport(cleanup);
+          new ExportCleanup(
+                  cleanup.lease().export(), location -> outputStore.openObject(location, () -> {}))
+              .endUploads(cleanup.lease().uploadsByLocation());
           yield Reply.of(new Message.Ack());
         }
         case TaskMessage.DigestInput(String location) -> Reply.of(executor.digestInput(location));

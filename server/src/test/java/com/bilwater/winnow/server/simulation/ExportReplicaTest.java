@@ -161,7 +161,7 @@ class ExportReplicaTest extends ScriptedScenario {
     }
     cluster.coordinator.leader.getAudit().startCheck();
     loop.advanceTime(10_000);
-    assertThat(getMessages(CatalogMessage.RecordUpload.class)).isNotEmpty();
+    assertThat(getMessages(CatalogMessage.RecordExportUpload.class)).isNotEmpty();
     if (driverReplaced) {
       getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
     }
@@ -172,7 +172,7 @@ class ExportReplicaTest extends ScriptedScenario {
         .anyMatch(
             attempt ->
                 attempt.work() instanceof TaskWork.WriteObject write
-                    && write.operation() instanceof ObjectOperation.AbortUpload);
+                    && write.operation() instanceof ObjectOperation.EndUploads);
   }
 
   private void killMachine(String machineId) {

@@ -124,6 +124,9 @@ final class InvariantChecker {
           CatalogMessage.ResetAttempts _,
           CatalogMessage.RecordListing _,
           CatalogMessage.RecordUpload _,
+          CatalogMessage.AcquireExportLease _,
+          CatalogMessage.RecordExportUpload _,
+          CatalogMessage.AbandonExport _,
           CatalogMessage.RecordStoppedWorkers _,
           CatalogMessage.FinishExport _ -> {}
       case CatalogMessage.RecordReplicas record ->

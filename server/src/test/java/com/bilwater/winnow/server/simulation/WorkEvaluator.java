@@ -10,9 +10,9 @@ import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.ExportUpload;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
-import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.nio.ByteBuffer;
@@ -105,14 +105,15 @@ final class WorkEvaluator {
                   compute.inputs().stream().mapToLong(input -> input.run().recordCount()).sum());
       case TaskWork.WriteObject write ->
           switch (write.operation()) {
-            case ObjectOperation.OpenUpload _ ->
+            case ObjectOperation.OpenUpload open ->
                 TaskResult.createSummary(
                     ObjectOperation.UploadState.class,
-                    new ObjectOperation.UploadState(new ObjectUpload("id", "tag"), List.of()));
-            case ObjectOperation.PrepareCompletion _, ObjectOperation.VerifyResult _ ->
+                    new ObjectOperation.UploadState(
+                        new ExportUpload("id", open.partCount(), "", "", List.of()), List.of()));
+            case ObjectOperation.CheckOutput _ ->
                 TaskResult.createSummary(
-                    ObjectOperation.MissingTables.class,
-                    new ObjectOperation.MissingTables(List.of()));
+                    ObjectOperation.StoredCopies.class,
+                    new ObjectOperation.StoredCopies(List.of()));
             default ->
                 TaskResult.createSummary(
                     ObjectOperation.PartSummary.class,

@@ -12,6 +12,7 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ExportLease;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
@@ -56,7 +57,8 @@ public final class Catalog {
       @Nullable Long workerOutageStartMillis,
       long settingsVersion,
       @Nullable FragmentBuffer fragments,
-      List<ConsumedMarkerTable.Entry> consumedMarkers) {}
+      List<ConsumedMarkerTable.Entry> consumedMarkers,
+      List<ExportLease> exportLeases) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -65,6 +67,7 @@ public final class Catalog {
   private final WorkerTable workers = new WorkerTable();
   private final BatchTable batches = new BatchTable();
   private final ConsumedMarkerTable consumedMarkers = new ConsumedMarkerTable();
+  private final ExportLeaseTable exportLeases = new ExportLeaseTable();
   private final Map<Long, JobEntry> jobs = new TreeMap<>();
   private final Map<String, Long> jobIdsByRequestId = new HashMap<>();
   private double maxInputFraction;
@@ -144,6 +147,7 @@ public final class Catalog {
         if (loading) {
           consumedMarkers.applyRequest(getJob(jobId), request);
         }
+        exportLeases.applyRequest(getJob(jobId), request);
         if (request instanceof CatalogMessage.RecordListing listing) {
           updateJob(
               jobId, job -> InputTransitions.reportRemovedWorkers(job, listing, workers, time));
@@ -161,6 +165,7 @@ public final class Catalog {
           updateJob(finish.lease().jobId(), job -> JobTransitions.finishRepair(job, finish, time));
       case CatalogRecord.RetainUploads(long jobId) ->
           updateJob(jobId, JobTransitions::retainUploads);
+      case CatalogRecord.ReleaseExportLease(String exportId) -> exportLeases.releaseLease(exportId);
       case CatalogRecord.FinishExportCleanup(long jobId) ->
           updateJob(jobId, JobTransitions::finishExportCleanup);
       case CatalogRecord.AnnounceHealthChange(String message) ->
@@ -396,6 +401,10 @@ public final class Catalog {
     return consumedMarkers;
   }
 
+  public ExportLeaseTable getExportLeases() {
+    return exportLeases;
+  }
+
   public BatchTable getBatches() {
     return batches;
   }
@@ -603,7 +612,8 @@ public final class Catalog {
         workerOutageStartMillis,
         settingsVersion,
         fragments,
-        consumedMarkers.getEntries());
+        consumedMarkers.getEntries(),
+        exportLeases.listLeases());
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -619,6 +629,7 @@ public final class Catalog {
     fragments = Objects.requireNonNullElse(header.fragments(), FragmentBuffer.EMPTY);
     clusterMillis = header.clusterMillis();
     workerOutageStartMillis = header.workerOutageStartMillis();
+    exportLeases.restoreLeases(header.exportLeases());
     workers.clear();
     batches.clear();
     consumedMarkers.replaceEntries(header.consumedMarkers());

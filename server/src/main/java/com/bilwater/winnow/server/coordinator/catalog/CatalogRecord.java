@@ -205,7 +205,10 @@ public sealed interface CatalogRecord {
   /** Withdraws a waiting job's offer of side files, because the workers see those very files. */
   record ShareSideInput(long jobId, long changeTimeSum) implements CatalogRecord {}
 
-  /** Forgets the uploads of a failed job, after a worker has cleaned up its export. */
+  /** Ends the export lease of a failed job, after a worker has cleaned up its export. */
+  record ReleaseExportLease(String exportId) implements CatalogRecord {}
+
+  /** Forgets the uploads that a release before 4.0.0 has logged, after they were aborted. */
   record FinishExportCleanup(long jobId) implements CatalogRecord {}
 
   /** Makes an export that release 2.0.0 began keep its uploads if it fails. */

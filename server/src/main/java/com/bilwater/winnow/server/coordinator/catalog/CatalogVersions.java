@@ -43,6 +43,7 @@ public record CatalogVersions(
           CatalogRecord.StartRepair _,
           CatalogRecord.FinishRepair _,
           CatalogRecord.FinishExportCleanup _,
+          CatalogRecord.ReleaseExportLease _,
           CatalogRecord.AnnounceHealthChange _ ->
           this;
       default -> countChange();

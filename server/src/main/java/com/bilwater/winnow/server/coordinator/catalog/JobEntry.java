@@ -122,7 +122,11 @@ public record JobEntry(
       long diskBytes,
       List<StoppedWorker> stoppedWorkers) {}
 
-  /** A published result that is being written to the job's output. */
+  /**
+   * A published result that is being written to the job's output.
+   *
+   * @param uploadsByTable the uploads of a release before 4.0.0, until they are aborted
+   */
   public record Export(
       StoredResult result, Map<String, ObjectUpload> uploadsByTable, boolean retainedOnFailure) {}
 
@@ -131,7 +135,9 @@ public record JobEntry(
    * has a result if only its export failed.
    *
    * @param failedJobLoss set while the result of a FAILED job is lost
-   * @param abandonedUploadsByTable the uploads of a failed export, until it has been cleaned up
+   * @param abandonedUploadsByTable the uploads of a failed export of a release before 4.0.0, until
+   *     they are aborted
+   * @param exportId set if the job has succeeded with an export of release 4.0.0 or later
    */
   public record Outcome(
       JobState state,
@@ -139,7 +145,8 @@ public record JobEntry(
       @Nullable StoredResult result,
       LogTime time,
       @Nullable Reason failedJobLoss,
-      Map<String, ObjectUpload> abandonedUploadsByTable) {}
+      Map<String, ObjectUpload> abandonedUploadsByTable,
+      @Nullable String exportId) {}
 
   public JobState getState() {
     if (outcome != null) {
@@ -213,9 +220,7 @@ public record JobEntry(
         execution.manifests(),
         execution.counters(),
         execution.listingsByLocation(),
-        export == null
-            ? null
-            : new JobAssignment.Export(describeResult(export.result()), export.uploadsByTable()),
+        export == null ? null : describeResult(export.result()),
         driver.stoppedWorkers(),
         submission.time().wallMillis());
   }

@@ -130,6 +130,9 @@ final class JobTransitions {
         case CatalogMessage.CommitRound commit -> commitRound(job, commit, time);
         case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
         case CatalogMessage.RecordUpload record -> recordUpload(job, record);
+        case CatalogMessage.AcquireExportLease _, CatalogMessage.AbandonExport _ ->
+            job.withExport(requireExport(job));
+        case CatalogMessage.RecordExportUpload _ -> resetAttempts(job);
         case CatalogMessage.RecordReplicas record -> recordReplicas(job, record);
         case CatalogMessage.RecordStoppedWorkers record -> job.withStoppedWorkers(record.workers());
         case CatalogMessage.FinishExport finish -> finishExport(job, finish, time);
@@ -361,7 +364,7 @@ final class JobTransitions {
     JobEntry published = endLease(job, publish.counters());
     return (job.submission().spec().output() == null
             ? published.withOutcome(
-                new Outcome(JobState.SUCCEEDED, null, result, time, null, Map.of()))
+                new Outcome(JobState.SUCCEEDED, null, result, time, null, Map.of(), null))
             : published.withExport(new JobEntry.Export(result, Map.of(), false)))
         .withStateEvent(time, result.summary().recordCount() + " records published");
   }
@@ -389,7 +392,13 @@ final class JobTransitions {
     return endLease(job, finish.counters())
         .withOutcome(
             new Outcome(
-                JobState.SUCCEEDED, null, requireExport(job).result(), time, null, Map.of()))
+                JobState.SUCCEEDED,
+                null,
+                requireExport(job).result(),
+                time,
+                null,
+                Map.of(),
+                finish.exportId()))
         .withStateEvent(time, "The result is written to " + job.submission().spec().output());
   }
 
@@ -401,6 +410,9 @@ final class JobTransitions {
   }
 
   static JobEntry finishExportCleanup(JobEntry job) {
+    if (job.export() != null) {
+      return job.withExport(new JobEntry.Export(job.export().result(), Map.of(), false));
+    }
     Outcome outcome = job.outcome();
     return outcome == null
         ? job
@@ -411,7 +423,8 @@ final class JobTransitions {
                 outcome.result(),
                 outcome.time(),
                 outcome.failedJobLoss(),
-                Map.of()));
+                Map.of(),
+                outcome.exportId()));
   }
 
   private static JobEntry.Export requireExport(JobEntry job) {
@@ -464,7 +477,8 @@ final class JobTransitions {
                     outcome.state() != JobState.SUCCEEDED && finish.recordsLossOfFailedJob()
                         ? loss
                         : null,
-                    outcome.abandonedUploadsByTable()));
+                    outcome.abandonedUploadsByTable(),
+                    outcome.exportId()));
     if (result.checksumCount() > outcome.result().checksumCount()) {
       // The migration has examined no placement, so a repair follows it.
       return repaired.withRepairRequested(true);
@@ -499,7 +513,8 @@ final class JobTransitions {
         export != null && export.retainedOnFailure() ? export.uploadsByTable() : Map.of();
     return endLease(job, job.execution().counters())
         .withOutcome(
-            new Outcome(state, reason, job.getPublishedResult(), time, null, abandonedUploads))
+            new Outcome(
+                state, reason, job.getPublishedResult(), time, null, abandonedUploads, null))
         .withStateEvent(time, reason.code() + ": " + reason.message());
   }
 

@@ -193,7 +193,12 @@ final class CatalogBudget {
         catalog.getBatches().getEntries().stream()
             .mapToLong(CatalogBudget::estimateBatchBytes)
             .sum();
-    long totalBytes = pendingBytes + finishedBytes;
+    long totalBytes =
+        pendingBytes
+            + finishedBytes
+            + catalog.getExportLeases().listLeases().stream()
+                .mapToLong(CatalogHeap::estimateBytes)
+                .sum();
     long manifestBytes = 0;
     for (JobEntry job : catalog.getJobs()) {
       JobCharge charge = chargesByJobId.get(job.id());

@@ -1,32 +1,31 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
-import com.bilwater.winnow.core.round.ResultTable;
-import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.message.ExportLease;
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.migration.LegacyExports;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has a worker clean up each failed export, because its driver may have been ended first or found
- * S3 unreachable. It retries until that succeeds or the job is deleted.
+ * S3 unreachable. It retries until that succeeds, and only then releases the export lease.
  */
 final class ExportCleaner {
   private static final Logger LOG = LoggerFactory.getLogger(ExportCleaner.class);
   private static final int MAX_CONCURRENT_CALLS = 8;
   private static final long CALL_TIMEOUT_MILLIS = 120_000;
   private static final long MIN_BACKOFF_MILLIS = 1_000;
+  private static final long AWAITED_BACKOFF_MILLIS = 5_000;
   private static final long MAX_BACKOFF_MILLIS = 300_000;
 
   private static final class RetryState {
@@ -48,22 +47,37 @@ final class ExportCleaner {
   }
 
   void checkJobs() {
-    statesByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
-    for (JobEntry job : catalog.getJobs()) {
-      JobEntry.Export export = job.export();
-      if (export != null && !export.retainedOnFailure() && !export.uploadsByTable().isEmpty()) {
-        appender.proposeRecord(new CatalogRecord.RetainUploads(job.id()));
+    LegacyExports.listRetentions(catalog).forEach(appender::proposeRecord);
+    Map<Long, ExportLease> leasesByJobId = new TreeMap<>();
+    LegacyExports.listLeases(catalog).forEach(lease -> leasesByJobId.put(lease.jobId(), lease));
+    for (ExportLease lease : catalog.getExportLeases().listLeases()) {
+      JobEntry job = catalog.findJob(lease.jobId());
+      if (job == null || job.isFinished()) {
+        leasesByJobId.put(lease.jobId(), lease);
       }
-      if (!job.getAbandonedUploads().isEmpty() && pendingCallCount < MAX_CONCURRENT_CALLS) {
-        RetryState state = statesByJobId.computeIfAbsent(job.id(), _ -> new RetryState());
-        if (environment.getTimeMillis() >= state.nextAttemptMillis) {
-          startAttempt(job, state);
-        }
+    }
+    statesByJobId.keySet().retainAll(leasesByJobId.keySet());
+    for (ExportLease lease : leasesByJobId.values()) {
+      RetryState state = statesByJobId.computeIfAbsent(lease.jobId(), _ -> new RetryState());
+      if (lease.uploadsByLocation().isEmpty()) {
+        releaseLease(lease);
+      } else if (pendingCallCount < MAX_CONCURRENT_CALLS
+          && environment.getTimeMillis() >= state.nextAttemptMillis) {
+        startAttempt(lease, state);
       }
     }
   }
 
-  private void startAttempt(JobEntry job, RetryState state) {
+  /** Retries the cleanup of the job {@code jobId} sooner, because another job waits for it. */
+  void shortenBackoff(long jobId) {
+    RetryState state = statesByJobId.get(jobId);
+    if (state != null && state.nextAttemptMillis != Long.MAX_VALUE) {
+      state.nextAttemptMillis =
+          Math.min(state.nextAttemptMillis, environment.getTimeMillis() + AWAITED_BACKOFF_MILLIS);
+    }
+  }
+
+  private void startAttempt(ExportLease lease, RetryState state) {
     List<WorkerInfo> workers =
         catalog.getWorkers().getEntries().stream()
             .filter(worker -> worker.getState() == WorkerInfo.State.UP)
@@ -76,44 +90,29 @@ final class ExportCleaner {
     state.nextAttemptMillis = Long.MAX_VALUE;
     pendingCallCount++;
     environment.callWorker(
-        workers.get(Math.floorMod(job.id() + state.attemptCount++, workers.size())),
-        createRequest(job),
+        workers.get(Math.floorMod(lease.jobId() + state.attemptCount++, workers.size())),
+        new TaskMessage.CleanUpExport(lease),
         CALL_TIMEOUT_MILLIS,
         reply -> {
           pendingCallCount--;
           state.nextAttemptMillis = environment.getTimeMillis() + state.backoffMillis;
           state.backoffMillis = Math.min(2 * state.backoffMillis, MAX_BACKOFF_MILLIS);
           if (reply instanceof Message.Ack) {
-            appender.proposeRecord(new CatalogRecord.FinishExportCleanup(job.id()));
+            releaseLease(lease);
           } else {
             LOG.warn(
-                "job={} The cleanup of the failed export will be retried: {}", job.id(), reply);
+                "job={} The cleanup of the failed export will be retried: {}",
+                lease.jobId(),
+                reply);
           }
         });
   }
 
-  private static Message createRequest(JobEntry job) {
-    String output = Objects.requireNonNull(job.submission().spec().output());
-    List<JobStatus.Table> tables = Objects.requireNonNull(job.getResult()).summary().tables();
-    return new TaskMessage.CleanUpExport(
-        output,
-        job.getAbandonedUploads(),
-        new ObjectOperation.DeleteExtraTables(
-            tables.getFirst().digest(),
-            tables.stream().map(JobStatus.Table::digest).collect(Collectors.joining(",")),
-            tables.stream()
-                .skip(1)
-                .map(
-                    table ->
-                        new ObjectOperation.ExtraTable(
-                            ResultTable.formatLocation(output, table.name()),
-                            table.digest(),
-                            false))
-                .toList(),
-            job.getAbandonedUploads().entrySet().stream()
-                .collect(
-                    Collectors.toMap(
-                        entry -> ResultTable.formatLocation(output, entry.getKey()),
-                        Map.Entry::getValue))));
+  private void releaseLease(ExportLease lease) {
+    String exportId = lease.export().exportId();
+    appender.proposeRecord(
+        exportId.isEmpty()
+            ? new CatalogRecord.FinishExportCleanup(lease.jobId())
+            : new CatalogRecord.ReleaseExportLease(exportId));
   }
 }

@@ -127,7 +127,7 @@ final class JobReporter {
     String output = job.submission().spec().output();
     return output == null || job.getState() != JobState.SUCCEEDED
         ? result.summary()
-        : result.summary().withLocations(output);
+        : result.summary().withLocations(output, Objects.requireNonNull(job.outcome()).exportId());
   }
 
   private @Nullable Long estimateFinishMillis(

@@ -84,6 +84,7 @@ public final class Leader {
             supervisor,
             repairs,
             diskQueue,
+            new ExportLeaseQueue(catalog, appender, supervisor, exportCleaner),
             new IdentityGuard(catalog.getWorkers(), environment, detector));
     reporter = new JobReporter(catalog, supervisor, inputs);
     fleet = new FleetView(catalog, detector, supervisor, repairs);

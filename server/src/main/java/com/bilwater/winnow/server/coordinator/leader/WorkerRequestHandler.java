@@ -31,6 +31,7 @@ final class WorkerRequestHandler {
   private final RegistrationQueue registrations;
   private final RepairSupervisor repairs;
   private final DiskQueue diskQueue;
+  private final ExportLeaseQueue exportLeases;
 
   WorkerRequestHandler(
       Catalog catalog,
@@ -41,6 +42,7 @@ final class WorkerRequestHandler {
       DriverSupervisor supervisor,
       RepairSupervisor repairs,
       DiskQueue diskQueue,
+      ExportLeaseQueue exportLeases,
       IdentityGuard identities) {
     this.identities = identities;
     this.catalog = catalog;
@@ -51,6 +53,7 @@ final class WorkerRequestHandler {
     this.supervisor = supervisor;
     this.repairs = repairs;
     this.diskQueue = diskQueue;
+    this.exportLeases = exportLeases;
     registrations = new RegistrationQueue(catalog.getWorkers(), appender);
   }
 
@@ -78,6 +81,8 @@ final class WorkerRequestHandler {
             conflict -> onReply.accept(new Message.Failure(conflict)));
       }
       case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);
+      case CatalogMessage.AcquireExportLease acquisition ->
+          exportLeases.acquireLease(acquisition, onReply);
       case CatalogMessage.DriverRequest driverRequest ->
           budget.appendDriverRequest(
               driverRequest,

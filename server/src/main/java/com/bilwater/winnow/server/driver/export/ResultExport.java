@@ -2,11 +2,11 @@ package com.bilwater.winnow.server.driver.export;
 
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputSelection;
-import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ExportDescriptor;
+import com.bilwater.winnow.protocol.message.ExportLease;
+import com.bilwater.winnow.protocol.message.ExportUpload;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
-import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.output.BlockTable;
@@ -21,77 +21,107 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes all tables of a result. No upload is completed before every upload has its parts, and the
- * primary table is completed last. Extra tables that a concurrent export has deleted or replaced
- * are then written again.
+ * Writes all objects of a result under its export lease. Once every upload has its parts, it
+ * completes those of the immutable keys, then that of the primary object, which is the commit, and
+ * then those of the copies.
+ *
+ * <p>After a failure it logs that the export is abandoned, and only then ends the uploads. So a
+ * stale driver never cleans up an export that its successor continues.
  */
 public final class ResultExport {
   private final DriverContext context;
   private final TaskScheduler scheduler;
   private final BlockTable blocks;
   private final List<ResultManifest.Table> tables;
-  private final String output;
-  private final List<String> obsoleteLocations;
+  private final ExportLease lease;
+  private final ExportDescriptor export;
 
-  /** In the order of {@link #tables}, which has the primary table first. */
+  /** In the order of their completion. */
   private final List<TableExport> exports = new ArrayList<>();
 
-  private boolean verified;
-  private @Nullable Stage check;
+  private @Nullable OutputCheck outputCheck;
   private @Nullable Stage cleanup;
   private @Nullable WinnowException failure;
+  private boolean abandoning;
 
-  /** {@code extraTableNames} are those that an earlier job with the same output may have had. */
+  /** {@code knownTableNames} are the extra tables that a job of any type can have. */
   public ResultExport(
       DriverContext context,
       TaskScheduler scheduler,
       BlockTable blocks,
       List<ResultManifest.Table> tables,
-      List<String> extraTableNames) {
+      ExportLease lease,
+      List<String> knownTableNames) {
     this.context = context;
     this.scheduler = scheduler;
     this.blocks = blocks;
     this.tables = tables;
-    JobSpec spec = context.assignment.spec();
-    output = Objects.requireNonNull(spec.output());
-    obsoleteLocations =
-        extraTableNames.stream()
-            .filter(name -> tables.stream().noneMatch(table -> table.name().equals(name)))
-            .map(name -> ResultTable.formatLocation(output, name))
-            .filter(location -> !isInput(spec, location))
-            .toList();
+    this.lease = lease;
+    export = lease.export();
+    context.setFailureHandler(this::handleFailure);
+    if (lease.failure() != null) {
+      failure = new WinnowException(lease.failure());
+    } else if (lease.uploadsByLocation().isEmpty()) {
+      // An earlier driver has logged an upload only after this check.
+      outputCheck =
+          new OutputCheck(
+              TableExport.STAGE_NAME,
+              context,
+              new ObjectOperation.CheckOutput(export, knownTableNames, false));
+      scheduler.submitStage(outputCheck.stage);
+    }
   }
 
-  private static boolean isInput(JobSpec spec, String location) {
-    return InputSelection.canSelect(spec.input(), location)
-        || (spec.sideInput() != null && InputSelection.canSelect(spec.sideInput(), location));
+  public String getExportId() {
+    return export.exportId();
   }
 
   /** Returns whether all objects are complete. A failure is thrown after the cleanup. */
   public boolean advanceExport() {
-    if (exports.isEmpty()) {
-      tables.forEach(
-          table -> exports.add(TableExport.startExport(context, scheduler, blocks, table)));
-      context.setFailureHandler(this::handleFailure);
+    if (failure == null && exports.isEmpty()) {
+      if (outputCheck != null && !outputCheck.checkPassed()) {
+        return false;
+      }
+      outputCheck = null;
+      startTableExports();
     }
-    for (TableExport export : exports) {
-      export.advanceExport();
-      failure = failure == null ? export.getFailure() : failure;
+    for (TableExport tableExport : exports) {
+      tableExport.advanceExport();
+      failure = failure == null ? tableExport.getFailure() : failure;
     }
     if (failure != null) {
-      abortExport(failure);
+      abandonExport(failure);
       return false;
     }
-    if (!exports.stream().allMatch(TableExport::isIdle)) {
-      return false;
-    }
-    if (!verified) {
-      advanceCompletion();
-    }
-    return verified;
+    return exports.stream().allMatch(TableExport::isIdle) && advanceCompletion();
   }
 
-  /** Defers the driver's first failure until the uploads are aborted. A second one ends the job. */
+  private void startTableExports() {
+    List<ResultManifest.Table> extraTables = tables.subList(1, tables.size());
+    extraTables.forEach(
+        table -> startTableExport(table, export.formatImmutableLocation(table.name())));
+    tables.forEach(table -> startTableExport(table, export.formatLocation(table.name())));
+  }
+
+  private void startTableExport(ResultManifest.Table table, String location) {
+    exports.add(TableExport.startExport(context, scheduler, blocks, lease, table, location));
+  }
+
+  private boolean advanceCompletion() {
+    for (TableExport tableExport : exports) {
+      if (!tableExport.isFinished()) {
+        tableExport.completeUpload();
+        return false;
+      }
+    }
+    if (cleanup == null) {
+      ExportUpload primaryUpload = Objects.requireNonNull(listUploads().get(export.output()));
+      cleanup = startOperation(new ObjectOperation.DeleteReplacedObjects(export, primaryUpload));
+    }
+    return cleanup.checkFinished();
+  }
+
+  /** Defers the driver's first failure until the uploads have ended. A second one ends the job. */
   private Optional<Reason> handleFailure(WinnowException exception) {
     if (failure != null) {
       return Optional.of(failure.getReason());
@@ -102,110 +132,58 @@ public final class ResultExport {
     return Optional.empty();
   }
 
-  /** Checks the objects before each completion, and after the last one. */
-  private void advanceCompletion() {
-    Optional<TableExport> nextExport =
-        exports.reversed().stream().filter(export -> !export.isFinished()).findFirst();
-    if (check == null) {
-      check =
-          startOperation(
-              nextExport
-                  .map(this::createPreparation)
-                  .orElseGet(
-                      () ->
-                          new ObjectOperation.VerifyResult(
-                              tables.getFirst().digest(),
-                              TableExport.formatDigests(tables),
-                              listExtraTables())));
-    }
-    try {
-      if (!check.checkFinished()) {
-        return;
-      }
-      List<String> missingLocations =
-          check.tasks.getFirst().decodeSummary(ObjectOperation.MissingTables.class).locations();
-      check = null;
-      if (missingLocations.isEmpty()) {
-        nextExport.ifPresent(TableExport::completeUpload);
-        verified = nextExport.isEmpty();
-      }
-      exports.stream()
-          .filter(export -> missingLocations.contains(export.getLocation()))
-          .forEach(TableExport::restartExport);
-    } catch (WinnowException e) {
-      failure = e;
-      abortExport(e);
-    }
-  }
-
-  private ObjectOperation createPreparation(TableExport export) {
-    return new ObjectOperation.PrepareCompletion(
-        export.getLocation(),
-        export.getUploadId(),
-        tables.getFirst().digest(),
-        TableExport.formatDigests(tables),
-        exports.getFirst().getPendingUpload(),
-        isInput(context.assignment.spec(), output),
-        listExtraTables());
-  }
-
-  private void abortExport(WinnowException cause) {
-    exports.forEach(export -> export.abortIfOpen(cause));
+  /** The leader repeats this cleanup after the job has ended, and then releases the lease. */
+  private void abandonExport(WinnowException cause) {
+    exports.forEach(tableExport -> tableExport.stopExport(cause));
     if (!exports.stream().allMatch(TableExport::isIdle)) {
       return;
     }
-    if (exports.size() < 2) {
-      throw cause;
-    }
-    if (cleanup == null) {
-      Map<String, ObjectUpload> uploadsByLocation = new HashMap<>();
-      for (TableExport export : exports) {
-        ObjectUpload upload = export.getUpload();
-        if (upload != null) {
-          uploadsByLocation.put(export.getLocation(), upload);
-        }
+    if (!abandoning) {
+      abandoning = true;
+      if (cleanup != null) {
+        cleanup.tasks.forEach(scheduler::withdrawTask);
+        cleanup = null;
       }
-      cleanup =
-          startOperation(
-              new ObjectOperation.DeleteExtraTables(
-                  tables.getFirst().digest(),
-                  TableExport.formatDigests(tables),
-                  listExtraTables(),
-                  uploadsByLocation));
+      ExportLease abandoned =
+          new ExportLease(lease.jobId(), export, listUploads(), cause.getReason());
+      if (abandoned.uploadsByLocation().isEmpty()) {
+        throw cause;
+      }
+      context.commitEntry(
+          new CatalogMessage.AbandonExport(context.lease, cause.getReason()),
+          () ->
+              context.runAction(
+                  () -> cleanup = startOperation(new ObjectOperation.EndUploads(abandoned))));
     }
-    if (cleanup.checkFinished()) {
+    if (cleanup != null && cleanup.checkFinished()) {
       throw cause;
     }
   }
 
-  private List<ObjectOperation.ExtraTable> listExtraTables() {
-    List<ObjectOperation.ExtraTable> extraTables = new ArrayList<>();
-    for (int index = 1; index < exports.size(); index++) {
-      ResultManifest.Table table = tables.get(index);
-      extraTables.add(
-          new ObjectOperation.ExtraTable(
-              ResultTable.formatLocation(output, table.name()),
-              table.digest(),
-              exports.get(index).isFinished()));
+  private Map<String, ExportUpload> listUploads() {
+    Map<String, ExportUpload> uploadsByLocation = new HashMap<>(lease.uploadsByLocation());
+    for (TableExport tableExport : exports) {
+      tableExport
+          .findUpload()
+          .ifPresent(upload -> uploadsByLocation.put(tableExport.getLocation(), upload));
     }
-    obsoleteLocations.forEach(
-        location -> extraTables.add(new ObjectOperation.ExtraTable(location, null, false)));
-    return extraTables;
+    return uploadsByLocation;
   }
 
   private Stage startOperation(ObjectOperation operation) {
-    Stage stage = ObjectTask.createStage(TableExport.STAGE_NAME, context, output, operation);
+    Stage stage =
+        ObjectTask.createStage(TableExport.STAGE_NAME, context, export.output(), operation);
     scheduler.submitStage(stage);
     context.requestAdvance();
     return stage;
   }
 
-  public Stage getCurrentStage() {
+  /** Returns the stage that the export waits for, if any. */
+  public Optional<Stage> findCurrentStage() {
     return exports.stream()
-        .filter(export -> !export.isIdle())
+        .filter(tableExport -> !tableExport.isIdle())
         .map(TableExport::getCurrentStage)
         .findFirst()
-        .or(() -> Optional.ofNullable(cleanup == null ? check : cleanup))
-        .orElseGet(() -> new Stage(TableExport.STAGE_NAME, Stage.Output.NONE));
+        .or(() -> Optional.ofNullable(outputCheck == null ? cleanup : outputCheck.stage));
   }
 }

@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ExportDescriptor;
+import com.bilwater.winnow.protocol.message.ExportLease;
+import com.bilwater.winnow.protocol.message.ExportUpload;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.ObjectOperation.PartSummary;
 import com.bilwater.winnow.protocol.message.ObjectOperation.UploadState;
-import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.output.Block;
@@ -21,13 +22,13 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one table as one multipart upload: it opens the upload, logs it, has the workers write the
- * parts, and completes it when {@link ResultExport} requests that.
+ * Writes one object as one multipart upload: it opens the upload, logs it, has the workers write
+ * the parts, and completes it when {@link ResultExport} requests that.
  *
  * <p>Only a logged upload gets parts, and S3 completes an upload once. So a stale driver can at
  * most repeat what its successor does, with the same bytes.
@@ -38,48 +39,46 @@ public final class TableExport {
   /** Opening the upload again tells whether it was completed, aborted or overtaken. */
   private static final int MAX_OPEN_COUNT = 4;
 
-  private static final int MAX_RESTART_COUNT = 3;
-
   private enum Step {
     OPEN,
     LOG,
     WRITE_PARTS,
     UPLOADED,
     COMPLETE,
-    ABORT,
     FAILED,
     FINISHED
   }
 
   private final DriverContext context;
   private final TaskScheduler scheduler;
+  private final ExportDescriptor export;
   private final ResultManifest.Table table;
   private final String location;
   private final ResultFormat format;
   private final List<List<BlockRange>> parts;
   private final List<PartSummary> writtenParts = new ArrayList<>();
-  private @Nullable ObjectUpload upload;
+  private @Nullable ExportUpload upload;
   private Set<Integer> storedPartNumbers = Set.of();
   private Step step = Step.OPEN;
   private Stage stage;
   private int openCount;
-  private int restartCount;
   private @Nullable WinnowException failure;
 
   private TableExport(
       DriverContext context,
       TaskScheduler scheduler,
+      ExportLease lease,
       ResultManifest.Table table,
+      String location,
       List<BlockRange> rows) {
     this.context = context;
     this.scheduler = scheduler;
     this.table = table;
-    location =
-        ResultTable.formatLocation(
-            requireNonNull(context.assignment.spec().output()), table.name());
+    this.location = location;
+    export = lease.export();
     format = ResultFormat.fromLocation(location);
     parts = PartPlanner.planParts(rows, table.columns().size());
-    upload = requireNonNull(context.assignment.export()).uploadsByTable().get(table.name());
+    upload = lease.uploadsByLocation().get(location);
     stage = new Stage(STAGE_NAME, Stage.Output.NONE);
     openUpload();
   }
@@ -89,18 +88,15 @@ public final class TableExport {
       DriverContext context,
       TaskScheduler scheduler,
       BlockTable blocks,
-      ResultManifest.Table table) {
+      ExportLease lease,
+      ResultManifest.Table table,
+      String location) {
     List<BlockRange> rows = new ArrayList<>();
     for (BlockSlice slice : table.slices()) {
       Block block = requireNonNull(blocks.findBlock(slice.blockId()));
       rows.add(new BlockRange(block, slice.firstRecord(), slice.recordCount()));
     }
-    return new TableExport(context, scheduler, table, rows);
-  }
-
-  /** Returns the metadata that lists the tables of a result. */
-  static String formatDigests(List<ResultManifest.Table> tables) {
-    return tables.stream().map(ResultManifest.Table::digest).collect(Collectors.joining(","));
+    return new TableExport(context, scheduler, lease, table, location, rows);
   }
 
   public Stage getCurrentStage() {
@@ -120,66 +116,39 @@ public final class TableExport {
     return failure;
   }
 
-  @Nullable ObjectUpload getUpload() {
-    return upload;
-  }
-
-  /** Returns the upload, or null once the table is complete. */
-  @Nullable ObjectUpload getPendingUpload() {
-    return isFinished() ? null : upload;
-  }
-
-  String getUploadId() {
-    return requireNonNull(upload).uploadId();
+  Optional<ExportUpload> findUpload() {
+    return Optional.ofNullable(upload);
   }
 
   String getLocation() {
     return location;
   }
 
-  /** Writes a finished table again, with a new upload that may replace the present object. */
-  void restartExport() {
-    if (++restartCount > MAX_RESTART_COUNT) {
-      throw new WinnowException(
-          ErrorCode.OUTPUT_CHANGED,
-          "Another writer has deleted or replaced %s %d times; give each job its own --output"
-              .formatted(location, restartCount));
-    }
-    context.logEvent("writes %s again, because it was deleted or replaced".formatted(location));
-    upload = null;
-    openCount = 0;
-    openUpload();
-  }
-
-  /** Cancels the part tasks and aborts the upload, unless another operation on it is pending. */
-  void abortIfOpen(WinnowException cause) {
-    if (step == Step.WRITE_PARTS || step == Step.UPLOADED) {
+  /**
+   * Cancels the running tasks. An upload that is being created is still logged, so that the cleanup
+   * aborts it.
+   */
+  void stopExport(WinnowException cause) {
+    failure = failure == null ? cause : failure;
+    if (step == Step.WRITE_PARTS || step == Step.COMPLETE) {
       stage.tasks.forEach(scheduler::withdrawTask);
-      abortUpload(cause);
+      step = Step.FAILED;
     }
   }
 
-  private void abortUpload(WinnowException cause) {
-    failure = cause;
-    startOperation(Step.ABORT, new ObjectOperation.AbortUpload(requireNonNull(upload)));
-  }
-
-  /** After a failure, the export is idle once its upload is aborted. */
   void advanceExport() {
     try {
       if (!isIdle() && stage.checkFinished()) {
         finishStep();
       }
     } catch (WinnowException e) {
-      if (upload == null || step == Step.ABORT) {
-        failure = failure == null ? e : failure;
-        step = Step.FAILED;
-      } else if (e.getCode() == ErrorCode.OUTPUT_CHANGED
+      if (e.getCode() == ErrorCode.OUTPUT_CHANGED
           && step != Step.OPEN
           && openCount < MAX_OPEN_COUNT) {
         openUpload();
       } else {
-        abortUpload(e);
+        stopExport(e);
+        step = Step.FAILED;
       }
     }
   }
@@ -197,7 +166,6 @@ public final class TableExport {
         }
       }
       case COMPLETE -> step = Step.FINISHED;
-      case ABORT -> step = Step.FAILED;
       case LOG, UPLOADED, FAILED, FINISHED -> {}
     }
   }
@@ -205,18 +173,12 @@ public final class TableExport {
   private void openUpload() {
     openCount++;
     writtenParts.clear();
-    ResultManifest result = requireNonNull(context.assignment.export()).result().manifest();
     startOperation(
-        Step.OPEN,
-        new ObjectOperation.OpenUpload(
-            requireNonNull(context.assignment.spec().output()),
-            table.digest(),
-            formatDigests(result.tables()),
-            upload));
+        Step.OPEN, new ObjectOperation.OpenUpload(export, table.digest(), parts.size(), upload));
   }
 
   private void resumeUpload(UploadState state) {
-    ObjectUpload openUpload = state.upload();
+    ExportUpload openUpload = state.upload();
     storedPartNumbers = Set.copyOf(state.storedPartNumbers());
     if (openUpload == null) {
       step = Step.FINISHED;
@@ -227,16 +189,16 @@ public final class TableExport {
       writeParts();
     } else {
       step = Step.LOG;
-      upload = openUpload;
       context.commitEntry(
-          new CatalogMessage.RecordUpload(context.lease, table.name(), openUpload),
+          new CatalogMessage.RecordExportUpload(context.lease, location, openUpload, upload),
           () -> context.runAction(this::writeParts));
+      upload = openUpload;
     }
   }
 
   /** Starts every part that can be written. A Parquet file's last part has to follow the others. */
   private void writeParts() {
-    ObjectUpload loggedUpload = requireNonNull(upload);
+    String uploadId = requireNonNull(upload).uploadId();
     boolean parquet = format == ResultFormat.PARQUET;
     boolean writesFooter = parquet && writtenParts.size() == parts.size() - 1;
     List<byte[]> layouts =
@@ -255,7 +217,7 @@ public final class TableExport {
               parts.get(index),
               rows ->
                   new ObjectOperation.WritePart(
-                      loggedUpload, partNumber, stored, table.columns(), rows, layouts));
+                      uploadId, partNumber, stored, table.columns(), rows, layouts));
     }
     startStep(Step.WRITE_PARTS, partStage);
   }
@@ -273,7 +235,8 @@ public final class TableExport {
   void completeUpload() {
     long[] partSizes = writtenParts.stream().mapToLong(PartSummary::byteCount).toArray();
     startOperation(
-        Step.COMPLETE, new ObjectOperation.CompleteUpload(requireNonNull(upload), partSizes));
+        Step.COMPLETE,
+        new ObjectOperation.CompleteUpload(export, requireNonNull(upload), partSizes));
   }
 
   private void startOperation(Step nextStep, ObjectOperation operation) {

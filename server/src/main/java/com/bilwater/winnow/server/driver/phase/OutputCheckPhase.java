@@ -5,39 +5,44 @@ import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.message.ExportDescriptor;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
-import com.bilwater.winnow.server.driver.export.ObjectTask;
+import com.bilwater.winnow.server.driver.export.LeaseRequest;
+import com.bilwater.winnow.server.driver.export.OutputCheck;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Refuses a job whose output cannot be written, before it loads anything. */
 public final class OutputCheckPhase implements Phase {
-  private final JobServices job;
-  private final Queue<String> locations = new ArrayDeque<>();
   private final Supplier<Phase> nextPhase;
-  private Stage stage;
+  private final OutputCheck check;
 
+  /** {@code knownTableNames} are the extra tables that a job of any type can have. */
   public OutputCheckPhase(
-      JobServices job, Algorithm algorithm, String output, Supplier<Phase> nextPhase) {
+      JobServices job,
+      Algorithm algorithm,
+      List<String> knownTableNames,
+      Supplier<Phase> nextPhase) {
     JobSpec spec = job.context.assignment.spec();
-    locations.add(output);
-    for (String tableName : algorithm.listExtraTables(spec)) {
-      locations.add(ResultTable.formatLocation(output, tableName));
-    }
-    locations.forEach(location -> requireOutsideInput(spec, location));
-    this.job = job;
+    ExportDescriptor export =
+        new ExportDescriptor(
+            Objects.requireNonNull(spec.output()),
+            LeaseRequest.createExportId(),
+            Stream.concat(
+                    Stream.of(ResultTable.PRIMARY_NAME), algorithm.listExtraTables(spec).stream())
+                .map(name -> new ExportDescriptor.Table(name, "none"))
+                .toList());
+    export.listReusableLocations().forEach(location -> requireOutsideInput(spec, location));
     this.nextPhase = nextPhase;
-    stage = startCheck(job, locations.remove());
-  }
-
-  private static Stage startCheck(JobServices job, String location) {
-    Stage check =
-        ObjectTask.createStage(
-            "checking output", job.context, location, new ObjectOperation.CheckAccess());
-    job.scheduler.submitStage(check);
-    return check;
+    check =
+        new OutputCheck(
+            "checking output",
+            job.context,
+            new ObjectOperation.CheckOutput(export, knownTableNames, true));
+    job.scheduler.submitStage(check.stage);
   }
 
   private static void requireOutsideInput(JobSpec spec, String location) {
@@ -50,11 +55,7 @@ public final class OutputCheckPhase implements Phase {
 
   @Override
   public Phase advancePhase() {
-    if (stage.checkFinished() && !locations.isEmpty()) {
-      stage = startCheck(job, locations.remove());
-      job.context.requestAdvance();
-    }
-    return stage.checkFinished() ? nextPhase.get() : this;
+    return check.checkPassed() ? nextPhase.get() : this;
   }
 
   @Override
@@ -64,6 +65,6 @@ public final class OutputCheckPhase implements Phase {
 
   @Override
   public Stage getCurrentStage() {
-    return stage;
+    return check.stage;
   }
 }

@@ -2,24 +2,31 @@ package com.bilwater.winnow.server.worker.result;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.result.FilePart;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.formats.result.RowSource;
 import com.bilwater.winnow.formats.source.Payload;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
+import com.bilwater.winnow.formats.source.S3ObjectWriter.Metadata;
 import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
 import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredPart;
+import com.bilwater.winnow.protocol.message.ExportDescriptor;
+import com.bilwater.winnow.protocol.message.ExportLease;
+import com.bilwater.winnow.protocol.message.ExportUpload;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
-import com.bilwater.winnow.protocol.message.ObjectOperation.MissingTables;
 import com.bilwater.winnow.protocol.message.ObjectOperation.PartSummary;
+import com.bilwater.winnow.protocol.message.ObjectOperation.StoredCopies;
 import com.bilwater.winnow.protocol.message.ObjectOperation.UploadState;
-import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.server.storage.ReadSession;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -33,7 +40,6 @@ public final class ObjectExporter {
   private final String location;
   private final Function<String, S3ObjectWriter> objectOpener;
   private final S3ObjectWriter writer;
-  private final ObjectReplacement replacement;
   private final ReadSession session;
   private final TaskMemory memory;
   private final long bufferedRecords;
@@ -48,7 +54,6 @@ public final class ObjectExporter {
     this.location = location;
     this.objectOpener = objectOpener;
     writer = objectOpener.apply(location);
-    replacement = new ObjectReplacement(location, objectOpener);
     this.session = session;
     this.memory = memory;
     this.bufferedRecords = bufferedRecords;
@@ -67,93 +72,99 @@ public final class ObjectExporter {
       case ObjectOperation.WritePart part -> {
         return RecordCodec.encode(PartSummary.class, writePart(part));
       }
-      case ObjectOperation.CheckAccess _ -> checkAccess();
-      case ObjectOperation.CompleteUpload complete ->
-          writer.completeUpload(
-              complete.upload().uploadId(),
-              complete.partSizes(),
-              object -> complete.upload().canReplace(object.entityTag(), object.resultDigests()));
-      case ObjectOperation.PrepareCompletion work -> {
-        return encodeMissingTables(replacement.prepareCompletion(work));
+      case ObjectOperation.CheckOutput check -> {
+        if (check.checksAccess()) {
+          checkAccess(check.export());
+        }
+        return RecordCodec.encode(StoredCopies.class, listCopies(check.knownTableNames()));
       }
-      case ObjectOperation.VerifyResult work -> {
-        return encodeMissingTables(replacement.verifyResult(work));
-      }
-      case ObjectOperation.DeleteExtraTables work -> deleteExtraTables(work);
-      case ObjectOperation.AbortUpload abort -> abortUpload(abort.upload());
+      case ObjectOperation.CompleteUpload completion -> completeUpload(completion);
+      case ObjectOperation.DeleteReplacedObjects deletion ->
+          new ExportCleanup(deletion.export(), objectOpener)
+              .deleteReplacedObjects(deletion.primaryUpload());
+      case ObjectOperation.EndUploads cleanup -> endUploads(cleanup.lease());
     }
     return new byte[0];
   }
 
-  private static byte[] encodeMissingTables(List<String> locations) {
-    return RecordCodec.encode(MissingTables.class, new MissingTables(locations));
-  }
-
   /** Uses each permission that an export needs. */
-  private void checkAccess() {
-    String uploadId = createUpload("none", "none", "");
-    try {
-      var _ = writer.listParts(uploadId);
-      var _ = writer.findObject();
-    } finally {
-      writer.abortUpload(uploadId);
+  private void checkAccess(ExportDescriptor export) {
+    ExportObjects objects = new ExportObjects(export, objectOpener);
+    List<String> locations = new ArrayList<>(export.listReusableLocations());
+    export
+        .listExtraTableNames()
+        .forEach(name -> locations.add(export.formatImmutableLocation(name)));
+    for (String checkedLocation : locations) {
+      S3ObjectWriter checkedWriter = objects.openObject(checkedLocation);
+      String uploadId = objects.createUpload(checkedLocation, "none");
+      try {
+        var _ = checkedWriter.listParts(uploadId);
+        var _ = checkedWriter.findObject();
+      } finally {
+        checkedWriter.abortUpload(uploadId);
+      }
     }
   }
 
-  private String createUpload(String digest, String resultDigests, String originalDigest) {
-    return writer.createUpload(
-        ResultFormat.fromLocation(location).getContentType(),
-        digest,
-        resultDigests,
-        originalDigest);
+  private StoredCopies listCopies(List<String> knownTableNames) {
+    Set<String> tableNames = new TreeSet<>(knownTableNames);
+    writer
+        .findObject()
+        .ifPresent(primary -> tableNames.addAll(primary.metadata().keysByTable().keySet()));
+    tableNames.removeIf(
+        name ->
+            S3ObjectWriter.findPermittedObject(
+                    objectOpener, ResultTable.formatLocation(location, name))
+                .filter(object -> object.metadata().isExtraTable())
+                .isEmpty());
+    return new StoredCopies(List.copyOf(tableNames));
   }
 
   private UploadState openUpload(ObjectOperation.OpenUpload open) {
-    ObjectUpload logged = open.loggedUpload();
+    ExportObjects objects = new ExportObjects(open.export(), objectOpener);
+    ExportUpload logged = open.loggedUpload();
     // The parts are listed first, so that the object shows a completion that ended the upload.
     Optional<List<StoredPart>> parts =
         logged == null ? Optional.empty() : writer.listParts(logged.uploadId());
-    StoredObject object = writer.findObject().orElse(new StoredObject("", 0, "", "", ""));
-    if (logged != null) {
-      boolean replaced =
-          !object.entityTag().isEmpty()
-              && !logged.canReplace(object.entityTag(), object.resultDigests());
-      if (isCompleted(open, object, replaced) && (replaced || parts.isEmpty())) {
-        parts.ifPresent(_ -> abortUpload(logged));
-        return new UploadState(null, List.of());
+    Optional<StoredObject> object = writer.findObject();
+    if (object.filter(objects::isOwnObject).isPresent()) {
+      if (logged != null && parts.isPresent()) {
+        writer.abortUpload(logged.uploadId());
       }
-      if (replaced) {
+      return new UploadState(null, List.of());
+    }
+    if (logged != null) {
+      if (object.isPresent() && !objects.canReplace(logged, object.get())) {
         throw writer.createChangeFailure();
       }
       if (parts.isPresent()) {
         return new UploadState(logged, parts.get().stream().map(StoredPart::partNumber).toList());
       }
     }
-    String originalDigest =
-        location.equals(open.primaryLocation())
-            ? ""
-            : new ObjectReplacement(open.primaryLocation(), objectOpener)
-                .findOriginalDigest(object);
+    Metadata previous = object.map(StoredObject::metadata).orElse(Metadata.NONE);
     return new UploadState(
-        new ObjectUpload(
-            createUpload(open.digest(), open.resultDigests(), originalDigest),
-            object.entityTag(),
-            originalDigest.isEmpty() ? object.digest() : originalDigest,
-            location.equals(open.primaryLocation()) ? object.resultDigests() : null),
+        new ExportUpload(
+            objects.createUpload(location, open.digest()),
+            open.partCount(),
+            object.map(StoredObject::entityTag).orElse(""),
+            previous.exportId(),
+            List.copyOf(previous.keysByTable().keySet())),
         List.of());
   }
 
-  /** A replaced extra table counts beside its own primary object: VerifyResult restores it. */
-  private boolean isCompleted(
-      ObjectOperation.OpenUpload open, StoredObject object, boolean replaced) {
-    if (location.equals(open.primaryLocation())) {
-      return ObjectReplacement.isPrimaryOf(object, open.resultDigests());
+  private void completeUpload(ObjectOperation.CompleteUpload completion) {
+    ExportObjects objects = new ExportObjects(completion.export(), objectOpener);
+    ExportUpload upload = completion.upload();
+    if (location.equals(completion.export().output())) {
+      ManifestInvalidation.deleteContradictingManifest(
+          objects,
+          upload,
+          () ->
+              !writer.listParts(upload.uploadId()).orElse(List.of()).isEmpty()
+                  && writer.findObject().stream()
+                      .allMatch(object -> objects.canReplace(upload, object)));
     }
-    return object.digest().equals(open.digest())
-        || (replaced
-            && new ObjectReplacement(open.primaryLocation(), objectOpener)
-                .findOwnPrimary(open.resultDigests())
-                .isPresent());
+    objects.completeUpload(location, upload, completion.partSizes());
   }
 
   /** Formats the part twice, because the cap may not allow buffering its 5 MiB or more. */
@@ -174,7 +185,7 @@ public final class ObjectExporter {
             output ->
                 layout.set(part.writePart(source, repeatedSource, bufferedRecords / 3, output)));
     if (!work.stored()) {
-      writer.uploadPart(work.upload().uploadId(), work.partNumber(), payload);
+      writer.uploadPart(work.uploadId(), work.partNumber(), payload);
     }
     return new PartSummary(payload.byteCount(), Objects.requireNonNull(layout.get()));
   }
@@ -186,24 +197,12 @@ public final class ObjectExporter {
         session.openRuns(rows.selectRows(firstRow, rowCount, 0), buffer, bufferedRecords / 3);
   }
 
-  private void deleteExtraTables(ObjectOperation.DeleteExtraTables work) {
+  private void endUploads(ExportLease lease) {
     try {
-      replacement.deleteExtraTables(work);
+      new ExportCleanup(lease.export(), objectOpener).endUploads(lease.uploadsByLocation());
     } catch (WinnowException e) {
       LOG.warn(
-          "The extra tables of the failed export to {} were not deleted: {}",
-          location,
-          e.getMessage());
-    }
-  }
-
-  private void abortUpload(ObjectUpload upload) {
-    try {
-      writer.abortUpload(upload.uploadId());
-    } catch (WinnowException e) {
-      LOG.warn(
-          "The parts of upload {} of {} were not deleted: {}",
-          upload.uploadId(),
+          "The cleanup of the failed export to {} is left to the leader: {}",
           location,
           e.getMessage());
     }

@@ -10,6 +10,9 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.CatalogMessage.ExportLeaseGranted;
+import com.bilwater.winnow.protocol.message.ExportLease;
+import com.bilwater.winnow.protocol.message.ExportUpload;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
@@ -30,7 +33,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog's states between the publication of a job with an output and its end. */
 class ExportLifeCycleTest {
-  private static final ObjectUpload UPLOAD = new ObjectUpload("id", "tag");
+  private static final String OUTPUT = "s3://bucket/a.csv";
+  private static final ExportUpload UPLOAD = new ExportUpload("id", 1, "tag", "", List.of());
+  private static final ObjectUpload LEGACY_UPLOAD = new ObjectUpload("id");
+  private static final Reason FAILURE = new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected");
 
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
   private long jobId;
@@ -38,23 +44,108 @@ class ExportLifeCycleTest {
 
   @BeforeEach
   void publishResult() {
-    jobId = cluster.submitJob("'output': 's3://bucket/a.csv', 'timeout_seconds': 5,");
-    publisherLease = cluster.getLease(jobId);
+    jobId = publishJob(OUTPUT);
+  }
+
+  private long publishJob(String output) {
+    long publishedId = cluster.submitJob("'output': '" + output + "', 'timeout_seconds': 5,");
+    publisherLease = cluster.getLease(publishedId);
     cluster.sendAcknowledged(CoordinatorFixtures.createAcceptance(publisherLease));
     cluster.sendAcknowledged(CoordinatorFixtures.createPublication(publisherLease, "a", "b", "c"));
     cluster.advanceTime(500);
+    return publishedId;
+  }
+
+  private Message acquireLease(long requesterId, String exportId) {
+    return cluster.sendRequest(
+        new CatalogMessage.AcquireExportLease(cluster.getLease(requesterId), exportId));
+  }
+
+  private void recordUpload(ExportUpload upload, ExportUpload endedUpload) {
+    cluster.sendAcknowledged(
+        new CatalogMessage.RecordExportUpload(
+            cluster.getLease(jobId), OUTPUT, upload, endedUpload));
+  }
+
+  @Test
+  void grantsOneLeaseForEachKey() throws IOException {
+    long sameKeyId = publishJob(OUTPUT);
+    long otherKeyId = publishJob("s3://bucket/a.parquet");
+    assertThat(acquireLease(jobId, "first")).isInstanceOf(ExportLeaseGranted.class);
+    assertThat(acquireLease(otherKeyId, "other")).isInstanceOf(ExportLeaseGranted.class);
+    cluster.failOver();
+    cluster.advanceTime(1_000);
+
+    assertEquals(
+        new CatalogMessage.ExportLeaseHeld(jobId, true), acquireLease(sameKeyId, "second"));
+    // Two requests can pass the leader's check before either is applied.
+    assertThat(
+            cluster.catalog.applyRecord(
+                new CatalogRecord.ApplyDriverRequest(
+                    new CatalogMessage.AcquireExportLease(cluster.getLease(sameKeyId), "second")),
+                new LogTime(2_000, 2_000)))
+        .isNotNull();
+
+    cluster.sendAcknowledged(
+        new CatalogMessage.FinishExport(cluster.getLease(jobId), JobCounters.ZERO, "first"));
+    assertThat(acquireLease(sameKeyId, "second")).isInstanceOf(ExportLeaseGranted.class);
+  }
+
+  @Test
+  void leaseOfADeletedJobLastsUntilItsCleanupSucceeds() throws IOException {
+    long waitingId = publishJob(OUTPUT);
+    acquireLease(jobId, "first");
+    recordUpload(UPLOAD, null);
+    cluster.advanceTime(1_000);
+    assertThat(cluster.cleanupRequests).isEmpty();
+    cluster.cleanupReply = new Message.Failure(FAILURE);
+    cluster.commitRecord(
+        new CatalogRecord.EndJob(jobId, new Reason(ErrorCode.INSUFFICIENT_WORKERS, "injected")));
+    cluster.commitRecord(new CatalogRecord.DeleteJobs(List.of(jobId)));
+    cluster.advanceTime(10_000);
+    assertThat(cluster.cleanupRequests).hasSizeBetween(2, 5);
+    cluster.failOver();
+    cluster.advanceTime(600_000);
+    assertEquals(
+        new CatalogMessage.ExportLeaseHeld(jobId, false), acquireLease(waitingId, "second"));
+
+    cluster.cleanupRequests.clear();
+    cluster.cleanupReply = new Message.Ack();
+    cluster.advanceTime(6_000);
+
+    assertThat(cluster.cleanupRequests)
+        .extracting(request -> request.lease().uploadsByLocation())
+        .containsExactly(Map.of(OUTPUT, UPLOAD));
+    assertThat(acquireLease(waitingId, "second")).isInstanceOf(ExportLeaseGranted.class);
+  }
+
+  @Test
+  void logsNoUploadOutOfOrderOrAfterTheExportIsAbandoned() {
+    ExportUpload laterUpload = new ExportUpload("later", 1, "tag", "", List.of());
+    acquireLease(jobId, "first");
+    recordUpload(UPLOAD, null);
+    recordUpload(laterUpload, UPLOAD);
+    recordUpload(UPLOAD, null);
+    cluster.sendAcknowledged(new CatalogMessage.AbandonExport(cluster.getLease(jobId), FAILURE));
+    recordUpload(UPLOAD, laterUpload);
+
+    ExportLease lease = ((ExportLeaseGranted) acquireLease(jobId, "second")).lease();
+    assertEquals(Map.of(OUTPUT, laterUpload), lease.uploadsByLocation());
+    assertEquals(FAILURE, lease.failure());
   }
 
   @Test
   void onlyTheCurrentDriverLogsAnUploadOrEndsTheJob() throws IOException {
-    assertEquals(
-        ErrorCode.STALE_EPOCH,
-        cluster.sendRejected(new CatalogMessage.RecordUpload(publisherLease, "result", UPLOAD)));
-    assertEquals(
-        ErrorCode.STALE_EPOCH,
-        cluster.sendRejected(new CatalogMessage.FinishExport(publisherLease, JobCounters.ZERO)));
-    cluster.sendAcknowledged(
-        new CatalogMessage.RecordUpload(cluster.getLease(jobId), "result", UPLOAD));
+    for (Message request :
+        List.of(
+            new CatalogMessage.AcquireExportLease(publisherLease, "stale"),
+            new CatalogMessage.RecordExportUpload(publisherLease, OUTPUT, UPLOAD, null),
+            new CatalogMessage.AbandonExport(publisherLease, FAILURE),
+            new CatalogMessage.FinishExport(publisherLease, JobCounters.ZERO, "stale"))) {
+      assertEquals(ErrorCode.STALE_EPOCH, cluster.sendRejected(request));
+    }
+    acquireLease(jobId, "first");
+    recordUpload(UPLOAD, null);
     cluster.commitRecord(new CatalogRecord.EndJob(jobId, new Reason(ErrorCode.CANCELLED, "")));
     cluster.failOver();
     cluster.advanceTime(10_000);
@@ -62,11 +153,12 @@ class ExportLifeCycleTest {
     assertEquals(JobState.EXPORTING, cluster.getStatus(jobId).state());
     assertNull(cluster.getStatus(jobId).result().tables().getFirst().location());
     assertNull(cluster.findRetirement(jobId));
-    assertEquals(
-        Map.of("result", UPLOAD),
-        cluster.catalog.getJob(jobId).createAssignment().export().uploadsByTable());
+    ExportLease lease = ((ExportLeaseGranted) acquireLease(jobId, "second")).lease();
+    assertEquals("first", lease.export().exportId());
+    assertEquals(Map.of(OUTPUT, UPLOAD), lease.uploadsByLocation());
 
-    Message finish = new CatalogMessage.FinishExport(cluster.getLease(jobId), JobCounters.ZERO);
+    Message finish =
+        new CatalogMessage.FinishExport(cluster.getLease(jobId), JobCounters.ZERO, "first");
     cluster.sendAcknowledged(finish);
     cluster.sendAcknowledged(finish);
     assertEquals(JobState.SUCCEEDED, cluster.getStatus(jobId).state());
@@ -76,14 +168,13 @@ class ExportLifeCycleTest {
 
   @Test
   void failedExportKeepsItsReasonAndItsRepairedResult() {
-    Reason reason = new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected");
     cluster.sendAcknowledged(
-        new CatalogMessage.FailJob(cluster.getLease(jobId), reason, JobCounters.ZERO));
+        new CatalogMessage.FailJob(cluster.getLease(jobId), FAILURE, JobCounters.ZERO));
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
     cluster.advanceTime(5_000);
 
     assertEquals(JobState.FAILED, cluster.getStatus(jobId).state());
-    assertEquals(reason, cluster.getStatus(jobId).reason());
+    assertEquals(FAILURE, cluster.getStatus(jobId).reason());
     assertThat(cluster.catalog.getResult(jobId).holderIds()).contains("b", "c", "d");
   }
 
@@ -97,7 +188,7 @@ class ExportLifeCycleTest {
         new CatalogMessage.RecordReplicas(
             cluster.getLease(jobId), List.of(new ResultManifest.Replicas(block, List.of()))));
     cluster.sendAcknowledged(
-        new CatalogMessage.FinishExport(cluster.getLease(jobId), JobCounters.ZERO));
+        new CatalogMessage.FinishExport(cluster.getLease(jobId), JobCounters.ZERO, "first"));
     cluster.advanceTime(10_000);
     assertNull(cluster.getStatus(jobId).reason());
 
@@ -108,9 +199,8 @@ class ExportLifeCycleTest {
 
   @Test
   void reportsTheLostResultOfAFailedExportUntilAReplicaReturns() throws IOException {
-    Reason reason = new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected");
     cluster.sendAcknowledged(
-        new CatalogMessage.FailJob(cluster.getLease(jobId), reason, JobCounters.ZERO));
+        new CatalogMessage.FailJob(cluster.getLease(jobId), FAILURE, JobCounters.ZERO));
     var blocks = Map.copyOf(cluster.workers.get("a").store.blocksByJobId);
     cluster.workers.values().forEach(worker -> worker.store.blocksByJobId.clear());
     cluster.advanceTime(60_000);
@@ -118,7 +208,7 @@ class ExportLifeCycleTest {
 
     assertThat(cluster.catalog.getJob(jobId).getLoss())
         .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_LOST);
-    assertEquals(reason, cluster.getStatus(jobId).reason());
+    assertEquals(FAILURE, cluster.getStatus(jobId).reason());
 
     cluster.workers.get("a").store.blocksByJobId.putAll(blocks);
     cluster.advanceTime(60_000);
@@ -128,9 +218,8 @@ class ExportLifeCycleTest {
   @Test
   void checksTheResultOfAFailedExport() {
     cluster.workers.get("a").store.blocksByJobId.clear();
-    Reason reason = new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected");
     cluster.sendAcknowledged(
-        new CatalogMessage.FailJob(cluster.getLease(jobId), reason, JobCounters.ZERO));
+        new CatalogMessage.FailJob(cluster.getLease(jobId), FAILURE, JobCounters.ZERO));
     cluster.advanceTime(2_000);
 
     assertThat(cluster.workers.values())
@@ -167,7 +256,7 @@ class ExportLifeCycleTest {
   @Test
   void restoreOfABackupOfRelease2KeepsTheUploadsForTheCleanup() {
     cluster.sendAcknowledged(
-        new CatalogMessage.RecordUpload(cluster.getLease(jobId), "result", UPLOAD, false));
+        new CatalogMessage.RecordUpload(cluster.getLease(jobId), "result", LEGACY_UPLOAD, false));
     assertThat(cluster.catalog.getJob(jobId).export().retainedOnFailure()).isFalse();
 
     cluster.catalog.applyRecord(
@@ -178,20 +267,20 @@ class ExportLifeCycleTest {
             new CatalogHistory.Update(0, 0, List.of(), 0)),
         new LogTime(2_000, 2_000));
 
-    assertEquals(Map.of("result", UPLOAD), cluster.catalog.getJob(jobId).getAbandonedUploads());
+    assertEquals(
+        Map.of("result", LEGACY_UPLOAD), cluster.catalog.getJob(jobId).getAbandonedUploads());
   }
 
   /** The records of release 2.0.0 have {@code retainedOnFailure} false. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void retriesTheCleanupOfAnInterruptedExportUntilItSucceeds(boolean retainedOnFailure)
+  void retriesTheCleanupOfAnEarlierReleasesExportUntilItSucceeds(boolean retainedOnFailure)
       throws IOException {
     cluster.sendAcknowledged(
         new CatalogMessage.RecordUpload(
-            cluster.getLease(jobId), "result", UPLOAD, retainedOnFailure));
+            cluster.getLease(jobId), "result", LEGACY_UPLOAD, retainedOnFailure));
+    cluster.cleanupReply = new Message.Failure(FAILURE);
     cluster.advanceTime(1_000);
-    assertThat(cluster.cleanupRequests).isEmpty();
-    cluster.cleanupReply = new Message.Failure(new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected"));
     cluster.commitRecord(
         new CatalogRecord.EndJob(jobId, new Reason(ErrorCode.INSUFFICIENT_WORKERS, "injected")));
     cluster.advanceTime(10_000);
@@ -204,7 +293,26 @@ class ExportLifeCycleTest {
     cluster.advanceTime(60_000);
 
     assertThat(cluster.cleanupRequests)
-        .extracting(request -> request.uploadsByTable())
-        .containsExactly(Map.of("result", UPLOAD));
+        .extracting(request -> request.lease().uploadsByLocation().get(OUTPUT).uploadId())
+        .containsExactly(LEGACY_UPLOAD.uploadId());
+  }
+
+  @Test
+  void restartsTheExportOfAnEarlierReleaseAfterAbortingItsUploads() {
+    long waitingId = publishJob(OUTPUT);
+    cluster.cleanupReply = new Message.Failure(FAILURE);
+    cluster.sendAcknowledged(
+        new CatalogMessage.RecordUpload(cluster.getLease(jobId), "result", LEGACY_UPLOAD, true));
+    cluster.advanceTime(1_000);
+    for (long requesterId : List.of(jobId, waitingId)) {
+      assertEquals(
+          new CatalogMessage.ExportLeaseHeld(jobId, false), acquireLease(requesterId, "first"));
+    }
+
+    cluster.cleanupReply = new Message.Ack();
+    cluster.advanceTime(6_000);
+
+    assertThat(((ExportLeaseGranted) acquireLease(jobId, "first")).lease().uploadsByLocation())
+        .isEmpty();
   }
 }
