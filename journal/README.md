@@ -139,6 +139,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | [parallel-results](parallel-results.md) | Hashing and downloading a large result in parallel |
 | [early-digest](early-digest.md) | Hashing a result before its last round, and what limits its download |
 | [s3-output](s3-output.md) | Writing results to S3 from the workers |
+| [export-lease](export-lease.md) | Replacing an S3 result with one request |
 | [extra-tables](extra-tables.md) | Components beside the last merge, row ids, and declared parameters |
 | [download-cap](download-cap.md) | Concurrent downloads under the input-fraction cap |
 | [slow-downloads](slow-downloads.md) | Preempting slow downloads so that they block no other client |
