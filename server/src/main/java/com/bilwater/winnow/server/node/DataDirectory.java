@@ -54,6 +54,7 @@ public final class DataDirectory implements AutoCloseable {
             "Data directory " + directory + " is in use; stop its node or choose another");
       }
       checkIdentity(directory, List.of(FORMAT_LINE, "cluster " + clusterId, "node " + nodeId));
+      syncEntries(directory);
       return new DataDirectory(lockFile);
     } catch (IOException | RuntimeException e) {
       lockFile.close();
@@ -75,6 +76,20 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lockFile.close();
+  }
+
+  /**
+   * An earlier process may have ended before it synced the identity's entry and the directory's
+   * own. Nothing here created an entry in an unreadable parent, or in that of a mount point.
+   */
+  private static void syncEntries(Path directory) throws IOException {
+    DurableFiles.syncPath(directory);
+    Path parent = directory.resolve("..");
+    if (Files.isReadable(parent)
+        && Files.getAttribute(parent, "unix:dev")
+            .equals(Files.getAttribute(directory, "unix:dev"))) {
+      DurableFiles.syncPath(parent);
+    }
   }
 
   private static boolean tryLock(FileChannel file) throws IOException {
