@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.MigrationMessage;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.storage.StorageService;
 import java.lang.foreign.Arena;
@@ -15,9 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -35,11 +34,12 @@ public final class ChecksumService implements AutoCloseable {
 
   private record Search(Future<Message> reply, AtomicLong lastPollMillis) {}
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final StorageService storage;
   private final RpcClient<Message> client;
   private final Map<SearchKey, Search> searches = new ConcurrentHashMap<>();
   private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("migration").factory());
+      runtime.createFixedPool(runtime.createThreadFactory("migration"), 1, Duration.ofMinutes(1));
 
   public ChecksumService(StorageService storage, RpcClient<Message> client) {
     this.storage = storage;
@@ -52,7 +52,7 @@ public final class ChecksumService implements AutoCloseable {
     Search search = searches.computeIfAbsent(key, _ -> startSearch(request));
     search.lastPollMillis().set(MonotonicClock.getTimeMillis());
     try {
-      Message reply = search.reply().get(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+      Message reply = runtime.awaitResult(search.reply(), POLL_INTERVAL);
       searches.remove(key);
       return reply;
     } catch (TimeoutException _) {

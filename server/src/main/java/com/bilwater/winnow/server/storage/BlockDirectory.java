@@ -102,8 +102,7 @@ public final class BlockDirectory {
         file -> {
           Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
           if (name.matches()) {
-            // A size of 0 marks an absent file, but length() also returns it after an error.
-            long byteCount = Math.max(1, file.toFile().length());
+            long byteCount = readSizeOfPresentFile(file);
             BlockInfo info =
                 new BlockInfo(Long.parseUnsignedLong(name.group(2), 16), 0, byteCount, false);
             unreadableBlockConsumer.accept(
@@ -125,6 +124,15 @@ public final class BlockDirectory {
       Files.deleteIfExists(file);
     }
     return blocks;
+  }
+
+  /** Returns at least 1, also after an error, because a size of 0 marks an absent file. */
+  private static long readSizeOfPresentFile(Path file) {
+    try {
+      return Math.max(1, Files.size(file));
+    } catch (IOException _) {
+      return 1;
+    }
   }
 
   private StoredBlock registerFile(long jobId, BlockInfo info, long fileNumber) {

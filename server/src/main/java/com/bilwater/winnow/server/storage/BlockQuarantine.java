@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.runtime.ScopedLock;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -26,6 +27,7 @@ final class BlockQuarantine {
   /** {@code path} equals {@code originalPath} if the file could not be moved. */
   private record Entry(StoredBlock block, Path originalPath, Path path) {}
 
+  private final ScopedLock lock = new ScopedLock();
   private final Path directory;
   private final DirectoryGuard guard;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
@@ -45,55 +47,63 @@ final class BlockQuarantine {
     }
   }
 
-  synchronized void addFile(StoredBlock block, Path file) {
-    // Unlike Files.createDirectories, this does not recreate an unmounted parent.
-    if (directory.toFile().mkdir()) {
-      LOG.info(
-          "Unused block files that another catalog may need are kept in {}. Run 'winnow cluster"
-              + " purge-quarantine' if 'winnow list' shows the expected jobs",
-          directory);
+  void addFile(StoredBlock block, Path file) {
+    try (var _ = lock.acquireLock()) {
+      // Unlike Files.createDirectories, this does not recreate an unmounted parent.
+      if (tryCreateDirectory()) {
+        LOG.info(
+            "Unused block files that another catalog may need are kept in {}. Run 'winnow cluster"
+                + " purge-quarantine' if 'winnow list' shows the expected jobs",
+            directory);
+      }
+      Path target = directory.resolve(file.getFileName());
+      entries.add(new Entry(block, file, tryMoveFile(file, target) ? target : file));
+      byteCount.addAndGet(block.getInfo().byteCount());
     }
-    Path target = directory.resolve(file.getFileName());
-    entries.add(new Entry(block, file, tryMoveFile(file, target) ? target : file));
-    byteCount.addAndGet(block.getInfo().byteCount());
   }
 
   /** Moves the files that pass {@code filter} back, and returns their blocks. */
-  synchronized List<StoredBlock> releaseFiles(Predicate<StoredBlock> filter) {
-    List<StoredBlock> blocks = new ArrayList<>();
-    for (Entry entry : entries) {
-      if (filter.test(entry.block()) && tryMoveFile(entry.path(), entry.originalPath())) {
-        removeEntry(entry);
-        blocks.add(entry.block());
+  List<StoredBlock> releaseFiles(Predicate<StoredBlock> filter) {
+    try (var _ = lock.acquireLock()) {
+      List<StoredBlock> blocks = new ArrayList<>();
+      for (Entry entry : entries) {
+        if (filter.test(entry.block()) && tryMoveFile(entry.path(), entry.originalPath())) {
+          removeEntry(entry);
+          blocks.add(entry.block());
+        }
       }
+      return blocks;
     }
-    return blocks;
   }
 
   /**
    * Forgets the files that an operator has deleted, and returns whether there was any. Those of an
    * unmounted disk may return.
    */
-  synchronized boolean forgetAbsentFiles() {
-    boolean forgotten = false;
-    for (Entry entry : entries) {
-      if (Files.notExists(entry.path()) && Files.isDirectory(directory.resolveSibling(""))) {
-        removeEntry(entry);
-        forgotten = true;
+  boolean forgetAbsentFiles() {
+    try (var _ = lock.acquireLock()) {
+      boolean forgotten = false;
+      for (Entry entry : entries) {
+        if (Files.notExists(entry.path()) && Files.isDirectory(directory.resolveSibling(""))) {
+          removeEntry(entry);
+          forgotten = true;
+        }
       }
+      return forgotten;
     }
-    return forgotten;
   }
 
   /** Deletes all files, which an operator has requested. */
-  synchronized BlockMessage.QuarantinePurged deleteFiles() throws IOException {
-    var purged = new BlockMessage.QuarantinePurged(entries.size(), byteCount.get());
-    for (Entry entry : entries) {
-      guard.requireSameDirectory();
-      Files.deleteIfExists(entry.path());
-      removeEntry(entry);
+  BlockMessage.QuarantinePurged deleteFiles() throws IOException {
+    try (var _ = lock.acquireLock()) {
+      var purged = new BlockMessage.QuarantinePurged(entries.size(), byteCount.get());
+      for (Entry entry : entries) {
+        guard.requireSameDirectory();
+        Files.deleteIfExists(entry.path());
+        removeEntry(entry);
+      }
+      return purged;
     }
-    return purged;
   }
 
   long getByteCount() {
@@ -107,6 +117,15 @@ final class BlockQuarantine {
   private void removeEntry(Entry entry) {
     entries.remove(entry);
     byteCount.addAndGet(-entry.block().getInfo().byteCount());
+  }
+
+  private boolean tryCreateDirectory() {
+    try {
+      Files.createDirectory(directory);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private boolean tryMoveFile(Path source, Path target) {

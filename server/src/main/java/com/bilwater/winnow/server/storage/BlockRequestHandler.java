@@ -30,6 +30,7 @@ import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.BodyWriter;
 import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -60,7 +61,7 @@ final class BlockRequestHandler {
   private final BlockVerifier verifier;
   private final BroadcastCache broadcastCache;
   private final BufferPool buffers;
-  private final DiskReadMeter readMeter = new DiskReadMeter(System::nanoTime);
+  private final DiskReadMeter readMeter = new DiskReadMeter(NodeRuntime.getCurrent()::getTimeNanos);
 
   BlockRequestHandler(
       StorageEnvironment environment,

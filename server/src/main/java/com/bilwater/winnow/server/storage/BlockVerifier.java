@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.transport.BodyReader;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
@@ -11,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -35,6 +35,8 @@ final class BlockVerifier implements AutoCloseable {
   private static final int MAX_CONCURRENT_CHECKS = 2;
   private static final long CHECK_PERMIT_TIMEOUT_SECONDS = 20;
 
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
+
   /** The checks of many jobs would otherwise take all buffers from the requests of tasks. */
   private final Semaphore checkPermits = new Semaphore(MAX_CONCURRENT_CHECKS, true);
 
@@ -53,14 +55,12 @@ final class BlockVerifier implements AutoCloseable {
     List<StoredBlock> recoveredBlocks = store.getBlocks();
     recovery = new FutureTask<>(() -> verifyRecoveredBlocks(recoveredBlocks), true);
     thread =
-        Thread.ofPlatform()
-            .daemon()
-            .name("block-verify")
-            .start(
-                () -> {
-                  recovery.run();
-                  scrubUntilClosed(scrubInterval);
-                });
+        runtime.startThread(
+            "block-verify",
+            () -> {
+              recovery.run();
+              scrubUntilClosed(scrubInterval);
+            });
   }
 
   /** Waits at most {@code timeout} until all files found at start are verified. */
@@ -135,7 +135,7 @@ final class BlockVerifier implements AutoCloseable {
   /** Verifies at least one replica, and starts no further one after {@code duration}. */
   BlockMessage.ReplicasVerified verifyReplicas(
       BlockMessage.VerifyReplicas request, Duration duration) throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = runtime.getTimeNanos();
     int intactCount = 0;
     int damagedCount = 0;
     for (StoredBlock block :
@@ -148,7 +148,7 @@ final class BlockVerifier implements AutoCloseable {
         // The job's driver may have deleted the block.
         damagedCount += store.getDamageCount() > damageCount ? 1 : 0;
       }
-      if (System.nanoTime() - startNanos >= duration.toNanos()) {
+      if (runtime.getTimeNanos() - startNanos >= duration.toNanos()) {
         return new BlockMessage.ReplicasVerified(
             intactCount, damagedCount, block.getInfo().blockId(), store.getDamageCount());
       }
@@ -158,7 +158,7 @@ final class BlockVerifier implements AutoCloseable {
 
   private void verifyWithPermit(StoredBlock block) throws IOException {
     try {
-      if (!checkPermits.tryAcquire(CHECK_PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      if (!runtime.tryAcquire(checkPermits, 1, Duration.ofSeconds(CHECK_PERMIT_TIMEOUT_SECONDS))) {
         throw new IOException(
             "Earlier verifications have taken over " + CHECK_PERMIT_TIMEOUT_SECONDS + " s");
       }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.runtime.ScopedLock;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class BlockWriter implements BlockSink {
   private static final Logger LOG = LoggerFactory.getLogger(BlockWriter.class);
 
+  private final ScopedLock lock = new ScopedLock();
   private final BlockStore store;
   private final BlockDirectory directory;
   private final BlockKey key;
@@ -64,99 +66,113 @@ final class BlockWriter implements BlockSink {
   }
 
   /** Declares whether a task writes capped records. The driver knows the size of a copy itself. */
-  synchronized void setCapped(boolean capped) {
-    this.capped = capped;
+  void setCapped(boolean capped) {
+    try (var _ = lock.acquireLock()) {
+      this.capped = capped;
+    }
   }
 
   /** Returns the only copy into this writer, which {@code startCopy} starts on the first call. */
-  synchronized CompletableFuture<StoreOutcome> getOrStartCopy(
+  CompletableFuture<StoreOutcome> getOrStartCopy(
       Supplier<CompletableFuture<StoreOutcome>> startCopy) {
-    if (copy == null) {
-      copy = startCopy.get();
+    try (var _ = lock.acquireLock()) {
+      if (copy == null) {
+        copy = startCopy.get();
+      }
+      return copy;
     }
-    return copy;
   }
 
   /** Returns the first record of the next page; throws if the block was deleted. */
-  synchronized long getNextRecord() {
-    if (aborted) {
-      throw createAbortFailure();
-    }
-    return recordCount;
-  }
-
-  @Override
-  public synchronized void appendPages(long firstRecord, MemorySegment pages) {
-    if (firstRecord > getNextRecord()) {
-      close();
-      throw createAbortFailure();
-    }
-    long record = firstRecord;
-    long repeatedBytes = 0;
-    long offset = 0;
-    while (offset < pages.byteSize()) {
-      record += PageFormat.getRowCount(pages, offset);
-      offset += PageFormat.getByteCount(pages, offset);
-      if (record <= recordCount) {
-        repeatedBytes = offset;
-      } else {
-        indexEntries.add(BlockTrailer.createEntry(record, byteCount + offset - repeatedBytes));
+  long getNextRecord() {
+    try (var _ = lock.acquireLock()) {
+      if (aborted) {
+        throw createAbortFailure();
       }
-    }
-    if (record > recordCount) {
-      // A write that fails may leave some of its records in the file.
-      recordCount = record;
-      checksum.addPages(pages.asSlice(repeatedBytes));
-      writeBytes(pages.asSlice(repeatedBytes));
+      return recordCount;
     }
   }
 
   @Override
-  public synchronized BlockInfo finishBlock(long firstRecord, MemorySegment pages, BlockKind kind) {
-    appendPages(firstRecord, pages);
-    return finishBlock(kind);
-  }
-
-  /** Writes the trailer and makes the block readable. */
-  synchronized BlockInfo finishBlock(BlockKind kind) {
-    if (aborted) {
-      throw createAbortFailure();
-    }
-    if (finishedBlock == null) {
-      BlockTrailer trailer = BlockTrailer.create(key, kind, indexEntries.build().toArray());
-      writeBytes(trailer.getBytes());
-      try {
-        requireNonNull(file).close();
-      } catch (IOException e) {
-        throw abortAfterFailure(e);
-      }
-      BlockInfo info = trailer.getInfo().withChecksum(checksum.getValue());
-      if (!store.publishBlock(
-          this, new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly))) {
+  public void appendPages(long firstRecord, MemorySegment pages) {
+    try (var _ = lock.acquireLock()) {
+      if (firstRecord > getNextRecord()) {
         close();
         throw createAbortFailure();
       }
-      finishedBlock = info;
+      long record = firstRecord;
+      long repeatedBytes = 0;
+      long offset = 0;
+      while (offset < pages.byteSize()) {
+        record += PageFormat.getRowCount(pages, offset);
+        offset += PageFormat.getByteCount(pages, offset);
+        if (record <= recordCount) {
+          repeatedBytes = offset;
+        } else {
+          indexEntries.add(BlockTrailer.createEntry(record, byteCount + offset - repeatedBytes));
+        }
+      }
+      if (record > recordCount) {
+        // A write that fails may leave some of its records in the file.
+        recordCount = record;
+        checksum.addPages(pages.asSlice(repeatedBytes));
+        writeBytes(pages.asSlice(repeatedBytes));
+      }
     }
-    return finishedBlock;
   }
 
   @Override
-  public synchronized void close() {
-    if (aborted || finishedBlock != null) {
-      return;
+  public BlockInfo finishBlock(long firstRecord, MemorySegment pages, BlockKind kind) {
+    try (var _ = lock.acquireLock()) {
+      appendPages(firstRecord, pages);
+      return finishBlock(kind);
     }
-    aborted = true;
-    try {
-      if (file != null) {
-        file.close();
+  }
+
+  /** Writes the trailer and makes the block readable. */
+  BlockInfo finishBlock(BlockKind kind) {
+    try (var _ = lock.acquireLock()) {
+      if (aborted) {
+        throw createAbortFailure();
       }
-    } catch (IOException e) {
-      LOG.debug("Cannot close the abandoned file of {}", key, e);
+      if (finishedBlock == null) {
+        BlockTrailer trailer = BlockTrailer.create(key, kind, indexEntries.build().toArray());
+        writeBytes(trailer.getBytes());
+        try {
+          requireNonNull(file).close();
+        } catch (IOException e) {
+          throw abortAfterFailure(e);
+        }
+        BlockInfo info = trailer.getInfo().withChecksum(checksum.getValue());
+        if (!store.publishBlock(
+            this, new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly))) {
+          close();
+          throw createAbortFailure();
+        }
+        finishedBlock = info;
+      }
+      return finishedBlock;
     }
-    var info = new BlockInfo(key.blockId(), capped ? recordCount : 0, byteCount, capped);
-    directory.deleteFile(new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly));
-    store.removeWriter(this);
+  }
+
+  @Override
+  public void close() {
+    try (var _ = lock.acquireLock()) {
+      if (aborted || finishedBlock != null) {
+        return;
+      }
+      aborted = true;
+      try {
+        if (file != null) {
+          file.close();
+        }
+      } catch (IOException e) {
+        LOG.debug("Cannot close the abandoned file of {}", key, e);
+      }
+      var info = new BlockInfo(key.blockId(), capped ? recordCount : 0, byteCount, capped);
+      directory.deleteFile(new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly));
+      store.removeWriter(this);
+    }
   }
 
   private void writeBytes(MemorySegment bytes) {

@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,7 +55,9 @@ final class BroadcastCache {
     }
     return transfers.computeIfAbsent(
         request,
-        _ -> CompletableFuture.supplyAsync(() -> runTransfer(request), Thread::startVirtualThread));
+        _ ->
+            CompletableFuture.supplyAsync(
+                () -> runTransfer(request), NodeRuntime.getCurrent()::startVirtualThread));
   }
 
   private StoreOutcome runTransfer(RelayBlock request) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /** At most a fixed number of equal native buffers, allocated on first use and never freed. */
 final class BufferPool {
@@ -44,7 +44,7 @@ final class BufferPool {
   /** Waits a bounded time for a buffer. */
   Buffer acquireBuffer() {
     try {
-      if (!permits.tryAcquire(ACQUIRE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+      if (!NodeRuntime.getCurrent().tryAcquire(permits, 1, ACQUIRE_TIMEOUT)) {
         throw new WinnowException(
             ErrorCode.CLUSTER_UNAVAILABLE,
             "No storage buffer of %d bytes became free within %d s; the worker is overloaded"

@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,10 +11,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -39,20 +39,15 @@ final class FairExecutor implements AutoCloseable {
   }
 
   FairExecutor(String threadName, int threadCount) {
-    this(threadName, threadCount, System::nanoTime);
+    this(threadName, threadCount, NodeRuntime.getCurrent()::getTimeNanos);
   }
 
   FairExecutor(String threadName, int threadCount, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
+    NodeRuntime runtime = NodeRuntime.getCurrent();
     threads =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(threadName).factory());
-    threads.allowCoreThreadTimeOut(true);
+        runtime.createFixedPool(
+            runtime.createThreadFactory(threadName), threadCount, Duration.ofSeconds(30));
   }
 
   /** Returns the queue of one job. */

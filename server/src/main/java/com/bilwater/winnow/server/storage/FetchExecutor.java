@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.protocol.transport.ElasticExecutor;
+import com.bilwater.winnow.runtime.NodeLocal;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +23,8 @@ final class FetchExecutor implements Executor {
   /** A handshake takes about as long as this many small fetches. */
   private static final int FETCHES_PER_CONNECTION = 4;
 
-  private static final ElasticExecutor THREADS = new ElasticExecutor("block-fetch");
+  private static final NodeLocal<ElasticExecutor> THREADS =
+      new NodeLocal<>(() -> new ElasticExecutor("block-fetch"));
 
   private final Queue<Runnable> queuedFetches = new ArrayDeque<>();
   private final Map<String, Peer> peersByAddress = new HashMap<>();
@@ -59,8 +61,10 @@ final class FetchExecutor implements Executor {
       }
       threadCount++;
     }
-    THREADS.executeAction(
-        () -> runFetches(fetch, this::takeFetchOrReleaseThread), MAX_PLATFORM_THREADS);
+    THREADS
+        .getValue()
+        .executeAction(
+            () -> runFetches(fetch, this::takeFetchOrReleaseThread), MAX_PLATFORM_THREADS);
   }
 
   private static void runFetches(

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +25,7 @@ final class PeerHealth {
 
   void recordFailure(String address) {
     failureNanosByAddress.values().removeIf(PeerHealth::isExpired);
-    failureNanosByAddress.put(address, System.nanoTime());
+    failureNanosByAddress.put(address, NodeRuntime.getCurrent().getTimeNanos());
   }
 
   void recordSuccess(String address) {
@@ -52,6 +53,6 @@ final class PeerHealth {
   }
 
   private static boolean isExpired(long failureNanos) {
-    return System.nanoTime() - failureNanos > PENALTY_NANOS;
+    return NodeRuntime.getCurrent().getTimeNanos() - failureNanos > PENALTY_NANOS;
   }
 }

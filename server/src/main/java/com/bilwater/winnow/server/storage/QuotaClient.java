@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 
 /** Asks the job's driver for more quota. */
@@ -32,7 +33,7 @@ final class QuotaClient {
 
   /** Repeats the request while the driver defers it, and for a bounded time without a reply. */
   DriverMessage.QuotaGrant requestQuota(DriverMessage.RequestQuota request) {
-    long lastReplyNanos = System.nanoTime();
+    long lastReplyNanos = NodeRuntime.getCurrent().getTimeNanos();
     int refusedCount = 0;
     for (long delayMillis = 1; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
       cancellationCheck.run();
@@ -43,12 +44,13 @@ final class QuotaClient {
         } else if (reply instanceof Failure(Reason reason)) {
           throw new WinnowException(reason);
         }
-        lastReplyNanos = System.nanoTime();
+        lastReplyNanos = NodeRuntime.getCurrent().getTimeNanos();
       } catch (TransportException e) {
         Waits.checkInterrupt(e);
         refusedCount += e.getKind() == TransportException.Kind.CONNECTION_REFUSED ? 1 : 0;
         if (refusedCount == MAX_REFUSED_CONNECTIONS
-            || System.nanoTime() - lastReplyNanos > MAX_DRIVER_OUTAGE.toNanos()) {
+            || NodeRuntime.getCurrent().getTimeNanos() - lastReplyNanos
+                > MAX_DRIVER_OUTAGE.toNanos()) {
           throw new WinnowException(
               ErrorCode.CLUSTER_UNAVAILABLE,
               "The job's driver is unreachable: " + e.getMessage(),

@@ -4,12 +4,12 @@ import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.CallFailures;
 import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.storage.output.ReplicationEnvironment;
 import java.time.Duration;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -17,17 +17,12 @@ import java.util.function.Consumer;
 final class RpcReplicationEnvironment implements ReplicationEnvironment, AutoCloseable {
   private final RpcClient<Message> client;
   private final StorageEnvironment environment;
-  private final ScheduledThreadPoolExecutor eventLoop =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().daemon().name("output-replication").factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ScheduledExecutorService eventLoop =
+      NodeRuntime.getCurrent().startEventLoop("output-replication");
 
   RpcReplicationEnvironment(RpcClient<Message> client, StorageEnvironment environment) {
     this.client = client;
     this.environment = environment;
-    // A thread that a task started would inherit its low CPU priority.
-    eventLoop.prestartCoreThread();
   }
 
   @Override

@@ -2,10 +2,10 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Blocking calls that report an interrupt as the reason code {@code CANCELLED}. */
@@ -15,7 +15,7 @@ final class Waits {
   /** Returns whether {@code future} completed within {@code timeout}; rethrows its failure. */
   static boolean awaitCompletion(Future<?> future, Duration timeout) {
     try {
-      future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      var _ = NodeRuntime.getCurrent().awaitResult(future, timeout);
       return true;
     } catch (TimeoutException e) {
       return false;
@@ -39,7 +39,7 @@ final class Waits {
 
   static void sleepMillis(long millis) {
     try {
-      Thread.sleep(millis);
+      NodeRuntime.getCurrent().sleep(Duration.ofMillis(millis));
     } catch (InterruptedException e) {
       throw createCancellation(e);
     }

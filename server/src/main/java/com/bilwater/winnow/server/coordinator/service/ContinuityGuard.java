@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogLineage;
@@ -13,7 +14,6 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog.Cause;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogVersions;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -108,7 +108,9 @@ final class ContinuityGuard {
     CatalogHistory history = catalog.getHistory();
     var update =
         new CatalogHistory.Update(
-            empty ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : history.catalogId(),
+            empty
+                ? NodeRuntime.getCurrent().getSecureRandom().nextLong(1, Long.MAX_VALUE)
+                : history.catalogId(),
             recovering ? log.getRecoveryId() : history.recoveryId(),
             List.of(),
             0);
@@ -126,7 +128,7 @@ final class ContinuityGuard {
     return switch (request) {
       case MembershipMessage.RegisterWorker registration -> {
         quorum.recordRegistration(registration.worker().id());
-        yield checkRegistration(registration, System.nanoTime());
+        yield checkRegistration(registration, NodeRuntime.getCurrent().getTimeNanos());
       }
       // A worker that kept running during a rollback is still registered.
       case MembershipMessage.Heartbeat heartbeat ->
@@ -177,12 +179,15 @@ final class ContinuityGuard {
         .map(
             latest ->
                 new PeerMessage.RejectedWorker(
-                    latest.registration(), System.nanoTime() - latest.receivedNanos()));
+                    latest.registration(),
+                    NodeRuntime.getCurrent().getTimeNanos() - latest.receivedNanos()));
   }
 
   /** Records the {@link #findRejection} of another coordinator. It needs no monitor. */
   void recordPeerRejection(PeerMessage.RejectedWorker worker) {
-    peerRejection = new Rejection(worker.registration(), System.nanoTime() - worker.ageNanos());
+    peerRejection =
+        new Rejection(
+            worker.registration(), NodeRuntime.getCurrent().getTimeNanos() - worker.ageNanos());
   }
 
   /** Lets a new leader detect a loss before the worker that its predecessor rejected asks again. */
@@ -194,7 +199,10 @@ final class ContinuityGuard {
 
   private static Optional<Rejection> filterRecent(@Nullable Rejection rejection) {
     return Optional.ofNullable(rejection)
-        .filter(latest -> System.nanoTime() - latest.receivedNanos() < EVIDENCE_LIFETIME.toNanos());
+        .filter(
+            latest ->
+                NodeRuntime.getCurrent().getTimeNanos() - latest.receivedNanos()
+                    < EVIDENCE_LIFETIME.toNanos());
   }
 
   /** Returns the reply to a request whose job ids are those of another catalog. */
@@ -273,7 +281,7 @@ final class ContinuityGuard {
             catalogIds,
             catalog.getHistory().getGenerationId(),
             previous.checksByWorkerId(),
-            System.nanoTime());
+            NodeRuntime.getCurrent().getTimeNanos());
     return new Message.Failure(new Reason(ErrorCode.CLUSTER_UNAVAILABLE, message));
   }
 
@@ -335,7 +343,10 @@ final class ContinuityGuard {
         .filter(
             latest ->
                 latest.checksByWorkerId().values().stream().anyMatch(BooleanSupplier::getAsBoolean))
-        .filter(latest -> System.nanoTime() - latest.receivedNanos() < EVIDENCE_LIFETIME.toNanos());
+        .filter(
+            latest ->
+                NodeRuntime.getCurrent().getTimeNanos() - latest.receivedNanos()
+                    < EVIDENCE_LIFETIME.toNanos());
   }
 
   private List<Long> getRecordedProcessIds() {

@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.PackedRows;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.bilwater.winnow.server.http.HttpEndpoint;
 import com.bilwater.winnow.server.http.ResultAbsentException;
@@ -52,7 +53,8 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   private final MembershipAgent membership;
   private final StorageService storage;
   private final DownloadSlots slots;
-  private final ManifestCache manifests = new ManifestCache(this::requestResult, System::nanoTime);
+  private final ManifestCache manifests =
+      new ManifestCache(this::requestResult, NodeRuntime.getCurrent()::getTimeNanos);
   private final Semaphore downloadPermits =
       new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DOWNLOAD));
   private final DownloadHeap heap =
@@ -100,7 +102,7 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
             "The result of job %d is from an earlier release, and is being checked against its digest; retry"
                 .formatted(call.getLongPathParameter("job")));
       }
-      Thread.sleep(MIGRATION_POLL_INTERVAL);
+      NodeRuntime.getCurrent().sleep(MIGRATION_POLL_INTERVAL);
     }
   }
 

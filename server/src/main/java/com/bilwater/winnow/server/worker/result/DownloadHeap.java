@@ -4,9 +4,9 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,7 @@ final class DownloadHeap {
       Supplier<CatalogMessage.PublishedResult> lookup,
       ToLongFunction<CatalogMessage.PublishedResult> byteEstimator)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = NodeRuntime.getCurrent().getTimeNanos() + timeout.toNanos();
     int heldKib = 0;
     try {
       while (acquirePermits(lookupPermits, 1, deadlineNanos)) {
@@ -130,6 +130,8 @@ final class DownloadHeap {
 
   private static boolean acquirePermits(Semaphore permits, int permitCount, long deadlineNanos)
       throws InterruptedException {
-    return permits.tryAcquire(permitCount, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    NodeRuntime runtime = NodeRuntime.getCurrent();
+    return runtime.tryAcquire(
+        permits, permitCount, Duration.ofNanos(deadlineNanos - runtime.getTimeNanos()));
   }
 }
