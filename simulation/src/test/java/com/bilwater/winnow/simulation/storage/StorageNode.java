@@ -1,0 +1,115 @@
+package com.bilwater.winnow.simulation.storage;
+
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.node.DataDirectory;
+import com.bilwater.winnow.server.storage.BlockDirectory;
+import com.bilwater.winnow.server.storage.StorageEnvironment;
+import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.EpochFences;
+import com.bilwater.winnow.simulation.FaultSchedule;
+import com.bilwater.winnow.simulation.SimulatedMachine;
+import com.bilwater.winnow.simulation.SimulatedProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** A real data directory, block store and RPC server and client, on a simulated machine. */
+final class StorageNode implements FaultSchedule.Node {
+  static final TransportOptions OPTIONS = TransportOptions.createDefault(false);
+
+  private static final long MAX_PREEMPTION_NANOS = 2_000_000;
+
+  private final SimulatedMachine machine;
+  private final ClusterCredentials credentials;
+  private final StorageScenario.Defect defect;
+  private SimulatedProcess process;
+  private @Nullable StorageService storage;
+
+  StorageNode(
+      SimulatedMachine machine, ClusterCredentials credentials, StorageScenario.Defect defect) {
+    this.machine = machine;
+    this.credentials = credentials;
+    this.defect = defect;
+    startProcess();
+  }
+
+  @Override
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  @Override
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  @Override
+  public void startProcess() {
+    storage = null;
+    process = machine.startProcess();
+    process.startAction(this::startServer);
+  }
+
+  String getAddress() {
+    return machine.getHost().getName() + ":7000";
+  }
+
+  /** Returns the store of the latest process, once that serves. */
+  @Nullable StorageService findStorage() {
+    return storage;
+  }
+
+  /** Retries after a disk error, as a service manager would. */
+  private void startServer() throws InterruptedException {
+    Path directory = process.getFileSystem().getPath("/data");
+    while (storage == null) {
+      try (DataDirectory _ = DataDirectory.open(directory, "cluster", "node")) {
+        StorageService service =
+            new StorageService(
+                directory.resolve(BlockDirectory.NAME),
+                Long.MAX_VALUE,
+                1,
+                new Environment(),
+                RpcClient.create(Message.class, credentials, OPTIONS));
+        RpcServer.bind(getAddress(), Message.class, credentials, OPTIONS)
+            .start((request, body) -> service.handleRequest((BlockMessage) request, body));
+        machine.getDisk().setSyncIgnored(defect == StorageScenario.Defect.IGNORED_FSYNC);
+        storage = service;
+      } catch (IOException _) {
+        process.sleep(Duration.ofMillis(100));
+      }
+    }
+  }
+
+  private final class Environment implements StorageEnvironment {
+    private final EpochFences fences = new EpochFences();
+
+    @Override
+    public String getAddress() {
+      return StorageNode.this.getAddress();
+    }
+
+    /** A real thread can be preempted after the check, where it makes no blocking call. */
+    @Override
+    public void checkLease(JobLease lease) {
+      if (defect != StorageScenario.Defect.NO_FENCING) {
+        fences.checkLease(lease);
+      }
+      NodeRuntime runtime = NodeRuntime.getCurrent();
+      runtime.parkNanos(runtime.getRandom().nextLong(MAX_PREEMPTION_NANOS));
+    }
+
+    @Override
+    public boolean isSuspect(String address) {
+      return false;
+    }
+  }
+}
