@@ -18,6 +18,7 @@ import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.QuarantinePurge;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
@@ -414,6 +415,12 @@ public final class WinnowClient {
   public ReplicaCheck getReplicaCheck() throws InterruptedException {
     return coordinators.requestJson(
         new Request("GET", "/v1/cluster/check", null, 0), ReplicaCheck.class);
+  }
+
+  /** Deletes the workers' quarantined files. The latest check must have found no fault. */
+  public QuarantinePurge purgeQuarantine() throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("POST", "/v1/cluster/purge-quarantine", null, 0), QuarantinePurge.class);
   }
 
   /** Downloads the primary table of a succeeded job; see {@link #downloadTable}. */

@@ -82,7 +82,8 @@ class UpgradeIT {
   }
 
   /** Unpacks the archive of {@code release}, and returns the statuses that it has recorded. */
-  private List<JobStatus> unpackFixture(CommandRunner runner, String release) throws Exception {
+  static List<JobStatus> unpackArchive(CommandRunner runner, String release) throws Exception {
+    Path directory = runner.directory();
     Path archive =
         CommandRunner.REPOSITORY.resolve("bench/src/test/resources/release-" + release + ".tar.gz");
     runner.startProgram(Path.of("tar"), "--no-same-owner -xzf " + archive, Map.of()).expectExit(0);
@@ -91,16 +92,20 @@ class UpgradeIT {
     Files.writeString(
         settings,
         Files.readString(settings).replaceAll("\"node_port\": \\d+", "\"node_port\": " + port));
+    return ApiJson.GSON
+        .fromJson(Files.readString(directory.resolve("jobs.json")), JobList.class)
+        .jobs();
+  }
+
+  private List<JobStatus> unpackFixture(CommandRunner runner, String release) throws Exception {
+    List<JobStatus> jobs = unpackArchive(runner, release);
     // The sources of the accepted jobs are gone. These copies serve only the verifier.
     runner.runWinnow(0, "generate graph --edges=16000 --vertices=3000 --output=edges.csv");
     runner.runWinnow(
         0, "generate graph --edges=5000 --vertices=1000 --ids=names --output=names.csv");
     runner.runWinnow(0, "generate points --points=5000 --output=points.csv");
     runner.runWinnow(0, "verify-batch night.json --results expected");
-
-    return ApiJson.GSON
-        .fromJson(Files.readString(directory.resolve("jobs.json")), JobList.class)
-        .jobs();
+    return jobs;
   }
 
   private void checkJob(CommandRunner runner, JobStatus stored) throws Exception {

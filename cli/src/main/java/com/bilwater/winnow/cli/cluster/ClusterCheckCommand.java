@@ -22,15 +22,19 @@ public final class ClusterCheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    WinnowClient client = connection.createClient();
+    ReplicaCheck check = runCheck(connection.createClient());
+    output.printResult(check, () -> describeCheck(check));
+    return isClean(check) ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+  }
+
+  static ReplicaCheck runCheck(WinnowClient client) throws InterruptedException {
     ReplicaCheck check = client.startReplicaCheck();
     System.err.println("Checking " + check.resultCount() + " results and unfinished jobs");
-    check = awaitCheck(client, check);
-    String report = describeCheck(check);
-    output.printResult(check, () -> report);
-    return check.underReplicatedJobIds().isEmpty() && check.lostJobIds().isEmpty()
-        ? ExitStatus.SUCCESS
-        : ExitStatus.FAILURE;
+    return awaitCheck(client, check);
+  }
+
+  static boolean isClean(ReplicaCheck check) {
+    return check.underReplicatedJobIds().isEmpty() && check.lostJobIds().isEmpty();
   }
 
   /** Returns the outcome of a check, which starts again if another one has replaced it. */
@@ -45,7 +49,7 @@ public final class ClusterCheckCommand implements Callable<Integer> {
     return check;
   }
 
-  private static String describeCheck(ReplicaCheck check) {
+  static String describeCheck(ReplicaCheck check) {
     StringBuilder text =
         new StringBuilder(
             "Checked %d results and unfinished jobs: %d replicas intact, %d absent or corrupt\n"
@@ -63,7 +67,7 @@ public final class ClusterCheckCommand implements Callable<Integer> {
           "Lost; 'winnow status JOB' gives the remedy: jobs %s\n"
               .formatted(String.join(", ", check.lostJobIds())));
     }
-    if (check.underReplicatedJobIds().isEmpty() && check.lostJobIds().isEmpty()) {
+    if (isClean(check)) {
       text.append(
           "Every result has its full replication, and every accepted input is on 2 machines");
     }

@@ -30,6 +30,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ClusterUpCommand.class,
       ClusterCheckCommand.class,
+      PurgeQuarantineCommand.class,
       ClusterConfigureCommand.class,
       ClusterResumeCommand.class
     })

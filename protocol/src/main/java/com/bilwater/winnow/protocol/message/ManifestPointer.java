@@ -8,6 +8,14 @@ public sealed interface ManifestPointer {
   @SuppressWarnings("ArrayRecordComponent")
   record Inline(byte[] bytes) implements ManifestPointer {}
 
-  /** A manifest that is the concatenation of raw blocks of the job. */
-  record Stored(List<Long> blockIds) implements ManifestPointer {}
+  /**
+   * A manifest that is the concatenation of raw blocks of the job.
+   *
+   * @param partChecksums the CRC32C of each block's bytes; empty before release 4.0.0
+   */
+  record Stored(List<Long> blockIds, List<Integer> partChecksums) implements ManifestPointer {
+    public Stored(List<Long> blockIds) {
+      this(blockIds, List.of());
+    }
+  }
 }

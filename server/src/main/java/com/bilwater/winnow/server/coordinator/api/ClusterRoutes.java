@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.api;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.QuarantinePurge;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.api.SettingsVersion;
@@ -40,6 +41,15 @@ final class ClusterRoutes {
 
   void getCheck(HttpCall call) throws IOException {
     JsonBodies.sendValue(call, service.readLinearizable(leader -> leader.getAudit().getProgress()));
+  }
+
+  void purgeQuarantine(HttpCall call) throws IOException {
+    // A deposed leader may have missed a loss.
+    var _ = service.readLinearizable(leader -> leader.getAudit().getProgress());
+    JsonBodies.sendValue(
+        call,
+        service.<QuarantinePurge>runOperation(
+            (leader, onResult) -> leader.getAudit().purgeQuarantines(onResult)));
   }
 
   private ClusterStatus readStatus(

@@ -92,6 +92,8 @@ public final class CoordinatorApi {
     addLeaderRoute("GET", "/v1/cluster", cluster::getStatus);
     addLeaderRoute("POST", "/v1/cluster/check", guardAgainstLoss(cluster::startCheck));
     addLeaderRoute("GET", "/v1/cluster/check", guardAgainstLoss(cluster::getCheck));
+    addLeaderRoute(
+        "POST", "/v1/cluster/purge-quarantine", guardAgainstLoss(cluster::purgeQuarantine));
     addLeaderRoute("GET", "/v1/cluster/settings/version", cluster::getSettingsVersion);
     addLeaderRoute("POST", "/v1/cluster/settings", cluster::updateSettings);
 

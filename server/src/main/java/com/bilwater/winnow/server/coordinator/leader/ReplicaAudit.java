@@ -1,5 +1,8 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.QuarantinePurge;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -126,6 +129,32 @@ public final class ReplicaAudit {
         damagedReplicaCount,
         underReplicatedJobIds,
         lostJobIds);
+  }
+
+  /**
+   * Makes the workers delete their quarantined files, which a lost result might still need.
+   *
+   * @throws WinnowException unless the latest check has ended and found every job replicated
+   */
+  public void purgeQuarantines(Consumer<QuarantinePurge> onFinished) {
+    ReplicaCheck check = getProgress();
+    if (check.id() == 0
+        || check.pendingResultCount() > 0
+        || !check.underReplicatedJobIds().isEmpty()
+        || !check.lostJobIds().isEmpty()) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "A purge requires a check without faults, but the latest one is %s; repeat it once 'winnow cluster check' exits with 0"
+              .formatted(
+                  check.id() == 0
+                      ? "not from this leader"
+                      : "pending for %d jobs, with the under-replicated jobs %s and the lost jobs %s"
+                          .formatted(
+                              check.pendingResultCount(),
+                              check.underReplicatedJobIds(),
+                              check.lostJobIds())));
+    }
+    new QuarantinePurger(onFinished).startPurge(catalog.getWorkers().getEntries(), environment);
   }
 
   private static boolean mayHaveBlocks(@Nullable JobEntry job) {

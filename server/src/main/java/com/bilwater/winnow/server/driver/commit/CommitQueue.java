@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.commit;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -14,6 +15,7 @@ import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.BlockTable;
 import com.bilwater.winnow.server.driver.output.Placement;
 import com.bilwater.winnow.server.driver.output.Replicator;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -206,8 +208,20 @@ public final class CommitQueue {
       }
     }
     return manifestParts.values().stream().allMatch(replicator::isReplicated)
-        ? new ManifestPointer.Stored(manifestParts.values().stream().map(Block::getId).toList())
+        ? createPointer(manifestBytes)
         : null;
+  }
+
+  private ManifestPointer createPointer(byte[] bytes) {
+    return new ManifestPointer.Stored(
+        manifestParts.values().stream().map(Block::getId).toList(),
+        manifestParts.keySet().stream()
+            .map(
+                offset ->
+                    PageFormat.computeChecksum(
+                        MemorySegment.ofArray(bytes)
+                            .asSlice(offset, Math.min(MAX_PART_BYTES, bytes.length - offset))))
+            .toList());
   }
 
   private void storeManifestPart(int offset, byte[] bytes) {

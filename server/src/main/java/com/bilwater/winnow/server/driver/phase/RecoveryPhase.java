@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Rebuilds an accepted job's state from its committed manifests and the workers' inventories. */
 public final class RecoveryPhase implements Phase {
   private static final long READ_TIMEOUT_MILLIS = 5000;
+  private static final long MISMATCH_RETRY_MILLIS = 1000;
 
   private final JobServices job;
   private final Algorithm algorithm;
@@ -44,6 +45,8 @@ public final class RecoveryPhase implements Phase {
   private ByteArrayOutputStream readParts = new ByteArrayOutputStream();
   private int readPartCount;
   private boolean readPending;
+  private @Nullable ManifestPartCheck partCheck;
+  private long nextReadMillis;
   private boolean columnsReserved;
   private Planner.@Nullable Choice cachedChoice;
   private @Nullable BlockMigration inputMigration;
@@ -70,7 +73,7 @@ public final class RecoveryPhase implements Phase {
         case ManifestPointer.Inline inline -> manifests.add(inline.bytes());
         case ManifestPointer.Stored stored -> {
           if (readPartCount < stored.blockIds().size()) {
-            readManifestPart(stored.blockIds());
+            readManifestPart(stored);
             return this;
           }
           manifests.add(readParts.toByteArray());
@@ -165,11 +168,18 @@ public final class RecoveryPhase implements Phase {
   private void endManifestRead() {
     readParts = new ByteArrayOutputStream();
     readPartCount = 0;
+    partCheck = null;
     job.context.environment.getColumnBudget().endManifestRead(job.context.lease);
   }
 
-  private void readManifestPart(List<Long> blockIds) {
+  private void readManifestPart(ManifestPointer.Stored manifest) {
+    List<Long> blockIds = manifest.blockIds();
     if (readPending) {
+      return;
+    }
+    if (job.context.getTimeMillis() < nextReadMillis) {
+      job.context.reportWait(
+          ErrorCode.INPUT_LOST, "a manifest whose files differ; check the workers' mounts");
       return;
     }
     for (long blockId : blockIds.subList(readPartCount, blockIds.size())) {
@@ -184,10 +194,24 @@ public final class RecoveryPhase implements Phase {
         || job.context.environment.getColumnBudget().tryStartManifestRead(job.context.lease)) {
       long blockId = blockIds.get(readPartCount);
       Block block = Objects.requireNonNull(job.storage.blocks.findBlock(blockId));
+      partCheck =
+          Objects.requireNonNullElseGet(
+              partCheck, () -> new ManifestPartCheck(manifest, readPartCount));
+      ManifestPartCheck check = partCheck;
+      List<WorkerState> holders =
+          block.getHolders().stream().filter(WorkerState::isResponsive).toList();
+      WorkerState holder =
+          holders.stream()
+              .filter(worker -> !check.hasRead(worker.getInfo().id()))
+              .findFirst()
+              .orElse(null);
+      if (holder == null) {
+        endManifestRead();
+        nextReadMillis = job.context.getTimeMillis() + MISMATCH_RETRY_MILLIS;
+        return;
+      }
       readPending = true;
       long requestId = job.context.createId();
-      WorkerState holder =
-          block.getHolders().stream().filter(WorkerState::isResponsive).findFirst().orElseThrow();
       Message request = new BlockMessage.GetRawBlock(job.context.lease.jobId(), blockId);
       job.context.callWorker(
           holder,
@@ -196,9 +220,14 @@ public final class RecoveryPhase implements Phase {
           reply -> {
             readPending = false;
             if (reply instanceof BlockMessage.RawBlock raw) {
-              readParts.writeBytes(raw.bytes());
-              readPartCount++;
-              referencedBlocks.add(block);
+              List<String> holderIds =
+                  holders.stream().map(worker -> worker.getInfo().id()).toList();
+              if (check.acceptPart(holder.getInfo().id(), raw.bytes(), holderIds)) {
+                readParts.writeBytes(raw.bytes());
+                readPartCount++;
+                partCheck = null;
+                referencedBlocks.add(block);
+              }
             } else {
               endManifestRead();
               boolean missing = DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE);

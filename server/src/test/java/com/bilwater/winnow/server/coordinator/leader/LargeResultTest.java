@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
@@ -21,7 +22,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,7 +68,7 @@ class LargeResultTest {
             List.of(table),
             blocks.reversed(),
             new ResultMetrics(Map.of(), Map.of(), Map.of()),
-            100);
+            Long.MAX_VALUE);
     assertThat(manifest.blocks().equals(blocks) && table.slices().equals(slices)).isTrue();
     return manifest;
   }
@@ -127,6 +130,47 @@ class LargeResultTest {
                 .blocks()
                 .equals(expected))
         .isTrue();
+  }
+
+  @Test
+  void repairsOnlyTheBlocksOfAWorkerThatHasLostItsFiles() {
+    Map<String, List<BlockInfo>> filesByWorkerId = new TreeMap<>();
+    manifest
+        .blocks()
+        .forEach(
+            replicas ->
+                replicas
+                    .workerIds()
+                    .forEach(
+                        id ->
+                            filesByWorkerId
+                                .computeIfAbsent(id, _ -> new ArrayList<>())
+                                .add(replicas.block())));
+    filesByWorkerId.keySet().forEach(cluster::startWorker);
+    String emptyWorkerId = manifest.blocks().getFirst().workerIds().getFirst();
+    int lostCount = filesByWorkerId.put(emptyWorkerId, List.of()).size();
+    cluster.blockHandler =
+        (workerId, request) ->
+            switch (request) {
+              case BlockMessage.ListBlocks _ ->
+                  new BlockMessage.BlockList(
+                      filesByWorkerId.getOrDefault(workerId, List.of()), Set.of());
+              case BlockMessage.VerifyBlock verify ->
+                  new BlockMessage.BlockVerified(verify.checksum());
+              case BlockMessage.StoreBlock _ -> new BlockMessage.StoreOutcome(true, List.of());
+              default -> throw new AssertionError(request);
+            };
+    cluster.commitRecord(createPublication());
+    cluster.advanceTime(Leader.CHECK_INTERVAL_MILLIS);
+
+    var finish =
+        (CatalogRecord.FinishRepair)
+            cluster.records.stream()
+                .filter(CatalogRecord.FinishRepair.class::isInstance)
+                .findFirst()
+                .orElseThrow();
+    assertThat(finish.changedBlocks().createView().size()).isBetween(1, lostCount);
+    assertThat(cluster.catalog.getResult(lease.jobId()).minReplicaCount()).isEqualTo(3);
   }
 
   private CatalogRecord createPublication() {

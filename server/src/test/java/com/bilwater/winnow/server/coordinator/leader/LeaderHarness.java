@@ -46,6 +46,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -93,6 +94,10 @@ final class LeaderHarness implements LeaderEnvironment {
   final List<TaskMessage.CleanUpExport> cleanupRequests = new ArrayList<>();
   Message cleanupReply = new Message.Ack();
   final List<CatalogRecord> records = new ArrayList<>();
+
+  /** If set, answers the block requests to each worker id in place of its store. */
+  BiFunction<String, BlockMessage, Message> blockHandler;
+
   Catalog catalog = new Catalog();
   Leader leader = new Leader(catalog, SETTINGS, CoordinatorFixtures.ALGORITHMS, this);
   long timeMillis;
@@ -301,8 +306,10 @@ final class LeaderHarness implements LeaderEnvironment {
       return new Message.Unreachable(worker.state != ProcessState.KILLED);
     }
     if (request instanceof BlockMessage message) {
-      return worker.store.handleRequest(
-          message, address -> workers.get(address.split(":", 2)[0]).store);
+      return blockHandler != null
+          ? blockHandler.apply(worker.info.id(), message)
+          : worker.store.handleRequest(
+              message, address -> workers.get(address.split(":", 2)[0]).store);
     }
     if (request instanceof MigrationMessage.FindChecksums search) {
       boolean found =

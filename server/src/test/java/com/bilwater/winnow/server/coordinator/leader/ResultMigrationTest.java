@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.QuarantinePurge;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -15,6 +16,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,31 @@ class ResultMigrationTest {
 
     assertThat(cluster.catalog.getResult(jobIds.getLast()).needsMigration()).isFalse();
     assertThat(cluster.catalog.getResult(jobIds.get(38)).needsMigration()).isTrue();
+  }
+
+  @Test
+  void purgesTheQuarantinesOnlyAfterACleanCheck() {
+    List<QuarantinePurge> purges = new ArrayList<>();
+    ReplicaAudit audit = cluster.leader.getAudit();
+    getStore("a").storeForeignFile(jobId);
+    cluster.advanceTime(3_000);
+    assertThatThrownBy(() -> audit.purgeQuarantines(purges::add))
+        .hasMessageContaining("not from this leader");
+    List.of("b", "c")
+        .forEach(
+            workerId -> cluster.workers.get(workerId).state = LeaderHarness.ProcessState.KILLED);
+    audit.startCheck();
+    assertThatThrownBy(() -> audit.purgeQuarantines(purges::add))
+        .hasMessageContaining("pending for 1 jobs");
+    cluster.advanceTime(5_000);
+    assertThatThrownBy(() -> audit.purgeQuarantines(purges::add))
+        .hasMessageContaining("under-replicated jobs [1]");
+
+    cluster.startWorker("b");
+    cluster.advanceTime(5_000);
+    audit.purgeQuarantines(purges::add);
+    cluster.advanceTime(100);
+    assertThat(purges).containsExactly(new QuarantinePurge(1, 10, List.of("c")));
   }
 
   private void assertMigrated() {
