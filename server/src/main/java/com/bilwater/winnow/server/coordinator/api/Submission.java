@@ -53,7 +53,6 @@ record Submission(
                     checkFailure(upload.failure()),
                     upload.changeTimeSum(),
                     upload.sideChangeTimeSum(),
-                    upload.unfinishedExport(),
                     checkMarker(upload.marker()))),
         batchRunId,
         Objects.requireNonNullElseGet(submissionId, () -> UUID.randomUUID().toString()),

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.InputFile;
@@ -137,6 +138,29 @@ class ConsumedMarkerTest {
         createJob("/input"),
         new UploadOffer(files, List.of(), true, null, 1L, 0L, NEW_MARKER));
     assertThat(harness.assignments.getLast().upload().files()).isEqualTo(files);
+  }
+
+  @Test
+  void decodesAnOfferOfRelease3WithAnUnfinishedExport() {
+    record UnfinishedExport(long modificationMillis, long directoryInode, boolean inputAbsent) {}
+    record StoredOffer(
+        List<InputFile> files,
+        List<InputFile> sideFiles,
+        boolean forced,
+        Reason failure,
+        Long changeTimeSum,
+        Long sideChangeTimeSum,
+        UnfinishedExport unfinishedExport) {}
+    byte[] bytes =
+        RecordCodec.encode(
+            StoredOffer.class,
+            new StoredOffer(
+                List.of(), List.of(), true, null, 0L, 7L, new UnfinishedExport(1, 2, true)));
+
+    UploadOffer offer = RecordCodec.decode(UploadOffer.class, bytes);
+
+    assertThat(offer.sideChangeTimeSum()).isEqualTo(7);
+    assertThat(offer.marker()).isNull();
   }
 
   @Test
