@@ -26,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +172,6 @@ public final class LocalInputFiles {
   }
 
   private static final int LINK_BYTES = 128;
-  private static final Pattern VERSION_SUFFIX = Pattern.compile("(?<=.)[^0-9a-z].*");
 
   private final Tree tree;
   private final InputPattern pattern;
@@ -330,12 +328,6 @@ public final class LocalInputFiles {
     long modificationNanos = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
     return new InputFile(
         path.toString(), attributes.size(), Long.toString(modificationNanos, Character.MAX_RADIX));
-  }
-
-  /** Returns the modification time with which the version of a listed local file starts. */
-  public static long getModificationMillis(InputFile file) {
-    String digits = VERSION_SUFFIX.matcher(file.version()).replaceFirst("");
-    return TimeUnit.NANOSECONDS.toMillis(Long.parseLong(digits, Character.MAX_RADIX));
   }
 
   private void collectFiles(Path base) throws IOException {

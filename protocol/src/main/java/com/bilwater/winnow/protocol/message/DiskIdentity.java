@@ -14,6 +14,10 @@ public record DiskIdentity(long directoryBirthMillis, @Nullable Map<String, Moun
   /** Bounds the size of a registration. */
   public static final int MAX_MOUNT_COUNT = 32;
 
-  /** A mounted file system, with the birth time of its root directory. */
-  public record Mount(String mountPoint, long birthMillis) {}
+  /**
+   * A mounted file system, with the birth time of its root directory.
+   *
+   * @param aboveDataDirectory whether the data directory is at or below {@code mountPoint}
+   */
+  public record Mount(String mountPoint, long birthMillis, boolean aboveDataDirectory) {}
 }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,23 +117,27 @@ class ReplacedDiskTest {
   @Test
   void acceptsTheOperatorsConfirmation() {
     replaceDisk(WORKER_WITHOUT_PARTS);
+    assertThat(listWorkerReasons()).singleElement().asString().contains("empty", "confirm-workers");
     var _ =
         cluster.checker.applyRecord(
             new CatalogRecord.ConfirmWorkers(),
             new LogTime(loop.getTimeMillis(), cluster.catalog.getClusterMillis()));
+    assertThat(listWorkerReasons()).isEmpty();
     submitJob();
 
     assertSucceeds();
   }
 
+  /** The other workers finish later, have a wrong clock, or have copied their parts since. */
   @Test
-  void acceptsALaterExport() {
-    replaceDisk(WORKER_WITHOUT_PARTS);
-    loop.advanceTime(61_000);
+  void refusesAnExportWhoseRemainingPartsAreNewerThanTheReplacement() {
+    replaceDisk(HOLDER);
+    loop.advanceTime(120_000);
     exportInput();
+    input.removeHolder(HOLDER);
     submitJob();
 
-    assertSucceeds();
+    assertRefused(ErrorCode.INPUT_INCOMPLETE, HOLDER, "confirm-workers");
   }
 
   @Test
@@ -154,6 +159,12 @@ class ReplacedDiskTest {
     cluster.submitJob(SHAPE, file, 1, 0);
 
     assertSucceeds();
+  }
+
+  private List<String> listWorkerReasons() {
+    return cluster.coordinator.leader.getFleet().listWorkers().stream()
+        .flatMap(node -> Stream.ofNullable(node.reason()))
+        .toList();
   }
 
   private void replaceDisk(String address) {

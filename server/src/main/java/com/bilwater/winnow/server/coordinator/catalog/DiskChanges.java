@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.MembershipMessage.RegisterWorker;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a worker's {@link DiskChange}s from its consecutive registrations. */
 final class DiskChanges {
-  /** One registration can change this many paths, so only earlier changes are dropped. */
+  /** Further changes are merged into one that affects every path. */
   private static final int MAX_CHANGE_COUNT = 2 * DiskIdentity.MAX_MOUNT_COUNT + 1;
 
   private DiskChanges() {}
@@ -35,11 +36,15 @@ final class DiskChanges {
     for (DiskChange change :
         findChanges(previous.registration(), registration, disks, timeMillis)) {
       changes.removeIf(
-          known -> known.cause() == change.cause() && known.path().equals(change.path()));
+          known ->
+              known.cause() == change.cause()
+                  && known.path().equals(change.path())
+                  && known.intactPaths().containsAll(change.intactPaths()));
       changes.add(change);
     }
-    return List.copyOf(
-        changes.subList(Math.max(0, changes.size() - MAX_CHANGE_COUNT), changes.size()));
+    return changes.size() <= MAX_CHANGE_COUNT
+        ? List.copyOf(changes)
+        : List.of(new DiskChange(DiskChange.Cause.MOUNT, "/", List.of(), timeMillis));
   }
 
   private static List<DiskChange> findChanges(
@@ -53,37 +58,70 @@ final class DiskChanges {
         previousDisks != null
             && disks.directoryBirthMillis() != 0
             && isReplaced(previousDisks.directoryBirthMillis(), disks.directoryBirthMillis());
+    Map<String, DiskIdentity.Mount> previousMounts = getMounts(previousDisks);
+    Map<String, DiskIdentity.Mount> mounts = getMounts(disks);
     if (rolledBack || copied || isReplaced(previous.directoryId(), current.directoryId())) {
-      DiskChange.Cause cause =
+      // A snapshot of a machine rolls back all of its disks, and keeps their birth times.
+      changes.add(
           current.catalogVersion() == 0
-              ? DiskChange.Cause.EMPTY_DIRECTORY
-              : DiskChange.Cause.OLD_DIRECTORY;
-      changes.add(new DiskChange(cause, "/", timeMillis));
+              ? new DiskChange(
+                  DiskChange.Cause.EMPTY_DIRECTORY,
+                  "/",
+                  findIntactPaths(previousMounts, mounts),
+                  timeMillis)
+              : new DiskChange(DiskChange.Cause.OLD_DIRECTORY, "/", List.of(), timeMillis));
     }
-    if (previousDisks != null
-        && previousDisks.mountsByPath() != null
-        && disks.mountsByPath() != null) {
-      findRemountedPaths(previousDisks.mountsByPath(), disks.mountsByPath())
-          .forEach(path -> changes.add(new DiskChange(DiskChange.Cause.MOUNT, path, timeMillis)));
+    for (String path : findRemountedPaths(previousMounts, mounts)) {
+      changes.add(new DiskChange(DiskChange.Cause.MOUNT, path, List.of(), timeMillis));
     }
     return changes;
   }
 
-  /** An added mount counts too, because it hides the files that were written in its absence. */
+  private static Map<String, DiskIdentity.Mount> getMounts(@Nullable DiskIdentity disks) {
+    return disks == null || disks.mountsByPath() == null ? Map.of() : disks.mountsByPath();
+  }
+
+  /** Returns the paths whose mount is identified as the same, and never had the data directory. */
+  private static List<String> findIntactPaths(
+      Map<String, DiskIdentity.Mount> previous, Map<String, DiskIdentity.Mount> current) {
+    return current.entrySet().stream()
+        .filter(entry -> entry.getValue().equals(previous.get(entry.getKey())))
+        .filter(entry -> entry.getValue().birthMillis() != 0)
+        .filter(entry -> !entry.getValue().aboveDataDirectory())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * An added mount counts too, because it hides the files that were written in its absence. A path
+   * outside the input roots of either process has no mount to compare.
+   */
   private static Set<String> findRemountedPaths(
       Map<String, DiskIdentity.Mount> previous, Map<String, DiskIdentity.Mount> current) {
     Set<String> paths = new TreeSet<>(previous.keySet());
     paths.addAll(current.keySet());
-    paths.removeIf(path -> isSameMount(previous.get(path), current.get(path)));
+    paths.removeIf(path -> !isRemounted(findMount(previous, path), findMount(current, path)));
     return paths;
   }
 
-  private static boolean isSameMount(
+  private static DiskIdentity.@Nullable Mount findMount(
+      Map<String, DiskIdentity.Mount> mountsByPath, String path) {
+    for (Path ancestor = Path.of(path); ancestor != null; ancestor = ancestor.getParent()) {
+      DiskIdentity.Mount mount = mountsByPath.get(ancestor.toString());
+      if (mount != null) {
+        return mount;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isRemounted(
       DiskIdentity.@Nullable Mount previous, DiskIdentity.@Nullable Mount current) {
     return previous != null
         && current != null
-        && previous.mountPoint().equals(current.mountPoint())
-        && !isReplaced(previous.birthMillis(), current.birthMillis());
+        && (!previous.mountPoint().equals(current.mountPoint())
+            || isReplaced(previous.birthMillis(), current.birthMillis()));
   }
 
   /** An id of 0 is unknown. */

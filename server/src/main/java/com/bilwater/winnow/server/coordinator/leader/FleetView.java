@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The workers as an operator sees them: the catalog's entries with their liveness and usage. */
 public final class FleetView {
@@ -89,8 +90,16 @@ public final class FleetView {
         usage.storedBytes(),
         usage.freeDiskBytes(),
         worker.down() ? -1 : detector.getSilenceMillis(worker) / 1e3,
-        worker.down() ? null : detector.getHealth().findReason(info),
+        worker.down() ? null : findReason(info),
         usage.credentialsId());
+  }
+
+  private @Nullable String findReason(WorkerInfo info) {
+    String healthReason = detector.getHealth().findReason(info);
+    return healthReason != null || info.diskChanges().isEmpty()
+        ? healthReason
+        : info.diskChanges().getLast().describeChange()
+            + "; run 'winnow cluster confirm-workers' once no worker:// part is missing";
   }
 
   /**

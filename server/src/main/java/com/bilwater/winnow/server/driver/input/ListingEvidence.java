@@ -5,13 +5,10 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +27,11 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A logged listing is never replaced. A later one must have the same parts, apart from
  *       further ones if the logged one has unproven workers.
- *   <li>The list of a worker with a {@link DiskChange} is unproven, unless the input was exported
- *       after the change, or the worker still has data from before it.
+ *   <li>The list of a worker with a {@link DiskChange} on the input's path is unproven. No listing
+ *       shows whether an export began before that change, so no file time or part lifts this rule.
  * </ol>
  */
 final class ListingEvidence {
-  /** The allowed difference between the clocks of the leader and of the exporting machines. */
-  static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
-
   private final String location;
 
   /** The location's directory without wildcards. */
@@ -48,9 +42,6 @@ final class ListingEvidence {
 
   /** The latest change of each worker that may have removed parts of this input. */
   private final SortedMap<String, DiskChange> changesByWorkerId = new TreeMap<>();
-
-  /** The earliest modification time of a part with data, or null. */
-  private @Nullable Long exportMillis;
 
   ListingEvidence(String location, @Nullable ListingDigest logged) {
     this.location = location;
@@ -68,19 +59,10 @@ final class ListingEvidence {
     if (!files.isEmpty()) {
       checksumsByHolderId.put(workerId, computeChecksum(files));
     }
-    List<InputFile> dataFiles = files.stream().filter(file -> file.sizeBytes() > 0).toList();
-    for (InputFile file : dataFiles) {
-      long millis = LocalInputFiles.getModificationMillis(file);
-      exportMillis = exportMillis == null ? millis : Math.min(exportMillis, millis);
-    }
     changesByWorkerId.remove(workerId);
-    for (DiskChange change : changes) {
-      boolean overlapping =
-          basePath.startsWith(change.path()) || Path.of(change.path()).startsWith(basePath);
-      if (overlapping && dataFiles.stream().noneMatch(file -> hasSurvived(file, change))) {
-        changesByWorkerId.put(workerId, change);
-      }
-    }
+    changes.stream()
+        .filter(change -> change.affectsPath(basePath))
+        .forEach(change -> changesByWorkerId.put(workerId, change));
   }
 
   private static int computeChecksum(List<InputFile> files) {
@@ -90,13 +72,6 @@ final class ListingEvidence {
             checksum.update(
                 RecordCodec.encode(InputFile.class, ChangeTimes.removeFromVersion(file))));
     return (int) checksum.getValue();
-  }
-
-  /** An old disk has files from before the change too, which may be of an earlier export. */
-  private static boolean hasSurvived(InputFile file, DiskChange change) {
-    return change.cause() != DiskChange.Cause.OLD_DIRECTORY
-        && Path.of(file.location()).startsWith(change.path())
-        && LocalInputFiles.getModificationMillis(file) < change.timeMillis();
   }
 
   /** Returns whether an earlier listing with the digest {@code sha256} has passed every check. */
@@ -146,40 +121,25 @@ final class ListingEvidence {
 
   /** Returns the workers whose lists are unproven by rule 2. */
   Set<String> findUnprovenWorkerIds(String sha256) {
-    SortedMap<String, DiskChange> unproven = new TreeMap<>(changesByWorkerId);
-    unproven
-        .entrySet()
-        .removeIf(
-            entry -> isExportedAfter(entry.getValue()) || isProvenByLog(entry.getKey(), sha256));
-    return unproven.keySet();
-  }
-
-  private boolean isExportedAfter(DiskChange change) {
-    return exportMillis != null && exportMillis > change.timeMillis() + MAX_CLOCK_SKEW_MILLIS;
+    Set<String> workerIds = new TreeSet<>(changesByWorkerId.keySet());
+    workerIds.removeIf(workerId -> isProvenByLog(workerId, sha256));
+    return workerIds;
   }
 
   /** Returns the refusal for a non-empty result of {@link #findUnprovenWorkerIds}. */
   Reason describeUnprovenWorkers(Set<String> workerIds) {
     String firstId = workerIds.iterator().next();
     DiskChange change = Objects.requireNonNull(changesByWorkerId.get(firstId));
-    String cause =
-        switch (change.cause()) {
-          case EMPTY_DIRECTORY -> "an empty data directory";
-          case OLD_DIRECTORY -> "an old or copied data directory";
-          case MOUNT -> "a missing or different mount at " + change.path();
-        };
     return new Reason(
         ErrorCode.INPUT_INCOMPLETE,
-        ("%s may lack parts that were on %s: %s registered with %s at %s, and the export may be"
-                + " older. If parts are lost, export the input again, or restore them and run"
-                + " 'winnow cluster confirm-workers'. If none are, run that command, or set"
-                + " --min-records to the exact record count. Then submit the job again")
+        ("%s may lack parts that were on %s: %s %s. Restore or export again any lost parts, run"
+                + " 'winnow cluster confirm-workers', and submit the job again. A job with"
+                + " --input-version, or with the exact --min-records, needs no confirmation")
             .formatted(
                 location,
                 ListingDigest.formatWorkerIds(workerIds),
                 firstId,
-                cause,
-                Instant.ofEpochMilli(change.timeMillis()).truncatedTo(ChronoUnit.SECONDS)));
+                change.describeChange()));
   }
 
   /** Returns the {@link ListingDigest#checksumsByHolderId} to log, which keep the logged ones. */

@@ -25,10 +25,10 @@ public final class DiskInspector {
   public static DiskIdentity readIdentity(Path dataDirectory, List<String> inputRoots) {
     CompletableFuture<@Nullable Map<String, DiskIdentity.Mount>> mounts =
         CompletableFuture.supplyAsync(
-            () -> findMounts(inputRoots, MountTable.readMounts()),
+            () -> findMounts(dataDirectory, inputRoots, MountTable.readMounts()),
             action -> NodeRuntime.getCurrent().startThread("disk-inspector", action));
     return new DiskIdentity(
-        readBirthMillis(dataDirectory),
+        readBirthMillis(dataDirectory, false),
         NodeRuntime.getCurrent()
             .failAfterTimeout(mounts, Duration.ofSeconds(TIMEOUT_SECONDS))
             .exceptionallyCompose(
@@ -41,7 +41,8 @@ public final class DiskInspector {
 
   /** Returns the mount of each root, and the local ones below it, by their path under that root. */
   static Map<String, DiskIdentity.Mount> findMounts(
-      List<String> inputRoots, List<MountTable.Entry> table) {
+      Path dataDirectory, List<String> inputRoots, List<MountTable.Entry> table) {
+    Path realDataDirectory = resolveLinks(dataDirectory);
     Map<String, DiskIdentity.Mount> mountsByPath = new LinkedHashMap<>();
     for (String rootName : inputRoots.stream().filter(root -> !root.contains("://")).toList()) {
       Path root =
@@ -51,11 +52,13 @@ public final class DiskInspector {
         Path mountPoint = NodeRuntime.getCurrent().getFileSystem().getPath(entry.mountPoint());
         if (entry.isLocal() && mountPoint.startsWith(realRoot)) {
           mountsByPath.put(
-              root.resolve(realRoot.relativize(mountPoint)).toString(), describeMount(entry));
+              root.resolve(realRoot.relativize(mountPoint)).toString(),
+              describeMount(entry, realDataDirectory));
         }
       }
       MountTable.findMount(table, realRoot.toString())
-          .ifPresent(entry -> mountsByPath.put(root.toString(), describeMount(entry)));
+          .ifPresent(
+              entry -> mountsByPath.put(root.toString(), describeMount(entry, realDataDirectory)));
     }
     mountsByPath.keySet().stream()
         .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
@@ -65,12 +68,12 @@ public final class DiskInspector {
     return mountsByPath;
   }
 
-  private static DiskIdentity.Mount describeMount(MountTable.Entry entry) {
+  private static DiskIdentity.Mount describeMount(MountTable.Entry entry, Path dataDirectory) {
+    Path mountPoint = NodeRuntime.getCurrent().getFileSystem().getPath(entry.mountPoint());
     return new DiskIdentity.Mount(
         entry.mountPoint(),
-        entry.isLocal()
-            ? readBirthMillis(NodeRuntime.getCurrent().getFileSystem().getPath(entry.mountPoint()))
-            : 0);
+        entry.isLocal() ? readBirthMillis(mountPoint, entry.hasBirthTimes()) : 0,
+        dataDirectory.startsWith(entry.mountPoint()));
   }
 
   private static Path resolveLinks(Path root) {
@@ -82,11 +85,14 @@ public final class DiskInspector {
     }
   }
 
-  /** Java substitutes the modification time where a file system has no birth time. */
-  private static long readBirthMillis(Path directory) {
+  /**
+   * Java substitutes the modification time where a file system has no birth time. But the two are
+   * also equal on a newly formatted disk, so {@code hasBirthTimes} tells those cases apart.
+   */
+  private static long readBirthMillis(Path directory, boolean hasBirthTimes) {
     try {
       BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
-      return attributes.creationTime().equals(attributes.lastModifiedTime())
+      return !hasBirthTimes && attributes.creationTime().equals(attributes.lastModifiedTime())
           ? 0
           : attributes.creationTime().toMillis();
     } catch (IOException _) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds the mount of a path without a call to its file system. */
 final class MountTable {
@@ -20,6 +21,10 @@ final class MountTable {
       return (source.startsWith("/dev/") && !type.equals("squashfs"))
           || type.equals("zfs")
           || type.equals("tmpfs");
+    }
+
+    boolean hasBirthTimes() {
+      return Set.of("btrfs", "ext4", "f2fs", "tmpfs", "xfs", "zfs").contains(type);
     }
   }
 

@@ -9,6 +9,7 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ class DiskChangesTest {
   @Test
   void keepsAChangeUntilItIsConfirmed() throws IOException {
     registerWorker(1, 9, DISKS);
-    var expected = List.of(new DiskChange(DiskChange.Cause.EMPTY_DIRECTORY, "/", 2));
+    var expected = List.of(new DiskChange(DiskChange.Cause.EMPTY_DIRECTORY, "/", List.of(), 2));
 
     assertThat(registerWorker(2, 0, DISKS)).isEqualTo(expected);
     applyRecord(new CatalogRecord.MarkWorkerDown(new WorkerProcess("a", incarnation)));
@@ -48,9 +49,9 @@ class DiskChangesTest {
     registerWorker(1, 9, DISKS);
 
     assertThat(registerWorker(1, 8, DISKS))
-        .containsExactly(new DiskChange(DiskChange.Cause.OLD_DIRECTORY, "/", 2));
+        .containsExactly(new DiskChange(DiskChange.Cause.OLD_DIRECTORY, "/", List.of(), 2));
     assertThat(registerWorker(1, 10, createDisks(6, "/data", 7)))
-        .containsExactly(new DiskChange(DiskChange.Cause.OLD_DIRECTORY, "/", 3));
+        .containsExactly(new DiskChange(DiskChange.Cause.OLD_DIRECTORY, "/", List.of(), 3));
   }
 
   @Test
@@ -59,13 +60,61 @@ class DiskChangesTest {
 
     for (DiskIdentity disks :
         List.of(
-            createDisks(5, "/data", 0),
-            new DiskIdentity(5, Map.of()),
-            DISKS,
-            createDisks(5, "/", 7))) {
+            createDisks(5, "/data", 0), createDisks(5, "/", 7), DISKS, createDisks(5, "/", 7))) {
       assertThat(registerWorker(1, 9, disks))
-          .containsExactly(new DiskChange(DiskChange.Cause.MOUNT, "/data", incarnation));
+          .containsExactly(new DiskChange(DiskChange.Cause.MOUNT, "/data", List.of(), incarnation));
     }
+  }
+
+  @Test
+  void recordsNothingForOtherInputRootsOnTheSameMounts() {
+    var system = new DiskIdentity.Mount("/", 3, true);
+    for (String root : List.of("/data", "/exports", "/", "/data/edges")) {
+      assertThat(registerWorker(1, 9, new DiskIdentity(5, Map.of(root, system)))).isEmpty();
+    }
+  }
+
+  @Test
+  void exemptsAnIdentifiedInputDiskFromAnEmptyDataDirectoryOnly() {
+    var disks =
+        new DiskIdentity(
+            5,
+            Map.of(
+                "/data", new DiskIdentity.Mount("/data", 7, false),
+                "/network", new DiskIdentity.Mount("/network", 0, false),
+                "/home", new DiskIdentity.Mount("/", 3, true)));
+    registerWorker(1, 9, disks);
+
+    assertThat(registerWorker(2, 0, disks))
+        .containsExactly(
+            new DiskChange(DiskChange.Cause.EMPTY_DIRECTORY, "/", List.of("/data"), 2));
+    assertThat(registerWorker(1, 9, disks)).anyMatch(DiskChangesTest::affectsInput);
+  }
+
+  @Test
+  void keepsAPathAffectedAfterAnyNumberOfOtherChanges() {
+    registerWorker(1, 9, DISKS);
+    registerWorker(2, 0, DISKS);
+    for (int index = 0; index < 100; index++) {
+      var disks =
+          new DiskIdentity(
+              5,
+              Map.of(
+                  "/data",
+                  new DiskIdentity.Mount("/data", 7, false),
+                  "/run",
+                  new DiskIdentity.Mount("/run", 1, false),
+                  "/run/" + index,
+                  new DiskIdentity.Mount("/run/" + index, 1, false)));
+
+      assertThat(registerWorker(3 + index, 0, disks))
+          .hasSizeLessThan(70)
+          .anyMatch(DiskChangesTest::affectsInput);
+    }
+  }
+
+  private static boolean affectsInput(DiskChange change) {
+    return change.affectsPath(Path.of("/data/edges"));
   }
 
   @Test
@@ -90,7 +139,7 @@ class DiskChangesTest {
       long directoryBirthMillis, String mountPoint, long mountBirthMillis) {
     return new DiskIdentity(
         directoryBirthMillis,
-        Map.of("/data", new DiskIdentity.Mount(mountPoint, mountBirthMillis)));
+        Map.of("/data", new DiskIdentity.Mount(mountPoint, mountBirthMillis, true)));
   }
 
   /** Registers a new process, at the time of its incarnation. */

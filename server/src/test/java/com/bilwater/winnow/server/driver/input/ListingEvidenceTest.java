@@ -17,40 +17,39 @@ class ListingEvidenceTest {
   private static final InputFile PART_A = createPart("/data/edges/a", 1);
   private static final InputFile PART_B = createPart("/data/edges/b", 1);
 
-  /** The last two columns are the changed worker's own part, and whether its list is unproven. */
+  /** Neither the time of the parts nor a part on the changed worker has any effect. */
   @ParameterizedTest
   @CsvSource({
-    "/data/edges, EMPTY_DIRECTORY, /, -1, , true",
-    "/data/edges, EMPTY_DIRECTORY, /, 60000, , true",
-    "/data/edges, EMPTY_DIRECTORY, /, 60001, , false",
-    "/data/edges, EMPTY_DIRECTORY, /, -1, /data/edges/b, false",
-    "/data/edges, EMPTY_DIRECTORY, /, 1, /data/edges/b, true",
-    "/data/edges, OLD_DIRECTORY, /, -1, /data/edges/b, true",
-    "/data/edges, OLD_DIRECTORY, /, 60001, , false",
-    "/data/edges, MOUNT, /data, -1, , true",
-    "/data/edges, MOUNT, /data, -1, /data/edges/b, false",
-    "/data/edges, MOUNT, /data/edges/2, -1, /data/edges/1/b, true",
-    "/data/edges, MOUNT, /data/edge, -1, , false",
-    "/scratch/../data/edges, MOUNT, /data, -1, , true",
-    "/data/disk*/edges, MOUNT, /data/disk2, -1, /data/disk1/edges/b, true",
-    "/data/disk*/edges, MOUNT, /scratch, -1, , false"
+    "/data/edges, EMPTY_DIRECTORY, /, , true",
+    "/data/edges, EMPTY_DIRECTORY, /, /data, false",
+    "/data/edges, EMPTY_DIRECTORY, /, /data/edges/1, true",
+    "/data/edges, OLD_DIRECTORY, /, , true",
+    "/data/edges, MOUNT, /data, , true",
+    "/data/edges, MOUNT, /data/edges/2, , true",
+    "/data/edges, MOUNT, /data/edge, , false",
+    "/scratch/../data/edges, MOUNT, /data, , true",
+    "/data/disk*/edges, MOUNT, /data/disk2, , true",
+    "/data/disk*/edges, MOUNT, /scratch, , false"
   })
   void decidesWhetherAChangedDiskMayHaveHadParts(
       String path,
       DiskChange.Cause cause,
       String changedPath,
-      long exportDelayMillis,
-      String ownPart,
+      String intactPath,
       boolean unproven) {
-    long exportMillis = CHANGE_MILLIS + exportDelayMillis;
-    ListingEvidence evidence = new ListingEvidence("worker://" + path, null);
-    evidence.addList("a", List.of(), List.of(createPart("/data/edges/a", exportMillis)));
-    evidence.addList(
-        "b",
-        List.of(new DiskChange(cause, changedPath, CHANGE_MILLIS)),
-        ownPart == null ? List.of() : List.of(createPart(ownPart, exportMillis)));
+    List<String> intactPaths = intactPath == null ? List.of() : List.of(intactPath);
+    var changes = List.of(new DiskChange(cause, changedPath, intactPaths, CHANGE_MILLIS));
+    for (long exportMillis : List.of(CHANGE_MILLIS - 1, CHANGE_MILLIS + 86_400_000)) {
+      InputFile ownPart = createPart("/data/edges/b", exportMillis);
+      for (List<InputFile> ownParts : List.of(List.<InputFile>of(), List.of(ownPart))) {
+        ListingEvidence evidence = new ListingEvidence("worker://" + path, null);
+        evidence.addList("a", List.of(), List.of(createPart("/data/edges/a", exportMillis)));
+        evidence.addList("b", changes, ownParts);
 
-    assertThat(evidence.findUnprovenWorkerIds("ab")).isEqualTo(unproven ? Set.of("b") : Set.of());
+        assertThat(evidence.findUnprovenWorkerIds("ab"))
+            .isEqualTo(unproven ? Set.of("b") : Set.of());
+      }
+    }
   }
 
   @Test
@@ -89,7 +88,8 @@ class ListingEvidenceTest {
   @Test
   void doesNotLetAnUnprovenListingProveItself() {
     ListingEvidence evidence = createSuccessor(Set.of("c"));
-    var changes = List.of(new DiskChange(DiskChange.Cause.EMPTY_DIRECTORY, "/", CHANGE_MILLIS));
+    var changes =
+        List.of(new DiskChange(DiskChange.Cause.EMPTY_DIRECTORY, "/", List.of(), CHANGE_MILLIS));
     evidence.addList("a", List.of(), List.of(PART_A));
     evidence.addList("b", List.of(), List.of(PART_B));
     evidence.addList("c", changes, List.of());
