@@ -20,6 +20,7 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 MEMORY_MIB = 256
 MAX_ROUNDS = 6
 TIMED_CPUS = sorted(os.sched_getaffinity(0))[:16]
+PIN_COMMAND = ["taskset", "-c", ",".join(map(str, TIMED_CPUS))]
 
 
 def run_command(*arguments: object) -> str:
@@ -33,7 +34,7 @@ def run_command(*arguments: object) -> str:
 
 def run_pinned(*arguments: object) -> str:
     """Runs a command and its descendants on TIMED_CPUS."""
-    return run_command("taskset", "-c", ",".join(map(str, TIMED_CPUS)), *arguments)
+    return run_command(*PIN_COMMAND, *arguments)
 
 
 def generate_input(output: Path, *arguments: object) -> None:
@@ -81,6 +82,7 @@ class Cluster:
 
     directory: Path
     checkout: Path
+    tls: bool = False
     peak_mib: float = 0
 
     def run_winnow(self, *arguments: object) -> str:
@@ -121,11 +123,13 @@ def start_cluster(
     checkout: Path = REPOSITORY,
     memory_mib: int = MEMORY_MIB,
     input_roots: str | None = None,
+    input_fraction: float | None = None,
 ) -> Iterator[Cluster]:
     """Yields a new cluster. Afterwards, exits if a node is down or its VmHWM exceeded `memory_mib`."""
-    cluster = Cluster(directory, checkout)
+    cluster = Cluster(directory, checkout, tls)
     options = ["--workers", worker_count, "--memory", f"{memory_mib}m", *(["--tls"] if tls else [])]
     options += ["--worker-option", f"input-roots={input_roots}"] if input_roots else []
+    options += ["--max-input-fraction", input_fraction] if input_fraction else []
     try:
         cluster.run_winnow("cluster", "up", directory, *options)
         node_count = len(cluster.list_nodes())
