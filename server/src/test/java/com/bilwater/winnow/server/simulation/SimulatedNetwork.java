@@ -38,6 +38,7 @@ final class SimulatedNetwork {
   Degradation degradation = Degradation.NONE;
   Interceptor interceptor = (_, _, message) -> message;
   DelayRule delayRule = (_, _, _) -> 0;
+  Consumer<Message> requestListener = _ -> {};
   private final EventLoop loop;
   private final Map<String, Map<String, String>> relaysByCaller = new HashMap<>();
   private final Map<String, SimulatedProcess> processes = new HashMap<>();
@@ -96,6 +97,7 @@ final class SimulatedNetwork {
       Message request,
       long timeoutMillis,
       Consumer<Message> onReply) {
+    requestListener.accept(request);
     Call call = new Call(source, target, onReply);
     source.scheduleAction(timeoutMillis, () -> call.completeCall(new Message.Unreachable(true)));
     call.transmitMessage(source.address, target, request, call::deliverRequest);
