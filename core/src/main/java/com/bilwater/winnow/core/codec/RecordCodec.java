@@ -50,4 +50,18 @@ public final class RecordCodec {
     }
     return type.cast(value);
   }
+
+  /**
+   * Returns the class of an encoded record of {@code sealedType}, without decoding its components.
+   *
+   * @throws MalformedRecordException if {@code bytes} does not start with the tag of such a record
+   */
+  public static Class<?> decodeSubtype(Class<?> sealedType, byte[] bytes) {
+    ByteReader reader = new ByteReader(sealedType, bytes);
+    if (ValueCodec.forType(sealedType) instanceof VariantCodec codec
+        && codec.readVariant(reader) instanceof Class<?> subtype) {
+      return subtype;
+    }
+    throw reader.createError("the value is not a record of a sealed interface");
+  }
 }

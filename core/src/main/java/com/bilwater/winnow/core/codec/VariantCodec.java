@@ -36,6 +36,12 @@ final class VariantCodec extends ValueCodec {
 
   @Override
   @Nullable Object read(ByteReader reader) {
+    Object variant = readVariant(reader);
+    return variant instanceof Class<?> recordType ? forType(recordType).read(reader) : variant;
+  }
+
+  /** Reads only the tag, and returns its enum constant or record class. */
+  @Nullable Object readVariant(ByteReader reader) {
     int tag = (int) reader.readFixed(Integer.BYTES);
     if (tag == NULL_TAG) {
       return null;
@@ -45,7 +51,7 @@ final class VariantCodec extends ValueCodec {
       throw reader.createError(
           "tag 0x%08x is not a known variant of %s".formatted(tag, baseType.getSimpleName()));
     }
-    return variant instanceof Class<?> recordType ? forType(recordType).read(reader) : variant;
+    return variant;
   }
 
   private void registerVariants(Class<?> type) {

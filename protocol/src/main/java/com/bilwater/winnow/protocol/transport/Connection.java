@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,7 +38,7 @@ final class Connection implements BodyReader, BodyWriter {
     this.keyAccepted = keyAccepted;
     this.socket = socket;
     this.stream = stream;
-    TrafficCounter.HANDSHAKES.addCount(1);
+    NodeCounter.TRANSPORT_HANDSHAKES.addCount(1);
   }
 
   SocketStream getSocket() {
@@ -80,8 +81,8 @@ final class Connection implements BodyReader, BodyWriter {
       throw createProtocolError("Body is " + unwrittenBodyBytes + " bytes short of its size");
     }
     stream.flush();
-    TrafficCounter.SENT_MESSAGES.addCount(1);
-    TrafficCounter.SENT_BYTES.addCount(body.getSizeBytes() + HEADER_BYTES + message.length);
+    NodeCounter.TRANSPORT_SENT_MESSAGES.addCount(1);
+    NodeCounter.TRANSPORT_SENT_BYTES.addCount(body.getSizeBytes() + HEADER_BYTES + message.length);
   }
 
   void readHeader(int maxMessageBytes) throws IOException {
@@ -96,8 +97,8 @@ final class Connection implements BodyReader, BodyWriter {
           "Malformed frame with type " + frameType + " and body length " + unreadBodyBytes);
     }
     checkMessageLength(messageLength, maxMessageBytes);
-    TrafficCounter.RECEIVED_MESSAGES.addCount(1);
-    TrafficCounter.RECEIVED_BYTES.addCount(HEADER_BYTES + (long) messageLength);
+    NodeCounter.TRANSPORT_RECEIVED_MESSAGES.addCount(1);
+    NodeCounter.TRANSPORT_RECEIVED_BYTES.addCount(HEADER_BYTES + (long) messageLength);
   }
 
   byte getFrameType() {
@@ -139,7 +140,7 @@ final class Connection implements BodyReader, BodyWriter {
     stream.readFully(destination);
     socket.clearDeadline();
     unreadBodyBytes -= byteCount;
-    TrafficCounter.RECEIVED_BYTES.addCount(byteCount);
+    NodeCounter.TRANSPORT_RECEIVED_BYTES.addCount(byteCount);
   }
 
   @Override

@@ -3,7 +3,9 @@ package com.bilwater.winnow.protocol.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.protocol.message.RequestTypes;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
@@ -36,8 +38,9 @@ final class RequestProcessor<M> {
     Body replyBody = Body.EMPTY;
     byte[] replyBytes;
     try {
-      Reply<M> reply =
-          handler.handleRequest(RecordCodec.decode(messageType, requestBytes), connection);
+      M request = RecordCodec.decode(messageType, requestBytes);
+      RequestTypes.countRequest(NodeCounter.HANDLED_REQUESTS, request);
+      Reply<M> reply = handler.handleRequest(request, connection);
       replyBody = reply.body();
       replyBytes = RecordCodec.encode(messageType, reply.message());
       Connection.checkMessageLength(replyBytes.length, options.maxMessageBytes());

@@ -2,6 +2,7 @@ package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.runtime.StreamListener;
 import com.bilwater.winnow.runtime.StreamSocket;
@@ -116,6 +117,7 @@ public final class RpcServer<M> implements AutoCloseable {
     while (listener.isOpen()) {
       try {
         StreamSocket channel = listener.acceptSocket();
+        NodeCounter.TRANSPORT_ACCEPTED_CONNECTIONS.addCount(1);
         while (sessions.size() >= options.maxServerConnections() && listener.isOpen()) {
           evictIdleSession();
         }

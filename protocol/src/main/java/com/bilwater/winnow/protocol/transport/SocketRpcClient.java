@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.codec.MalformedRecordException;
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.protocol.message.RequestTypes;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class SocketRpcClient<M> implements RpcClient<M> {
   private static final int MAX_PLATFORM_THREADS = 16;
 
+  /** Bounds {@link #peerAddresses}, which grows with every restart of a peer on another port. */
+  private static final int MAX_PEER_ADDRESSES = 16_384;
+
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Class<M> messageType;
   private final TransportOptions options;
@@ -31,6 +36,7 @@ final class SocketRpcClient<M> implements RpcClient<M> {
   private final ConnectionPool pool;
   private final ElasticExecutor executor = new ElasticExecutor("rpc-client");
   private final Set<Call> activeCalls = ConcurrentHashMap.newKeySet();
+  private final Set<String> peerAddresses = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   SocketRpcClient(Class<M> messageType, ClusterCredentials credentials, TransportOptions options) {
@@ -75,6 +81,16 @@ final class SocketRpcClient<M> implements RpcClient<M> {
     closed = true;
     pool.close();
     activeCalls.forEach(Call::cancel);
+  }
+
+  private void countConnection(String address) {
+    NodeCounter.TRANSPORT_OPENED_CONNECTIONS.addCount(1);
+    if (peerAddresses.size() >= MAX_PEER_ADDRESSES) {
+      peerAddresses.clear();
+    }
+    if (peerAddresses.add(address)) {
+      NodeCounter.TRANSPORT_PEERS.addCount(1);
+    }
   }
 
   private final class AsyncCall extends CompletableFuture<M> implements Runnable {
@@ -210,6 +226,7 @@ final class SocketRpcClient<M> implements RpcClient<M> {
       attachSocket(newSocket);
       newSocket.connect();
       connecting = false;
+      countConnection(address);
       return handshake.authenticateServer(newSocket);
     }
 
@@ -217,6 +234,7 @@ final class SocketRpcClient<M> implements RpcClient<M> {
         throws IOException {
       candidate.setStallTimeout(0);
       candidate.writeFrame(frameType, message, body);
+      RequestTypes.countRequest(NodeCounter.SENT_REQUESTS, request);
       candidate.readHeader(options.maxMessageBytes());
       byte[] replyBytes = candidate.readMessage();
       candidate.setStallTimeout(Math.max(1, timeout.toNanos()));

@@ -2,7 +2,7 @@ package com.bilwater.winnow.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.bilwater.winnow.protocol.transport.TrafficCounter;
+import com.bilwater.winnow.runtime.NodeCounter;
 import java.io.IOException;
 import java.util.Locale;
 
@@ -21,14 +21,20 @@ public final class MetricsPage {
     addSample("counter", name, help, value, labels);
   }
 
-  /** Adds this process's {@link TrafficCounter} totals. */
-  public void addTrafficCounters() {
-    for (TrafficCounter counter : TrafficCounter.values()) {
-      String name = counter.name().toLowerCase(Locale.ROOT);
-      addCounter(
-          "winnow_transport_" + name + "_total",
-          "Traffic with other nodes: " + name.replace('_', ' ') + ".",
-          (double) counter.getTotal());
+  /** Adds every {@link NodeCounter}. A label appears once it has been counted. */
+  public void addNodeCounters() {
+    for (NodeCounter counter : NodeCounter.values()) {
+      String name = "winnow_" + counter.name().toLowerCase(Locale.ROOT) + "_total";
+      String help = counter.getDescription();
+      String labelName = counter.getLabelName();
+      if (labelName.isEmpty()) {
+        addCounter(name, help, (double) counter.getTotal());
+      } else {
+        counter
+            .getCountsByLabel()
+            .forEach(
+                (label, count) -> addCounter(name, help, count.doubleValue(), labelName, label));
+      }
     }
   }
 

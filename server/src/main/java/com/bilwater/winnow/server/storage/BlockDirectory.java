@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -121,7 +122,7 @@ public final class BlockDirectory {
     }
     for (Path file : invalidFiles) {
       LOG.info("Deleting the incomplete or invalid block file {}", file);
-      Files.deleteIfExists(file);
+      deleteIfPresent(file);
     }
     return blocks;
   }
@@ -240,16 +241,22 @@ public final class BlockDirectory {
   private void unlinkFile(Path file, long reservedBytes) throws IOException {
     try (DiskPermit _ = DiskPermit.acquirePermit()) {
       guard.requireSameDirectory();
-      if (!Files.deleteIfExists(file)) {
+      if (!deleteIfPresent(file)) {
         // During a remount the file is absent with its directory, and both return.
         if (!isAttached()) {
           throw new NoSuchFileException(path.toString());
         }
         guard.requireSameDirectory();
-        Files.deleteIfExists(file);
+        deleteIfPresent(file);
       }
       usedBytes.addAndGet(-reservedBytes);
     }
+  }
+
+  private static boolean deleteIfPresent(Path file) throws IOException {
+    boolean deleted = Files.deleteIfExists(file);
+    NodeCounter.DELETED_BLOCK_FILES.addCount(deleted ? 1 : 0);
+    return deleted;
   }
 
   /** Frees the page cache of a large, fsynced block. A small one is not worth a later disk read. */
@@ -260,7 +267,7 @@ public final class BlockDirectory {
   }
 
   void syncEntries() throws IOException {
-    DurableFiles.syncPath(path);
+    DurableFiles.syncPath(path, DurableFiles.Purpose.DIRECTORY);
     guard.requireSameDirectory();
   }
 

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.ScopedLock;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -185,6 +186,7 @@ final class BlockWriter implements BlockSink {
                 directory.getFilePath(key, fileNumber),
                 StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.WRITE);
+        NodeCounter.CREATED_BLOCK_FILES.addCount(1);
       }
       ByteBuffer buffer = bytes.asByteBuffer();
       while (buffer.hasRemaining()) {

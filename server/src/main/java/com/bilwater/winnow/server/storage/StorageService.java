@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
@@ -72,7 +73,11 @@ public final class StorageService implements AutoCloseable {
     peerHealth = new PeerHealth(environment);
     store = new BlockStore(new BlockDirectory(blockDirectory, maxDiskBytes), environment);
     copier = new BlockCopier(store, this::createReplicaClient, threadCount);
-    syncer = new BlockSyncer(store, 2 * threadCount, file -> file.force(false));
+    syncer =
+        new BlockSyncer(
+            store,
+            2 * threadCount,
+            file -> DurableFiles.syncChannel(file, false, DurableFiles.Purpose.BLOCK));
     verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
     scanner = new FileScanner(store, verifier, syncer);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);

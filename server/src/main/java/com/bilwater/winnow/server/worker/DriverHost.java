@@ -12,6 +12,7 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.driver.JobDriver;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
@@ -91,6 +92,7 @@ final class DriverHost implements AutoCloseable {
       HostedDriver driver =
           new HostedDriver(request.assignment().withoutUpload(), request.catalogId());
       drivers.put(lease, driver);
+      NodeCounter.DRIVER_STARTS.addCount(1);
       membership.runWithFreshView(
           () -> driver.postEvent(() -> driver.createDriver(request.assignment())));
     }

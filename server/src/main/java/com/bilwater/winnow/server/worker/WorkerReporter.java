@@ -125,7 +125,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   MetricsPage createMetricsPage(long memoryBudgetBytes, int connectionCount) {
     TaskLoad load = tasks.getLoad();
     MetricsPage page = new MetricsPage();
-    page.addTrafficCounters();
+    page.addNodeCounters();
     addGauge(page, "running_tasks", "Attempts that are running.", load.runningCount());
     addGauge(page, "queued_tasks", "Attempts that wait for a core or memory.", load.queuedCount());
     addGauge(page, "drivers", "Job drivers on this worker.", drivers.getProgress().size());

@@ -44,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -148,6 +149,42 @@ class WorkerNodeTest {
     }
     assertThat(metrics)
         .containsPattern("\nwinnow_worker_attempts_total\\{outcome=\"SUCCEEDED\"} [1-9]");
+  }
+
+  @Test
+  void exportsCountsOfRequestsFilesAndConnections() throws Exception {
+    Map<String, Double> earlierValues = fetchMetrics();
+    Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
+    cluster.submitJob(createSpec(input), null).get();
+    Map<String, Double> increases = fetchMetrics();
+    increases.replaceAll((name, value) -> value - earlierValues.getOrDefault(name, 0.0));
+    assertThat(increases).containsEntry("winnow_driver_starts_total", 1.0);
+    assertThat(increases.keySet().stream().filter(name -> increases.get(name) > 0))
+        .contains(
+            "winnow_transport_sent_bytes_total",
+            "winnow_transport_sent_messages_total",
+            "winnow_transport_received_bytes_total",
+            "winnow_transport_received_messages_total",
+            "winnow_transport_handshakes_total",
+            "winnow_transport_opened_connections_total",
+            "winnow_transport_accepted_connections_total",
+            "winnow_transport_peers_total",
+            "winnow_sent_requests_total{type=\"UpdateAttempts\"}",
+            "winnow_handled_requests_total{type=\"UpdateAttempts\"}",
+            "winnow_created_block_files_total",
+            "winnow_fsyncs_total{purpose=\"BLOCK\"}",
+            "winnow_fsyncs_total{purpose=\"DIRECTORY\"}",
+            "winnow_started_attempts_total{work=\"LoadInput\"}",
+            "winnow_started_attempts_total{work=\"Compute\"}");
+  }
+
+  private Map<String, Double> fetchMetrics() throws Exception {
+    return sendGet("/metrics")
+        .body()
+        .lines()
+        .filter(line -> !line.startsWith("#"))
+        .map(line -> line.split(" ", 2))
+        .collect(Collectors.toMap(fields -> fields[0], fields -> Double.valueOf(fields[1])));
   }
 
   @Test

@@ -56,7 +56,7 @@ final class MonitoringRoutes {
     boolean leading = service.isLeading();
     MetricsPage page =
         leading ? service.callLeader(MonitoringRoutes::createClusterMetrics) : new MetricsPage();
-    page.addTrafficCounters();
+    page.addNodeCounters();
     page.addGauge("winnow_coordinator_leader", "1 if this coordinator leads.", leading ? 1 : 0);
     page.addGauge(
         "winnow_coordinator_ready",

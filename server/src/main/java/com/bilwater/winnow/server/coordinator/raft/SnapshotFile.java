@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.raft;
 
 import static com.bilwater.winnow.core.io.DurableFiles.syncPath;
 
+import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -51,7 +52,7 @@ final class SnapshotFile {
       ByteBuffer header =
           ByteBuffer.allocate(HEADER_BYTES).putLong(MAGIC).putInt((int) checksum.getValue());
       Channels.newOutputStream(channel.position(0)).write(header.array());
-      channel.force(true);
+      DurableFiles.syncChannel(channel, true, DurableFiles.Purpose.OTHER);
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());

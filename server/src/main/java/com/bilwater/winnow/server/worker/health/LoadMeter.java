@@ -1,7 +1,7 @@
 package com.bilwater.winnow.server.worker.health;
 
 import com.bilwater.winnow.protocol.message.HealthReport;
-import com.bilwater.winnow.protocol.transport.TrafficCounter;
+import com.bilwater.winnow.runtime.NodeCounter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -34,8 +34,8 @@ final class LoadMeter {
     Sample sample =
         new Sample(
             nowMillis,
-            TrafficCounter.SENT_BYTES.getTotal(),
-            TrafficCounter.RECEIVED_BYTES.getTotal(),
+            NodeCounter.TRANSPORT_SENT_BYTES.getTotal(),
+            NodeCounter.TRANSPORT_RECEIVED_BYTES.getTotal(),
             KernelCounters.readBusyTicks());
     if (!samples.isEmpty()) {
       Sample first = samples.getFirst();

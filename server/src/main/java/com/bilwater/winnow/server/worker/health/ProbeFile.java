@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.health;
 
 import com.bilwater.winnow.core.io.DirectIo;
+import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.BlockDirectory;
 import java.io.IOException;
@@ -147,7 +148,7 @@ final class ProbeFile {
       }
       channel.write(chunk.clear().limit(pageBytes), 0);
       onCallReturned.run();
-      channel.force(false);
+      DurableFiles.syncChannel(channel, false, DurableFiles.Purpose.PROBE);
       onCallReturned.run();
       for (long position = 0; position < (fullRead ? fileBytes : 1); position += chunk.capacity()) {
         channel.read(chunk.clear().limit(fullRead ? chunk.capacity() : pageBytes), position);

@@ -135,10 +135,10 @@ public final class CatalogPositionFile implements AutoCloseable {
     Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
     Files.writeString(
         temporaryFile, formatContent(storedCatalogId, storedVersion, storedUpgradeId));
-    DurableFiles.syncPath(temporaryFile);
+    DurableFiles.syncPath(temporaryFile, DurableFiles.Purpose.CATALOG_POSITION);
     guard.requireSameDirectory();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncPath(file.resolveSibling("."));
+    DurableFiles.syncPath(file.resolveSibling("."), DurableFiles.Purpose.CATALOG_POSITION);
   }
 
   /** Appends a checksum, because the leader takes a wrong id or version for a loss of its data. */

@@ -17,6 +17,7 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.server.storage.ReadSession;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.TaskOutputWriter;
@@ -85,6 +86,7 @@ public final class WorkExecutor implements AttemptExecutor {
   @Override
   public TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory) {
     Attempt attempt = context.getAttempt();
+    NodeCounter.STARTED_ATTEMPTS.incrementCount(attempt.work().getClass());
     Runnable cancellationCheck = context::checkCancellation;
     ReadSession session = storage.openReadSession(context.getLease().jobId(), cancellationCheck);
     session.extendPrefetch(attempt.prefetchRecords(), getInputs(attempt.work()));
