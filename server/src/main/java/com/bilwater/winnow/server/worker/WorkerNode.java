@@ -25,6 +25,7 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.RequestLimits;
 import com.bilwater.winnow.server.http.HttpCall;
@@ -52,7 +53,6 @@ import com.bilwater.winnow.server.worker.task.WorkExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -147,7 +147,7 @@ public final class WorkerNode implements AutoCloseable {
     workerInfo =
         new WorkerInfo(
             configuration.id(),
-            new SecureRandom().nextLong(1, Long.MAX_VALUE),
+            NodeRuntime.getCurrent().getSecureRandom().nextLong(1, Long.MAX_VALUE),
             address,
             endpoint.getUrl(configuration.advertisedHost()),
             configuration.machineId(),
@@ -280,10 +280,9 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private void startCrashReport(Path dataDirectory) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("crash-report")
-        .start(
+    NodeRuntime.getCurrent()
+        .startThread(
+            "crash-report",
             () ->
                 CrashRecord.reportCrash(
                     dataDirectory, workerInfo.incarnation(), coordinators::callLeader));
