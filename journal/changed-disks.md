@@ -8,6 +8,8 @@ Six workers had one part each. The driver's host was killed during loading and r
 - The successor driver listed again, and overwrote the logged listing. That digest was only used to skip silent workers.
 - "No such path" always meant "no parts". So the same happened if the disk was replaced before the submission, when no listing existed yet.
 
+The design, its options and its limits below are those of the first version. The [independent review](#independent-review) removed its use of file times.
+
 ## Design
 
 Two facts are recorded, and one pure class, `ListingEvidence`, decides from them. It takes one list per worker, however that was fetched.
@@ -67,3 +69,30 @@ In the simulation 1,898 of 3,397 jobs get `INPUT_INCOMPLETE`. That includes jobs
 
 Before a job's first listing: parts that are deleted or unmounted while their worker runs, a block-level snapshot from after the worker's previous start,
 and a worker that finished its parts and was replaced over a minute before any other machine finished one.
+
+## Independent review
+
+A model that had not written the design reviewed it. The invariant is that a job succeeds only with every part that a listed worker has had, unless a seal, a count or an operator says otherwise.
+Five real workers, each with its own bind mount at one input root, gave these outcomes:
+
+| Case | First version | Now |
+|---|---|---|
+| An export runs across the replacement, and the other parts are written 61 s later | **Succeeds with 10 of 20 edges** | Refused |
+| The exporter's clock is an hour ahead | **10 of 20** | Refused |
+| The remaining part is touched | **10 of 20** | Refused |
+| One of two parts is restored with its old time | **20 of 30** | Refused |
+| The input disk was unmodified at the worker's start, and is replaced | **20 of 30** | Refused |
+| An input root is added | **Refused** | Succeeds |
+| A container restarts with a new data directory and the same input volume, without parts | **Refused** | Succeeds |
+| All nodes restart in new mount namespaces; a worker joins; an exact count; a confirmation | Succeeds | Succeeds |
+
+The first four came from the two comparisons of modification times, which are deleted. I looked for a fact to replace them, and found none: a machine can finish its parts and lose them
+before any other has begun, so no observation of the survivors dates an export. Directory birth times, a stamp on each worker and a new marker all fail on that case.
+A change therefore holds until a declaration, which is the first option that the table above rejects. Its cost is one `confirm-workers` per replaced disk for unsealed inputs without a count.
+A worker that stays down already needs an operator, and `cluster status` now shows the change before a job meets it.
+
+The fifth came from taking equal birth and modification times as unknown, which they are on a new disk. The type of the file system now decides that.
+Mounts are compared by path, so another list of roots is no change. An empty data directory exempts the input mounts that are identified as unchanged and do not have it.
+From reading: the 66th change evicted the first, and so lifted its refusal. The changes now merge into one for all paths.
+
+The original reproduction was refused in 3 of 3 runs.
