@@ -48,6 +48,18 @@ final class OutageDiagnosis {
     if (OperatorCommands.isStalled(view)) {
       return describeStall(view);
     }
+    List<MemberSummary> uninformed =
+        view.listMembers().stream()
+            .filter(member -> member.gate().processIds().size() < view.memberCount())
+            .toList();
+    if (!view.local().gate().hasFloor()
+        && view.listMembers().size() == view.memberCount()
+        && !uninformed.isEmpty()) {
+      return ("There is no leader, and %s cannot obtain the reports of all coordinators; retry. If"
+                  + " this persists, repair the network, or stop such a coordinator and resume"
+                  + " without it")
+          .formatted(formatMembers(listIndexes(uninformed)));
+    }
     List<Integer> unreachableIndexes =
         view.listOtherIndexes(
             Stream.concat(Stream.of(view.local()), view.listDirectPeers().stream()).toList());

@@ -132,6 +132,18 @@ class RestartProtocolTest {
     assertThat(members.getGate(0).hasFloor()).isFalse();
   }
 
+  @Test
+  void namesAMemberThatAnswersProbesButCannotSendAny() {
+    members.startMembers(COMMON, ALL);
+    for (int round = 0; round < 3; round++) {
+      IntStream.of(FOUR).forEach(index -> members.probePeers(index, ALL));
+      members.probePeers(4);
+    }
+
+    assertThat(members.findElectableMember(ALL)).isEmpty();
+    assertThat(members.describeOutage(0)).contains("and coordinator-4 cannot obtain the reports");
+  }
+
   @ParameterizedTest(name = "cutLinks={0}")
   @ValueSource(strings = {"34", "24 34", "12 34", "04 14 24"})
   void restartsAcrossCutLinksWithTheLogOfTheFormerLeader(String cutLinks) {

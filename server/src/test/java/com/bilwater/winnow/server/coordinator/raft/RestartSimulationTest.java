@@ -134,6 +134,7 @@ class RestartSimulationTest {
       }
       IdentitySwitch command = members.getGate(index).command();
       if (!command.equals(previous)
+          && command.nextIdentity().id() != view.local().getLogId()
           && Stream.concat(excluded.stream(), oldIndexes.stream()).distinct().count()
               <= indexes.length / 2) {
         parentByLogId.put(command.nextIdentity().id(), view.local().getLogId());
