@@ -3,7 +3,10 @@ package com.bilwater.winnow.server.coordinator.raft;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
-/** The term and index of a log's last entry, in Raft's "at least as up to date" order. */
+/**
+ * The term and index of a log's last entry, in Raft's "at least as up to date" order. A log without
+ * commands precedes all others, because its entry 0 may have the term of another log.
+ */
 record LogPosition(long term, long index) implements Comparable<LogPosition> {
   static final LogPosition EMPTY = new LogPosition(0, -1);
 
@@ -24,6 +27,9 @@ record LogPosition(long term, long index) implements Comparable<LogPosition> {
 
   @Override
   public int compareTo(LogPosition other) {
+    if (hasCommands() != other.hasCommands()) {
+      return hasCommands() ? 1 : -1;
+    }
     return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
   }
 }

@@ -205,9 +205,9 @@ public final class RatisLog implements ReplicatedLog {
     return switch (envelope.kind()) {
       case PROBE -> handleProbe();
       case REQUEST_VOTE -> {
-        gate.admitSender(envelope.identity(), false, getLastEntry());
-        yield rpc.handleVote(server, RequestVoteRequestProto.parseFrom(envelope.payload()))
-            .toByteArray();
+        var request = RequestVoteRequestProto.parseFrom(envelope.payload());
+        admitCandidate(envelope.identity(), request);
+        yield rpc.handleVote(server, request).toByteArray();
       }
       case APPEND_ENTRIES -> {
         var request = AppendEntriesRequestProto.parseFrom(envelope.payload());
@@ -220,6 +220,16 @@ public final class RatisLog implements ReplicatedLog {
         yield rpc.handleSnapshot(division, directory, request).toByteArray();
       }
     };
+  }
+
+  private void admitCandidate(LogIdentity identity, RequestVoteRequestProto request)
+      throws IOException {
+    LogPosition lastEntry = getLastEntry();
+    gate.admitSender(identity, false, lastEntry);
+    // Ratis would prefer an entry 0 with a later term, which may be that of another log.
+    if (lastEntry.hasCommands() && request.getCandidateLastEntry().getIndex() <= 0) {
+      throw new IOException("The candidate has no command, but this log ends with " + lastEntry);
+    }
   }
 
   private void admitLeader(LogIdentity identity, long term) throws IOException {

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.raft;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,6 +40,15 @@ class MemberProtocolTest {
       member.appendEntries(2, 0, 0, 0, 2);
       member.appendEntries(2, 0, 0, 3, 2);
       member.waitForValueCount(3);
+    }
+  }
+
+  @Test
+  void refusesACandidateWithoutCommandsWhateverItsTerm() throws Exception {
+    try (var member = new ScriptedMember(directory)) {
+      member.appendEntries(1, 0, 0, 3, 2);
+      assertThrows(IOException.class, () -> member.requestVote(15, new LogPosition(14, 0)));
+      assertTrue(member.requestVote(15, new LogPosition(14, 1)));
     }
   }
 

@@ -16,11 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -29,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -168,10 +169,20 @@ final class RaftCluster implements AutoCloseable {
     }
     try {
       waitUntil(
-          "their handlers end", () -> Collections.disjoint(logsByHandler.values(), stoppedLogs));
+          "their handlers end",
+          () ->
+              logsByHandler.entrySet().stream()
+                  .filter(entry -> stoppedLogs.contains(entry.getValue()))
+                  .allMatch(entry -> isJoiningFuture(entry.getKey())));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** An append ignores interrupts while it waits for the log thread, which has ended by now. */
+  private static boolean isJoiningFuture(Thread handler) {
+    Object blocker = LockSupport.getBlocker(handler);
+    return blocker != null && blocker.getClass().getEnclosingClass() == CompletableFuture.class;
   }
 
   void isolateMember(int index) {

@@ -49,6 +49,18 @@ class RestartProtocolTest {
   }
 
   @Test
+  void theFirstEntryOfAnotherLogDoesNotMeetTheFloor() {
+    startCaughtUp(COMMON);
+    members.startMembers(Disk.withEntries(14), 0);
+
+    members.exchangeReports(ALL);
+
+    assertThat(members.getGate(0).hasFloor()).isTrue();
+    assertThat(members.getGate(0).caughtUp()).isFalse();
+    assertThat(members.listVoters(0, 15, ALL)).isEmpty();
+  }
+
+  @Test
   void reportsItsTermFloorAfterARestart() {
     startCaughtUp(LATER_TERM);
     members.startMembers(COMMON, 0);

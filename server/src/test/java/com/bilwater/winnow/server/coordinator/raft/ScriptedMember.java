@@ -21,6 +21,8 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -112,6 +114,18 @@ final class ScriptedMember implements AutoCloseable {
     assertEquals(
         AppendEntriesReplyProto.AppendResult.SUCCESS,
         AppendEntriesReplyProto.parseFrom(reply).getResult());
+  }
+
+  /** Returns whether the member votes for a candidate whose log ends with {@code lastEntry}. */
+  boolean requestVote(long term, LogPosition lastEntry) throws IOException {
+    var request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(createHeader())
+            .setCandidateTerm(term)
+            .setCandidateLastEntry(
+                TermIndex.valueOf(lastEntry.term(), lastEntry.index()).toProto());
+    byte[] reply = sendRequest(RaftEnvelope.Kind.REQUEST_VOTE, request.build().toByteArray());
+    return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
   }
 
   private static ByteString createCommand(int value) {
