@@ -56,8 +56,8 @@ final class OutageDiagnosis {
         && view.listMembers().size() == view.memberCount()
         && !uninformed.isEmpty()) {
       return ("There is no leader, and %s cannot obtain the reports of all coordinators; retry. If"
-                  + " this persists, repair the network, or stop such a coordinator and resume"
-                  + " without it")
+              + " this persists, repair the network, or stop such a coordinator and resume"
+              + " without it")
           .formatted(formatMembers(listIndexes(uninformed)));
     }
     List<Integer> unreachableIndexes =
