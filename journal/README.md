@@ -150,6 +150,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | File | Subject |
 |---|---|
 | [replicated-log](replicated-log.md) | Raft on Ratis, with old, empty and slow disks |
+| [restart-evidence](restart-evidence.md) | Restarts without timeouts, and `cluster resume` |
 | [coordinator-scale](coordinator-scale.md) | One leader for 2,000 workers |
 | [catalog-restore](catalog-restore.md) | Job ids, backups and replicated cluster settings |
 | [wait-for-input](wait-for-input.md) | Waiting for a late export |
