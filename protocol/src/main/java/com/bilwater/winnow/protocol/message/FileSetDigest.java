@@ -34,6 +34,11 @@ public record FileSetDigest(int fileCount, long hashSum, @Nullable Long changeTi
         ChangeTimes.isInVersion(file) ? ChangeTimes.computeSum(List.of(file)) : null);
   }
 
+  /** Hashes the location and size, which all copies of a part share. */
+  public static long computePartKey(InputFile file) {
+    return hashFile(new InputFile(file.location(), file.sizeBytes(), ""));
+  }
+
   private static long hashFile(InputFile file) {
     byte[] bytes = (file.location() + '\0' + file.version()).getBytes(StandardCharsets.UTF_8);
     return Hashing.hashLong(Hashing.hashBytes(0, bytes, 0, bytes.length), file.sizeBytes());

@@ -71,10 +71,14 @@ public sealed interface TaskMessage extends Message {
   record PartList(List<InputFile> files, @Nullable MarkerIdentity marker) implements TaskMessage {}
 
   /** Asks for the {@link InputDigest} of an input. It fails as the listing of a job would. */
-  record DigestInput(String location) implements TaskMessage {}
+  record DigestInput(String location, boolean partKeysRequired) implements TaskMessage {}
 
-  /** The files that a worker sees at a location. */
-  record InputDigest(FileSetDigest digest) implements TaskMessage {}
+  /**
+   * The files that a worker sees at a location.
+   *
+   * @param partKeys the {@link FileSetDigest#computePartKey} of each, if they were required
+   */
+  record InputDigest(FileSetDigest digest, long[] partKeys) implements TaskMessage {}
 
   /** Asks for an {@link Message.Ack} whose body is a range of a part on the worker's own disk. */
   record ReadPart(InputFile file, long position, int byteCount) implements TaskMessage {}

@@ -401,7 +401,7 @@ public final class WorkerNode implements AutoCloseable {
               .endUploads(cleanup.lease().uploadsByLocation());
           yield Reply.of(new Message.Ack());
         }
-        case TaskMessage.DigestInput(String location) -> Reply.of(executor.digestInput(location));
+        case TaskMessage.DigestInput digest -> Reply.of(executor.digestInput(digest));
         case TaskMessage.ListParts listing -> {
           workerInfo.requireIncarnation(listing.workerIncarnation());
           yield Reply.of(partLister.listParts(listing));

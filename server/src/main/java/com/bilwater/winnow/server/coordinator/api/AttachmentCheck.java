@@ -19,6 +19,7 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.api.SourceComparison.Verdict;
+import com.bilwater.winnow.server.coordinator.api.SourceComparison.WorkerReply;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.JobOrigin;
@@ -33,12 +34,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -193,7 +192,7 @@ final class AttachmentCheck {
       Attachment attachment, JobEntry job, ListedSources sources) {
     JobSpec spec = job.submission().spec();
     SourceComparison main =
-        compareInput(attachment, spec.input(), sources.mainSource(), attachment.mainOffer());
+        compareInput(attachment, spec, spec.input(), sources.mainSource(), attachment.mainOffer());
     Optional<Reason> refusal = describeRefusal(job, spec.input(), main);
     String side = spec.sideInput();
     if (refusal.isPresent()
@@ -204,16 +203,20 @@ final class AttachmentCheck {
       return refusal;
     }
     return describeRefusal(
-        job, side, compareInput(attachment, side, sources.sideSource(), attachment.sideOffer()));
+        job,
+        side,
+        compareInput(attachment, spec, side, sources.sideSource(), attachment.sideOffer()));
   }
 
   private SourceComparison compareInput(
       Attachment attachment,
+      JobSpec spec,
       String location,
       @Nullable SourceIdentity recorded,
       FileSetDigest offer) {
     if (location.startsWith(WorkerPartMode.SCHEME)) {
-      return SourceComparison.compareWorkerParts(recorded, digestWorkerParts(location));
+      return SourceComparison.compareWorkerParts(
+          recorded, digestWorkerParts(spec, location, recorded));
     }
     FileSetDigest digest = recorded == null ? null : recorded.listings().getFirst().digest();
     // A client that sees more files than it may offer sends only their sum.
@@ -242,7 +245,7 @@ final class AttachmentCheck {
     Collections.shuffle(workers, runtime.getRandom());
     List<Message> replies = new ArrayList<>();
     for (WorkerEntry worker : workers.subList(0, Math.min(workers.size(), MAX_TRIED_WORKERS))) {
-      Message reply = digestInput(worker, location);
+      Message reply = digestInput(worker, new TaskMessage.DigestInput(location, false));
       if (reply instanceof TaskMessage.InputDigest) {
         return SourceComparison.compareReply(recorded, reply);
       }
@@ -251,15 +254,23 @@ final class AttachmentCheck {
     return SourceComparison.combineFailures(replies, localPath);
   }
 
-  private Map<String, Message> digestWorkerParts(String location) {
+  private List<WorkerReply> digestWorkerParts(
+      JobSpec spec, String location, @Nullable SourceIdentity recorded) {
+    TaskMessage.DigestInput request =
+        new TaskMessage.DigestInput(
+            location, recorded != null && !recorded.skippedWorkerIds().isEmpty());
+    boolean distinct = WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.DISTINCT;
     return listWorkers().stream()
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_CALLS,
-                worker -> Map.entry(worker.getId(), digestInput(worker, location))))
-        .collect(
-            Collectors.toMap(
-                Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
+                worker ->
+                    new WorkerReply(
+                        worker.getId(),
+                        distinct ? worker.getInfo().machineId() : "",
+                        worker.down(),
+                        digestInput(worker, request))))
+        .toList();
   }
 
   private List<WorkerEntry> listWorkers() {
@@ -270,8 +281,8 @@ final class AttachmentCheck {
                 .toList());
   }
 
-  private Message digestInput(WorkerEntry worker, String location) {
-    return callWorker(worker.getProcess(), new TaskMessage.DigestInput(location), LISTING_TIMEOUT);
+  private Message digestInput(WorkerEntry worker, TaskMessage.DigestInput request) {
+    return callWorker(worker.getProcess(), request, LISTING_TIMEOUT);
   }
 
   /** Abandons the call once the process is declared down. */

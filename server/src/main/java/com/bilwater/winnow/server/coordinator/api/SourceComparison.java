@@ -2,16 +2,20 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,20 @@ record SourceComparison(Verdict verdict, String detail) {
     GONE,
     CHANGED,
     UNKNOWN
+  }
+
+  /**
+   * A worker's reply to {@link TaskMessage.DigestInput}.
+   *
+   * @param partScope files are copies of one part only on workers with an equal scope
+   * @param down whether the cluster had declared the worker down
+   */
+  record WorkerReply(String workerId, String partScope, boolean down, Message message) {
+    LongStream streamPartKeys() {
+      return message instanceof TaskMessage.InputDigest digest
+          ? LongStream.of(digest.partKeys()).map(key -> Hashing.hashLong(partScope.hashCode(), key))
+          : LongStream.empty();
+    }
   }
 
   static final SourceComparison UNCHANGED = new SourceComparison(Verdict.UNCHANGED, "");
@@ -52,11 +70,15 @@ record SourceComparison(Verdict verdict, String detail) {
     if (recorded.matchesFiles(current)) {
       return UNCHANGED;
     }
+    if (recorded.fileCount() != current.fileCount()) {
+      return ofChange(
+          "the file count was %d and is %d".formatted(recorded.fileCount(), current.fileCount()));
+    }
     return ofChange(
-        recorded.fileCount() == current.fileCount()
-            ? "a file has another name, size, version or change time"
-            : "the file count was %d and is %d"
-                .formatted(recorded.fileCount(), current.fileCount()));
+        recorded.hashSum() == current.hashSum()
+            ? "a file has another inode change time, so either its permissions or links were"
+                + " changed, or it was rewritten with the same size and modification time"
+            : "a file has another name, size, modification time or entity tag");
   }
 
   static SourceComparison classifyFailure(Reason reason) {
@@ -71,7 +93,7 @@ record SourceComparison(Verdict verdict, String detail) {
   /** Compares a worker's reply to {@link TaskMessage.DigestInput}. */
   static SourceComparison compareReply(@Nullable FileSetDigest recorded, Message reply) {
     return switch (reply) {
-      case TaskMessage.InputDigest(FileSetDigest current) ->
+      case TaskMessage.InputDigest(FileSetDigest current, _) ->
           current.fileCount() == 0 ? GONE : compareFiles(recorded, current);
       case Message.Failure(Reason reason) -> classifyFailure(reason);
       default -> new SourceComparison(Verdict.UNKNOWN, "it does not answer");
@@ -100,22 +122,27 @@ record SourceComparison(Verdict verdict, String detail) {
   }
 
   /**
-   * Compares the parts on the workers' disks. A worker need not answer if the others still have
-   * every part, which is also what lets a successor driver load without it.
+   * Compares the parts on the workers' disks. A holder need not answer if the others still have
+   * every part. Nor need one that is down, unless all are: a large cluster always has such a
+   * worker, and a new export would show on the others.
    *
-   * @param repliesByWorkerId has every worker that is not removed
+   * @param replies has every worker that is not removed
    */
   static SourceComparison compareWorkerParts(
-      @Nullable SourceIdentity recorded, Map<String, Message> repliesByWorkerId) {
+      @Nullable SourceIdentity recorded, List<WorkerReply> replies) {
     Map<String, FileSetDigest> digestsByHolderId = new HashMap<>();
     if (recorded != null) {
       recorded.listings().forEach(entry -> digestsByHolderId.put(entry.workerId(), entry.digest()));
     }
-    int matchCount = 0;
+    List<WorkerReply> unchangedHolders = new ArrayList<>();
+    List<WorkerReply> skippedWorkers = new ArrayList<>();
     List<SourceComparison> unknownHolders = new ArrayList<>();
-    for (Map.Entry<String, Message> entry : repliesByWorkerId.entrySet()) {
-      String workerId = entry.getKey();
+    int downCount = 0;
+    int goneCount = 0;
+    for (WorkerReply reply : replies) {
+      String workerId = reply.workerId();
       if (recorded != null && recorded.skippedWorkerIds().contains(workerId)) {
+        skippedWorkers.add(reply);
         continue;
       }
       SourceComparison worker =
@@ -123,29 +150,55 @@ record SourceComparison(Verdict verdict, String detail) {
               recorded == null
                   ? null
                   : digestsByHolderId.getOrDefault(workerId, FileSetDigest.EMPTY),
-              entry.getValue());
+              reply.message());
       if (worker.verdict == Verdict.CHANGED) {
         return worker.addWorkerId(workerId);
-      } else if (worker.verdict == Verdict.UNCHANGED) {
-        matchCount++;
-      } else if (worker.verdict == Verdict.UNKNOWN
-          && (recorded == null || digestsByHolderId.containsKey(workerId))) {
-        unknownHolders.add(worker.addWorkerId(workerId));
+      } else if (recorded != null && !digestsByHolderId.containsKey(workerId)) {
+        continue;
+      }
+      if (worker.verdict == Verdict.UNCHANGED) {
+        unchangedHolders.add(reply);
+      } else if (worker.verdict == Verdict.GONE) {
+        goneCount++;
+      } else if (reply.down()) {
+        downCount++;
+        unknownHolders.addLast(worker.addWorkerId(workerId));
+      } else {
+        unknownHolders.addFirst(worker.addWorkerId(workerId));
       }
     }
     int minCopyCount = recorded == null ? 1 : recorded.minCopyCount();
-    int missingCount = digestsByHolderId.size() - matchCount;
-    if (matchCount > 0 && missingCount < minCopyCount) {
-      return UNCHANGED;
-    }
-    int emptyCount = missingCount - unknownHolders.size();
-    if (matchCount > 0 && emptyCount >= minCopyCount) {
+    int emptyCount = digestsByHolderId.size() - unchangedHolders.size() - unknownHolders.size();
+    if (!unchangedHolders.isEmpty() && emptyCount >= minCopyCount) {
       return ofChange(
           "%d of its %d workers have no parts now".formatted(emptyCount, digestsByHolderId.size()));
     }
-    return matchCount == 0 && unknownHolders.size() < minCopyCount
-        ? GONE
-        : unknownHolders.getFirst();
+    Optional<String> addingWorkerId = findWorkerWithOtherPart(skippedWorkers, unchangedHolders);
+    if (addingWorkerId.isPresent()) {
+      return unknownHolders.isEmpty()
+          ? ofChange("which the job skipped, is a part that no other worker has")
+              .addWorkerId(addingWorkerId.get())
+          : unknownHolders.getFirst();
+    }
+    int unprovenCount =
+        unknownHolders.size() - (unchangedHolders.size() + goneCount > 0 ? downCount : 0);
+    if (unchangedHolders.isEmpty()) {
+      return unprovenCount < minCopyCount ? GONE : unknownHolders.getFirst();
+    }
+    return emptyCount + unprovenCount < minCopyCount ? UNCHANGED : unknownHolders.getFirst();
+  }
+
+  /** A job skips a worker only if its parts are copies, so any other part was added later. */
+  private static Optional<String> findWorkerWithOtherPart(
+      List<WorkerReply> skippedWorkers, List<WorkerReply> unchangedHolders) {
+    long[] partKeys =
+        unchangedHolders.stream().flatMapToLong(WorkerReply::streamPartKeys).sorted().toArray();
+    return skippedWorkers.stream()
+        .filter(
+            worker ->
+                worker.streamPartKeys().anyMatch(key -> Arrays.binarySearch(partKeys, key) < 0))
+        .map(WorkerReply::workerId)
+        .findFirst();
   }
 
   private SourceComparison addWorkerId(String workerId) {

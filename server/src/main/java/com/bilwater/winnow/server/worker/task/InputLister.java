@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.job.TableFormats;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
@@ -57,16 +58,19 @@ final class InputLister {
         work.location(), work.maxListingBytes(), urgent, maxBytes -> encodeListing(work, maxBytes));
   }
 
-  FileSetDigest digestInput(String location) {
+  TaskMessage.InputDigest digestInput(TaskMessage.DigestInput request) {
     return runListing(
-        location,
+        request.location(),
         maxDigestedBytes,
         () -> true,
-        maxBytes ->
-            FileSetDigest.ofFiles(
-                store.listFiles(location, maxBytes).stream()
-                    .map(ChangeTimes::addToVersion)
-                    .toList()));
+        maxBytes -> {
+          List<InputFile> files = store.listFiles(request.location(), maxBytes);
+          return new TaskMessage.InputDigest(
+              FileSetDigest.ofFiles(files.stream().map(ChangeTimes::addToVersion).toList()),
+              request.partKeysRequired()
+                  ? files.stream().mapToLong(FileSetDigest::computePartKey).toArray()
+                  : new long[0]);
+        });
   }
 
   /** Passes {@code listing} its limit: first the small one, and then {@code maxListingBytes}. */

@@ -61,8 +61,8 @@ public final class WorkExecutor implements AttemptExecutor {
   }
 
   /** Lists {@code location} within the heap limits that the listing tasks share. */
-  public TaskMessage.InputDigest digestInput(String location) {
-    return new TaskMessage.InputDigest(lister.digestInput(location));
+  public TaskMessage.InputDigest digestInput(TaskMessage.DigestInput request) {
+    return lister.digestInput(request);
   }
 
   @Override

@@ -10,39 +10,47 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.server.coordinator.api.SourceComparison.Verdict;
+import com.bilwater.winnow.server.coordinator.api.SourceComparison.WorkerReply;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SourceComparisonTest {
-  private static final FileSetDigest RECORDED = digestFile("1#a");
+  private static final InputFile PART = new InputFile("/input/part.csv", 10, "1#a");
+  private static final FileSetDigest RECORDED = FileSetDigest.ofFile(PART);
 
-  private static FileSetDigest digestFile(String version) {
-    return FileSetDigest.ofFile(new InputFile("/input/part.csv", 10, version));
+  private static Message digestFile(InputFile file) {
+    return new TaskMessage.InputDigest(
+        FileSetDigest.ofFile(file), new long[] {FileSetDigest.computePartKey(file)});
   }
 
-  private static Message createReply(String kind) {
+  private static Message createMessage(String kind) {
     return switch (kind) {
-      case "same" -> new TaskMessage.InputDigest(RECORDED);
-      case "rewritten" -> new TaskMessage.InputDigest(digestFile("1#b"));
-      case "down" -> new Message.Unreachable(false);
+      case "same" -> digestFile(PART);
+      case "rewritten" -> digestFile(new InputFile(PART.location(), 10, "1#b"));
+      case "added" -> digestFile(new InputFile("/input/added.csv", 10, "1#a"));
+      case "unreachable", "down" -> new Message.Unreachable(false);
       case "empty" -> new Message.Failure(new Reason(ErrorCode.INPUT_NOT_FOUND, kind));
       default -> new Message.Failure(new Reason(ErrorCode.valueOf(kind), kind));
     };
   }
 
-  /** The workers have the ids 0, 1 and so on. One with the reply {@code removed} is omitted. */
-  private static Map<String, Message> createReplies(String kinds) {
-    Map<String, Message> replies = new TreeMap<>();
+  /**
+   * The workers have the ids 0, 1 and so on. One with the reply {@code removed} is omitted, and an
+   * {@code unreachable} one is not declared down.
+   */
+  private static List<WorkerReply> createReplies(String kinds) {
+    List<WorkerReply> replies = new ArrayList<>();
     List<String> kindList = List.of(kinds.split(" "));
     for (int index = 0; index < kindList.size(); index++) {
-      if (!kindList.get(index).equals("removed")) {
-        replies.put(Integer.toString(index), createReply(kindList.get(index)));
+      String kind = kindList.get(index);
+      if (!kind.equals("removed")) {
+        replies.add(
+            new WorkerReply(Integer.toString(index), "", kind.equals("down"), createMessage(kind)));
       }
     }
     return replies;
@@ -52,23 +60,33 @@ class SourceComparisonTest {
   @ParameterizedTest
   @CsvSource({
     "1, same same same empty same, UNCHANGED",
-    "1, same same same down down, UNCHANGED",
+    "1, same same same unreachable unreachable, UNCHANGED",
     "1, same rewritten same empty empty, CHANGED",
-    "1, down rewritten same empty empty, CHANGED",
+    "1, unreachable rewritten same empty empty, CHANGED",
     "1, same same same same empty, CHANGED",
     "1, same same empty empty empty, CHANGED",
     "1, same same removed empty empty, CHANGED",
     "1, same same same INPUT_INCOMPLETE empty, CHANGED",
-    "1, same same down empty empty, UNKNOWN",
+    "1, same same unreachable empty empty, UNKNOWN",
     "1, same same INPUT_UNREADABLE empty empty, UNKNOWN",
-    "1, empty empty down empty empty, UNKNOWN",
+    "1, empty empty unreachable empty empty, UNKNOWN",
     "1, empty empty removed empty empty, GONE",
-    "2, same same down empty empty, UNCHANGED",
+    "2, same same unreachable empty empty, UNCHANGED",
     "2, same same empty empty empty, UNCHANGED",
-    "2, same empty down empty empty, UNKNOWN",
+    "2, same empty unreachable empty empty, UNKNOWN",
     "2, same empty empty empty empty, CHANGED",
-    "2, empty empty down empty empty, GONE",
-    "2, empty down down empty empty, UNKNOWN"
+    "2, empty empty unreachable empty empty, GONE",
+    "2, empty unreachable unreachable empty empty, UNKNOWN",
+    "1, same same down empty empty, UNCHANGED",
+    "1, same rewritten down empty empty, CHANGED",
+    "1, same empty down empty empty, CHANGED",
+    "1, same INPUT_UNREADABLE down empty empty, UNKNOWN",
+    "1, empty empty down empty empty, GONE",
+    "1, down down down empty empty, UNKNOWN",
+    "1, same same same empty rewritten, UNCHANGED",
+    "1, same same same empty added, CHANGED",
+    "1, empty empty empty empty added, CHANGED",
+    "1, same same down empty added, UNKNOWN"
   })
   void comparesWorkerParts(int minCopyCount, String replies, Verdict expected) {
     SourceIdentity recorded =
@@ -83,7 +101,27 @@ class SourceComparisonTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"same empty, CHANGED", "empty down, UNKNOWN", "empty empty, GONE"})
+  @CsvSource({"machine-0, UNCHANGED", "machine-1, CHANGED"})
+  void findsCopiesOfDistinctPartsOnlyOnTheSameMachine(String skippedMachineId, Verdict expected) {
+    SourceIdentity recorded =
+        new SourceIdentity(
+            List.of(new SourceIdentity.Listing("0", RECORDED)), false, 1, Set.of("1"));
+    List<WorkerReply> replies =
+        List.of(
+            new WorkerReply("0", "machine-0", false, digestFile(PART)),
+            new WorkerReply("1", skippedMachineId, false, digestFile(PART)));
+
+    assertThat(SourceComparison.compareWorkerParts(recorded, replies).verdict())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "same empty, CHANGED",
+    "empty unreachable, UNKNOWN",
+    "empty down, GONE",
+    "empty empty, GONE"
+  })
   void findsNoJobOfAnEarlierReleaseUnchanged(String replies, Verdict expected) {
     assertThat(SourceComparison.compareWorkerParts(null, createReplies(replies)).verdict())
         .isEqualTo(expected);
@@ -101,7 +139,9 @@ class SourceComparisonTest {
   })
   void combinesTheFailuresOfASharedInput(String replies, boolean localPath, Verdict expected) {
     assertThat(
-            SourceComparison.combineFailures(createReplies(replies).values(), localPath).verdict())
+            SourceComparison.combineFailures(
+                    createReplies(replies).stream().map(WorkerReply::message).toList(), localPath)
+                .verdict())
         .isEqualTo(expected);
   }
 

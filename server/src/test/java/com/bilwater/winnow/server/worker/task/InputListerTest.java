@@ -156,6 +156,24 @@ class InputListerTest {
     assertThat(reported).isTrue();
   }
 
+  @Test
+  void listsTheFilesOfATableOnlyForAReload(@TempDir Path directory) throws Exception {
+    Files.createDirectory(directory.resolve("_delta_log"));
+    Path part = Files.writeString(directory.resolve("part.csv"), "1,2\n");
+    String glob = directory + "/*.csv";
+    lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
+
+    byte[] summary =
+        lister.listInput(
+            new TaskWork.ListInput(glob, MAX_LISTING_BYTES, null, null, true), () -> false);
+
+    assertThat(RecordCodec.decode(FileListing.class, summary).decompressFiles())
+        .extracting(InputFile::location)
+        .containsExactly(part.toString());
+    assertThatThrownBy(() -> listLocation(glob, MAX_LISTING_BYTES))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_AMBIGUOUS);
+  }
+
   private String listLocation(String location, long maxListingBytes) {
     byte[] summary =
         lister.listInput(new TaskWork.ListInput(location, maxListingBytes), () -> false);
