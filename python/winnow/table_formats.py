@@ -84,25 +84,35 @@ def check_hive_files(location: str, parts: list[Path]) -> None:
 
 
 def check_summary(directory: Path, parts: list[Path]) -> None:
-    """Refuses a part in directory, or in its KEY=VALUE directories, that its _metadata lacks."""
+    """Refuses a part in directory, in its KEY=VALUE directories or as deep as a listed part, that its _metadata lacks."""
     summary = directory / SUMMARY_NAME
     if not os.path.isfile(summary) or not os.access(summary, os.R_OK) or summary.stat().st_size == 0:
         return
-    listed_paths = set(_list_summary_paths(summary))
-    # Some writers record absolute paths.
-    suffixes = {path.split("/", index)[-1] for path in listed_paths for index in range(path.count("/") + 1)}
-    paths = (part.relative_to(directory) for part in parts if part.is_relative_to(directory) and part.stat().st_size > 0)
-    unlisted_paths = [
-        path
-        for path in paths
-        if path.name.endswith(PARQUET_EXTENSIONS) and all(name.find("=") > 0 for name in path.parent.parts) and str(path) not in suffixes
-    ]
-    if listed_paths and unlisted_paths:
+    summary_paths = set(_list_summary_paths(summary))
+    paths = {
+        part.relative_to(directory)
+        for part in parts
+        if part.is_relative_to(directory) and part.name.endswith(PARQUET_EXTENSIONS) and part.stat().st_size > 0
+    }
+    listed_paths = {path for summary_path in summary_paths if (path := _find_longest_suffix(summary_path, paths))}
+    part_depths = {len(path.parts) for path in listed_paths}
+    unlisted_paths = sorted(
+        str(path)
+        for path in paths - listed_paths
+        if len(path.parts) in part_depths or all(name.find("=") > 0 for name in path.parent.parts)
+    )
+    if summary_paths and unlisted_paths:
         raise WinnowError(
             "INPUT_AMBIGUOUS",
             f"{summary} does not list {len(unlisted_paths)} of the input's files, such as {unlisted_paths[0]}, which may "
             f"remain from an earlier export. Delete those files or, if they are current, {SUMMARY_NAME}",
         )
+
+
+def _find_longest_suffix(summary_path: str, paths: set[Path]) -> Path | None:
+    """Some writers record absolute paths."""
+    suffixes = (Path(summary_path.split("/", index)[-1]) for index in range(summary_path.count("/") + 1))
+    return next((suffix for suffix in suffixes if suffix in paths), None)
 
 
 def _list_summary_paths(summary: Path) -> Iterator[str]:

@@ -177,6 +177,23 @@ class InputListingTest {
     }
   }
 
+  /** The summary repeats the path of its one part for each column. */
+  @ParameterizedTest
+  @CsvSource({"eur/0.parquet, usa/0.parquet", "x=1/0.parquet, 0.parquet"})
+  void refusesAStalePartOfAnyPartitioning(String listedPath, String stalePath) throws IOException {
+    List<String> bases = createFiles("d/%s d/%s d/a/b/0.parquet".formatted(listedPath, stalePath));
+    String summary = "PAR1" + ("\030\015" + listedPath).repeat(2);
+    Files.writeString(directory.resolve("d/_metadata"), summary);
+    SERVER.putObject(directory.getFileName() + "/d/_metadata", summary);
+
+    for (String base : bases) {
+      MemoryInput.assertRefused(
+          () -> store.listFiles(base + "d"),
+          ErrorCode.INPUT_AMBIGUOUS,
+          "1 of the input's files, such as " + stalePath);
+    }
+  }
+
   @Test
   void refusesLinksIntoATable() throws IOException {
     createFiles("d/data/a d/metadata/v1.metadata.json e/b other/a");

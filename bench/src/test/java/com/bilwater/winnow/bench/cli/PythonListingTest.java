@@ -60,6 +60,10 @@ class PythonListingTest {
           "staged/day=1/p.csv",
           "staged/.spark-staging-1/day=2/p.csv",
           "staged/_SUCCESS",
+          "arrow/eur/0.parquet",
+          "arrow/usa/0.parquet",
+          "repartitioned/0.parquet",
+          "repartitioned/x=1/0.parquet",
           "dask/0.parquet",
           "dask/day=1/0.parquet",
           "zip/p.csv",
@@ -100,6 +104,8 @@ class PythonListingTest {
           "p.csv",
           "staged",
           "dask",
+          "arrow",
+          "repartitioned",
           "zip",
           "{open,day=1/{p*,q}}",
           "absent",
@@ -116,6 +122,8 @@ class PythonListingTest {
     Files.createSymbolicLink(root.resolve("day=1/parent"), Path.of(".."));
     Files.createSymbolicLink(root.resolve("day=2/alias.csv"), Path.of("../a.csv"));
     Files.createSymbolicLink(root.resolve("iceberg-link"), Path.of("tables/iceberg/data"));
+    Files.writeString(root.resolve("arrow/_metadata"), "PAR1\030\015eur/0.parquet");
+    Files.writeString(root.resolve("repartitioned/_metadata"), "PAR1\030\015x=1/0.parquet");
     Files.writeString(root.resolve("dask/_metadata"), "PAR1\030\0110.parquet");
     List<String> locations =
         SEGMENTS.stream()

@@ -6,10 +6,10 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -28,30 +28,44 @@ final class ParquetSummary {
   private static final int MAX_PATH_BYTES = 1024;
   private static final List<String> EXTENSIONS = List.of(".parquet", ".parq", ".pq");
 
-  /** A file of the data set is in its directory, or in KEY=VALUE directories below that. */
+  /** A path in the data set's directory, or in KEY=VALUE directories below that. */
   private static final Pattern PART_PATH = Pattern.compile("([^/=]++=[^/]*+/)*+[^/]++");
 
   private ParquetSummary() {}
 
-  /** Refuses a part at {@code locations}, below {@code directory}, that its summary lacks. */
+  /**
+   * Refuses a part at {@code locations}, below {@code directory}, that its summary lacks. Arrow
+   * also names partitions by their bare values, so a file as deep as a listed part is a part too.
+   */
   static void requireListed(InputTree tree, String directory, List<String> locations) {
-    TreeSet<String> unlistedPaths =
+    Set<String> paths =
         locations.stream()
             .map(location -> location.substring(directory.length()))
-            .filter(path -> isParquetName(path) && PART_PATH.matcher(path).matches())
-            .collect(Collectors.toCollection(TreeSet::new));
-    if (unlistedPaths.isEmpty() || !tree.hasEntry(directory, NAME)) {
+            .filter(ParquetSummary::isParquetName)
+            .collect(Collectors.toSet());
+    if (paths.isEmpty() || !tree.hasEntry(directory, NAME)) {
       return;
     }
     try {
       Optional<InputStream> summary = tree.openFile(directory + NAME);
-      if (summary.isPresent()
-          && removeListedPaths(summary.get(), unlistedPaths)
-          && !unlistedPaths.isEmpty()) {
+      Set<String> listedPaths = new HashSet<>();
+      if (summary.isEmpty() || !addListedPaths(summary.get(), paths, listedPaths)) {
+        return;
+      }
+      Set<Long> partDepths =
+          listedPaths.stream().map(ParquetSummary::getDepth).collect(Collectors.toSet());
+      List<String> unlistedPaths =
+          paths.stream()
+              .filter(path -> !listedPaths.contains(path))
+              .filter(
+                  path -> PART_PATH.matcher(path).matches() || partDepths.contains(getDepth(path)))
+              .sorted()
+              .toList();
+      if (!unlistedPaths.isEmpty()) {
         throw new WinnowException(
             ErrorCode.INPUT_AMBIGUOUS,
             "%s%s does not list %d of the input's files, such as %s, which may remain from an earlier export. Delete those files or, if they are current, %2$s"
-                .formatted(directory, NAME, unlistedPaths.size(), unlistedPaths.first()));
+                .formatted(directory, NAME, unlistedPaths.size(), unlistedPaths.getFirst()));
       }
     } catch (IOException e) {
       throw new WinnowException(
@@ -63,19 +77,30 @@ final class ParquetSummary {
     return EXTENSIONS.stream().anyMatch(path::endsWith);
   }
 
-  /** Returns whether {@code summary} lists any file; some hold only a schema. Closes it. */
-  private static boolean removeListedPaths(InputStream summary, Set<String> paths)
-      throws IOException {
+  private static long getDepth(String path) {
+    return path.chars().filter(character -> character == '/').count();
+  }
+
+  /**
+   * Adds those of {@code paths} that {@code summary} lists to {@code listedPaths}, and closes it.
+   * Returns whether it lists any file; some hold only a schema.
+   */
+  private static boolean addListedPaths(
+      InputStream summary, Set<String> paths, Set<String> listedPaths) throws IOException {
     boolean listsFiles = false;
     try (InputStream input = new BufferedInputStream(summary, 256 << 10)) {
-      for (int value = input.read(); value >= 0 && !paths.isEmpty(); value = input.read()) {
+      for (int value = input.read();
+          value >= 0 && listedPaths.size() < paths.size();
+          value = input.read()) {
         String path = value == FILE_PATH_HEADER ? peekString(input) : "";
         if (!path.isEmpty() && isParquetName(path)) {
           listsFiles = true;
-          // Some writers record absolute paths.
-          int start = 0;
-          while (!paths.remove(path.substring(start)) && path.indexOf('/', start) >= 0) {
-            start = path.indexOf('/', start) + 1;
+          // Some writers record absolute paths, so the longest suffix identifies the file.
+          while (!paths.contains(path) && path.contains("/")) {
+            path = path.substring(path.indexOf('/') + 1);
+          }
+          if (paths.contains(path)) {
+            listedPaths.add(path);
           }
         }
       }
