@@ -14,6 +14,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.migration.ChecksumClient;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -91,6 +93,9 @@ final class RepairSupervisor {
 
   /** The results that lacked a replica at the last scan, which a degraded worker may take. */
   private final Set<Long> fallbackJobIds = new TreeSet<>();
+
+  /** The steps of large repairs of which each check runs one. */
+  private final Queue<Runnable> laterSteps = new ArrayDeque<>();
 
   private @Nullable Fallback fallback;
   private int runningCount;
@@ -209,6 +214,9 @@ final class RepairSupervisor {
   }
 
   void checkResults(boolean jobsActive) {
+    if (!laterSteps.isEmpty()) {
+      laterSteps.remove().run();
+    }
     long nowMillis = environment.getTimeMillis();
     if (nowMillis >= nextScanMillis) {
       nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
@@ -428,6 +436,7 @@ final class RepairSupervisor {
             catalog.getJob(lease.jobId()).driver().stoppedWorkers(),
             environment,
             targets,
+            laterSteps::add,
             outcome -> commitOutcome(lease, outcome, state, onCommitted));
     if (mode == ResultRepair.Mode.FALLBACK) {
       fallback =

@@ -2,11 +2,11 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.PackedRows;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.ResultManifest.Replicas;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * What the workers have listed during one {@link ResultRepair}, indexed like the manifest's blocks.
- * It takes about 50 bytes per block, however many workers there are.
+ * It takes about 70 bytes per block, however many workers there are.
  */
 final class ReplicaInventory {
   /** A worker process that was asked for its replicas. */
@@ -49,7 +49,11 @@ final class ReplicaInventory {
     }
   }
 
-  private final PackedRows.View<Replicas> blocks;
+  /** Listings are in another order than the packed manifest, whose random access is slow. */
+  private final long[] blockIds;
+
+  private final long[] cappedRecordCounts;
+  private final int[] checksums;
 
   /** The workers whose file has the catalog's checksum, or that are copying such a file. */
   private final List<List<Holder>> holdersByIndex;
@@ -61,11 +65,18 @@ final class ReplicaInventory {
   private long manifestRecordCount;
 
   ReplicaInventory(ResultManifest manifest) {
-    blocks = manifest.blocks();
+    List<Replicas> blocks = manifest.blocks();
+    blockIds = new long[blocks.size()];
+    cappedRecordCounts = new long[blocks.size()];
+    checksums = new int[blocks.size()];
     holdersByIndex = new ArrayList<>(Collections.nCopies(blocks.size(), List.of()));
     uncheckedHoldersByIndex = new ArrayList<>(holdersByIndex);
-    for (Replicas replicas : blocks) {
+    for (int index = 0; index < blocks.size(); index++) {
+      Replicas replicas = blocks.get(index);
       long recordCount = getCappedRecords(replicas.block());
+      blockIds[index] = replicas.block().blockId();
+      cappedRecordCounts[index] = recordCount;
+      checksums[index] = replicas.block().checksum();
       manifestRecordCount += recordCount;
       replicas
           .workerIds()
@@ -75,12 +86,13 @@ final class ReplicaInventory {
 
   void addListing(Holder holder, BlockMessage.BlockList listing) {
     for (BlockInfo file : listing.blocks()) {
-      int index = blocks.findIndex(file.blockId());
-      BlockInfo block = index < 0 ? file : blocks.get(index).block();
-      holder.cappedRecordCount += getCappedRecords(block);
+      int index = Arrays.binarySearch(blockIds, file.blockId());
+      holder.cappedRecordCount += index < 0 ? getCappedRecords(file) : cappedRecordCounts[index];
       if (index >= 0) {
         addHolder(
-            file.hasChecksum() && file.equals(block) ? holdersByIndex : uncheckedHoldersByIndex,
+            file.hasChecksum() && file.checksum() == checksums[index]
+                ? holdersByIndex
+                : uncheckedHoldersByIndex,
             index,
             holder);
       }
@@ -106,7 +118,7 @@ final class ReplicaInventory {
   boolean addReplica(Holder holder, int blockIndex) {
     boolean absent = !removeReplica(holder, blockIndex);
     addHolder(holdersByIndex, blockIndex, holder);
-    holder.cappedRecordCount += getCappedRecords(blocks.get(blockIndex).block());
+    holder.cappedRecordCount += cappedRecordCounts[blockIndex];
     return absent;
   }
 
@@ -115,7 +127,7 @@ final class ReplicaInventory {
     boolean removed =
         removeHolder(holdersByIndex, blockIndex, holder)
             || removeHolder(uncheckedHoldersByIndex, blockIndex, holder);
-    holder.cappedRecordCount -= removed ? getCappedRecords(blocks.get(blockIndex).block()) : 0;
+    holder.cappedRecordCount -= removed ? cappedRecordCounts[blockIndex] : 0;
     return removed;
   }
 
@@ -123,8 +135,8 @@ final class ReplicaInventory {
   long countListedRecords(Holder holder) {
     long recordCount = holder.cappedRecordCount;
     for (Map.Entry<Long, Long> file : holder.unusableRecordsByBlockId.entrySet()) {
-      int index = file.getValue() == 0 ? blocks.findIndex(file.getKey()) : -1;
-      recordCount += index < 0 ? file.getValue() : getCappedRecords(blocks.get(index).block());
+      int index = file.getValue() == 0 ? Arrays.binarySearch(blockIds, file.getKey()) : -1;
+      recordCount += index < 0 ? file.getValue() : cappedRecordCounts[index];
     }
     return recordCount;
   }

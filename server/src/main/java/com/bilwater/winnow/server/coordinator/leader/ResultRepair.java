@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 final class ResultRepair {
   private static final int MAX_CONCURRENT_BLOCKS = 8;
   private static final int MAX_TARGETS_PER_BLOCK = 8;
+
+  /** Bounds the time for which the unchanged blocks of a large result hold up the leader. */
+  private static final int MAX_BLOCKS_PER_STEP = 4096;
+
   static final int MIN_REPLICA_COUNT = 2;
   private static final long LIST_TIMEOUT_MILLIS = 5_000;
   private static final long BLOCK_TIMEOUT_MILLIS = 30_000;
@@ -86,6 +91,7 @@ final class ResultRepair {
   private final boolean racksAvailable;
   private final LeaderEnvironment environment;
   private final ReplicaTargets targets;
+  private final Executor laterSteps;
   private final Consumer<Outcome> onOutcome;
   private final Map<String, Holder> holdersById = new LinkedHashMap<>();
   private final List<Replicas> blocks;
@@ -110,6 +116,7 @@ final class ResultRepair {
    * Prepares a repair.
    *
    * @param stoppedWorkers the record counts of the workers that stopped before the job ended
+   * @param laterSteps runs an action on the leader, after the requests that are waiting
    */
   ResultRepair(
       JobLease lease,
@@ -118,6 +125,7 @@ final class ResultRepair {
       List<StoppedWorker> stoppedWorkers,
       LeaderEnvironment environment,
       ReplicaTargets targets,
+      Executor laterSteps,
       Consumer<Outcome> onOutcome) {
     this.lease = lease;
     this.manifest = manifest;
@@ -125,6 +133,7 @@ final class ResultRepair {
     this.stoppedWorkers = stoppedWorkers;
     this.environment = environment;
     this.targets = targets;
+    this.laterSteps = laterSteps;
     this.onOutcome = onOutcome;
     racksAvailable = mode != Mode.FALLBACK && targets.canSpanRacks();
     blocks = manifest.blocks();
@@ -219,7 +228,13 @@ final class ResultRepair {
 
   private void startBlocks() {
     startingBlocks = true;
-    while (nextBlockIndex < blocks.size() && canStartBlock()) {
+    int indexLimit = nextBlockIndex + MAX_BLOCKS_PER_STEP;
+    while (!finished && nextBlockIndex < blocks.size() && canStartBlock()) {
+      if (nextBlockIndex == indexLimit) {
+        // startingBlocks stays set until the next step, so that no reply starts blocks meanwhile.
+        laterSteps.execute(this::startBlocks);
+        return;
+      }
       activeBlockCount++;
       activeByteCount += blocks.get(nextBlockIndex).block().byteCount();
       new BlockRepair(nextBlockIndex++).startRepair();

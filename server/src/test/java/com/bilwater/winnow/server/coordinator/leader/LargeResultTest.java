@@ -162,6 +162,10 @@ class LargeResultTest {
             };
     cluster.commitRecord(createPublication());
     cluster.advanceTime(Leader.CHECK_INTERVAL_MILLIS);
+    assertThat(cluster.records)
+        .as("The scan takes several checks")
+        .noneMatch(CatalogRecord.FinishRepair.class::isInstance);
+    cluster.advanceTime(10 * Leader.CHECK_INTERVAL_MILLIS);
 
     var finish =
         (CatalogRecord.FinishRepair)
