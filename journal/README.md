@@ -144,6 +144,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | [download-cap](download-cap.md) | Concurrent downloads under the input-fraction cap |
 | [slow-downloads](slow-downloads.md) | Preempting slow downloads so that they block no other client |
 | [result-repair](result-repair.md) | Repairing published results from the leader |
+| [block-checksums](block-checksums.md) | Checksums in the catalog instead of file times, their migration, and manifests above one log entry |
 
 ## Coordinators
 

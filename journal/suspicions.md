@@ -167,7 +167,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | K7 | A worker of 256 MiB exceeds its budget in an hour with TLS | not shown | run at d512d964: 55 minutes of bug 46's load, 13,336 jobs succeeded, peak 249,640 of 262,144 KiB |
 | tester of the requests | Late duplicates of `cluster configure`, a drain or a submission act like bug 328 | shown and fixed for `configure`; the others are left | run: `ResubmissionIT`; [resubmission](resubmission.md). Only read: a late drain can be undone, and a late submission repeats a job only after its deletion |
 | tester of the core | The output `e 1.csv` is refused beside the input `e [1].csv` | seen once; not analyzed | |
-| last check of the promises | `cluster check` exits with 0 while three blocks have two replicas | seen once in 12 checks; not confirmed | the harness omits files that it has corrupted, and a power loss may have undone that corruption |
+| last check of the promises | `cluster check` exits with 0 while three blocks have two replicas | seen once in 12 checks; one cause is [shown and fixed](block-checksums.md#two-suspicions) | the harness omits files that it has corrupted, and a power loss may have undone that corruption |
 | last check of the promises | 29 uploads stay open after S3 faults; 18 block files stay after all jobs are deleted | seen; not analyzed | the files may be on a removed worker |
 | tester of bug 357 | `verify` rejects saved assignments with quoted decimal commas, or with tabs and an id that starts with `#` | seen; unchanged | run: 2.0.0 rejects them too |
 | K7 | S3 on a large fleet exceeds a worker's budget | not tried | |
@@ -201,7 +201,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | tester of bug 264 | A stale driver opens an upload after `RESULT_LOST` | seen twice; eight targeted runs did not repeat it | run; billed parts only |
 | tester of bug 260 | A restore of a backup from before an export cleans up nothing | not tried | read: that backup has no upload id |
 | tester of bug 250 | With coordinator restarts every 10 s, a job without workers stays LOADING | seen for 240 s; not investigated | run twice |
-| tester of bug 263 | An empty mount at `blocks` accepts new replicas | not tried | read; an undocumented layout |
+| tester of bug 263 | An empty mount at `blocks` accepts new replicas | [shown and fixed](block-checksums.md#two-suspicions) | run: BlockMountTest |
 | fix of bug 309 | First inspections of wide Parquet reserve no heap, so bursts of submissions beside a running load may exhaust it | not shown | run: eight bursts of 16 jobs on workers with 4 cores left up to 30 of 48 MiB live, without a crash |
 | fix of bug 309 | Drivers on many hosts each send one wide attempt to the same small worker at once | not tried | read: the limit applies to each update |
 | initial centers | A center of 1e140 or more ends a job as `REFUSED` or `FAILED`, depending on timing | shown and fixed as bug 323 | run: admission accepted it in a unit test; the race was only read |

@@ -161,11 +161,11 @@ class LargeResultTest {
               default -> throw new AssertionError(request);
             };
     cluster.commitRecord(createPublication());
-    cluster.advanceTime(Leader.CHECK_INTERVAL_MILLIS);
+    runChecks(1);
     assertThat(cluster.records)
         .as("The scan takes several checks")
         .noneMatch(CatalogRecord.FinishRepair.class::isInstance);
-    cluster.advanceTime(10 * Leader.CHECK_INTERVAL_MILLIS);
+    runChecks(25);
 
     var finish =
         (CatalogRecord.FinishRepair)
@@ -175,6 +175,14 @@ class LargeResultTest {
                 .orElseThrow();
     assertThat(finish.changedBlocks().createView().size()).isBetween(1, lostCount);
     assertThat(cluster.catalog.getResult(lease.jobId()).minReplicaCount()).isEqualTo(3);
+  }
+
+  /** Sends no heartbeats, in which the fake workers report less free space than a block takes. */
+  private void runChecks(int checkCount) {
+    for (int index = 0; index < checkCount; index++) {
+      cluster.leader.runChecks();
+      cluster.commitRecord(new CatalogRecord.AdvanceClock());
+    }
   }
 
   private CatalogRecord createPublication() {

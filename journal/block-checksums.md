@@ -1,0 +1,61 @@
+# Block checksums replace file times
+
+## Problem
+
+Catalogs from before 3.0.0 all have id 0 and count job and block ids from 1, so a worker on the wrong directory has valid files with the right names.
+Release 3.0.0 inferred their owner from modification times, samples and comparisons between replicas. Eight open bugs came from that:
+foreign rows were served and copied ([229](bug-229-foreign-block-as-replica.md), 311, 359, 360), own files were rejected or kept (302, 334, 242), and the
+comparison slowed repairs (363). Each fix had moved the boundary, because the catalog had no fact about a block. Adding one would have lowered the
+limit of [bug 321](bug-321-manifest-limit.md), so that had to go too.
+
+## The checksum
+
+| Option | CPU per 8 MiB | Verdict |
+|---|---|---|
+| CRC32 of all bytes, as `VerifyBlock` returned | 230 to 245 us | A second pass over every page that is written |
+| A hash of each page's CRC32C and size | 1 to 2 us | Chosen. Every read already verifies a page against its CRC32C |
+| Also store it in the trailer | not built | It would change the size of a copy of an old block, which manifests record |
+
+The times are from a loop over 36 KiB pages in the CPU cache. The checksum has 32 bits, because a block of one page has no more,
+and the files of another catalog are accidents, not attacks.
+
+## Manifests above one log entry
+
+| Option | Verdict |
+|---|---|
+| A larger entry | Raft buffers are sized for a small heap, and one entry would delay all others |
+| A checksummed block that the entry names | Every repair would have to write and replicate a new one, and the leader could not count replicas while its holders are down |
+| Several typed entries per publication | Publication, repair and export would each need a staging protocol |
+| Fragments of the encoded record; the last applies it | Chosen. One class splits, one buffer in the snapshot joins, and no transition knows |
+
+The log was the smaller obstacle. By their layout, the objects of a decoded manifest take about 300 bytes per block, or 30 MB for 100,000, and each download and repair decoded one.
+So a manifest stays packed, in chunks of 64 delta-coded rows that a list view decodes on access. A repair used to scan all holders for each block, 2 x 10^8 lookups
+at this size; it now indexes holders by block, and logs only what changed. On a loaded machine with a coordinator's heap of 96 MiB, 100,000 blocks with random holders on 2,000 workers take 3.1 MB packed and 2.7 MB in the catalog. Their publication takes 0.4 to 0.6 s of the leader's thread. A repair took 3.8 s while it looked up listed files in the packed form, and takes 0.9 to 1.3 s with plain arrays; its longest step is the commit, at 0.6 to 0.7 s.
+
+The limit is now the message size of 8 MiB, about 2.1 TB of full blocks.
+
+## The migration
+
+- **Who reads.** The leader cannot run tasks, and an exporting or running job has a driver instead of a repair. So one worker does the whole search for
+  either caller, in blocking code, and changes nothing. The existing records `FinishRepair` and `RecordReplicas` log the outcome, which makes it resumable without any state.
+- **The digest.** `TableDigester` needs a task's memory reservation and the row ranges of the segments, which the manifest lacks. `TableDigestSink`, with which
+  clients verify downloads, needs neither.
+- **Selecting versions.** Trusting the holders of a chosen version leaves one choice per group. My first order took blocks by id, so it made choices that a later block would have
+  forced, and missed the true files within 64 selections for 6 foreign workers of 16. Blocks that holders connect now follow each other.
+- **Deleting old files.** A deleted job has no manifest, so that request cannot carry checksums. Instead a listing omits the checksum of a file with another tag, the repair
+  names it, and the worker remembers that for this file alone.
+- **Displaced files.** A true copy on a foreign directory is the newer of two files after a restart. When the directory's own catalog rejects it, the older one leaves the quarantine.
+
+## Two suspicions
+
+- *A check passes with two replicas.* Reproduced in one form: a holder restarts empty after its result was read, while the check is still open. The manifest still listed it.
+  A result now stays pending until the requested repair has ended. Whether the one observation had this cause is unknown.
+- *An empty mount at `blocks`.* Reproduced by replacing the directory: the worker confirmed replicas on it, which an unmount would have hidden. The guard of the data directory now watches `blocks` too.
+
+## Costs and limits
+
+- After a restart, a replica counts only once its file has been read, which the worker did anyway.
+- Every unfinished job of an earlier release repeats its rounds, and is not reloaded from its source while its input is unchecked.
+- Quarantined files are no longer evicted for space, and they count against the cap. Under 3.0.0 that charge [stalled jobs](bug-242-quarantine-exceeds-cap.md); the purge is the remedy.
+- A stored job manifest of an earlier release has no digest. If every holder that answers is foreign, the job computes that catalog's input.
+- The migration sees the newest file of a block on each worker. If another catalog has migrated first and displaced every true file, they must be moved back by hand.
