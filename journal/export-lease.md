@@ -43,6 +43,12 @@ The cost is that an extra table is formatted and uploaded twice, and that every 
 A separate task for the check of the copies, before loading, shifted the placement in the seeded `ExportReplicaTest`, whose setup then found no suitable block.
 The check is now part of the task that checks the access, which also saves a round trip.
 
+## Tests
+
+`SharedKeyIT` checks the invariant after every request while three jobs share a key. Its first version killed no driver, because of a bug in the test, which its assertion on the number of faults showed.
+Three deliberate faults were each detected: a commit before the immutable keys by `SharedKeyIT`, a cleanup that reads the export id before its abort by `ExportCleanupTest`,
+and leases without exclusion by `ExportLifeCycleTest`.
+
 ## What servers do
 
 Measured on loopback with botocore 1.43.11, whose service model has `IfMatch` and `IfNoneMatch` on `CompleteMultipartUpload`, and `NoSuchUpload` as the error of an abort.

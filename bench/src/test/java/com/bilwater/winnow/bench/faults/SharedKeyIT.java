@@ -261,6 +261,7 @@ class SharedKeyIT {
       schedule.denialCountdown.set(0);
       schedule.remainingDenialCount.set(0);
       schedule.resumeDriver();
+      assertThat(schedule.violations).isEmpty();
       assertThat(Polling.waitUntilEmpty(schedule::listRemainders)).isEmpty();
       for (NodeProcess worker : cluster.getWorkers()) {
         if (!worker.isRunning()) {
