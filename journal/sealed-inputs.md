@@ -42,6 +42,9 @@ A seal is text with counts in its first line, not JSON. A probe then reads one l
 the JSON that S3 committers write into `_SUCCESS` cannot be mistaken for one. A job compares only the sealed parts that its glob selects, so
 several jobs can share a directory. The comparison streams the seal and keeps one bit per listed file.
 
+On four shared cores, sealing 200,000 local files took 4.6 s and 212 MiB, and gave a seal of 3.6 MB. As four shards of 50,000 files they loaded in 34 s;
+after one holder was removed, the job was refused with that shard's index. One shared listing is still limited to 100,000 files, because it must fit a node message.
+
 ## When a marker is consumed
 
 | Time | Outcome |

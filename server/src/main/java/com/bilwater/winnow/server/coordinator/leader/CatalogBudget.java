@@ -191,8 +191,9 @@ final class CatalogBudget {
   private Usage measureUsage() {
     long finishedBytes =
         catalog.getBatches().getEntries().stream()
-            .mapToLong(CatalogBudget::estimateBatchBytes)
-            .sum();
+                .mapToLong(CatalogBudget::estimateBatchBytes)
+                .sum()
+            + catalog.getConsumedMarkers().getByteCount();
     long totalBytes =
         pendingBytes
             + finishedBytes
