@@ -11,6 +11,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | File | Subject |
 |---|---|
 | [engine](engine.md) | The design's overview, message budget and order of work |
+| [engine-counters](engine-counters.md) | The counters and tests that gate the rebuild, and their baseline |
 | [engine-streams](engine-streams.md) | The cost of a message by thread model; connections, streams and credits |
 | [engine-cap](engine-cap.md) | Why holders enforce the input-fraction cap |
 | [engine-stages](engine-stages.md) | Groups, batch listings, stage messages, widths and idle workers |

@@ -51,9 +51,11 @@ also if several share a write. It assumes scans per job type, one small output p
 
 At the measured 0.3 to 0.5 ms per message, the night on 1,000 workers spends 100 to 160 of its 1,300 CPU-seconds on messages, without TLS and handlers.
 
-I had assumed that idle traffic was a detail. By its constants, release 3.0.0 sends 4,800 messages per second on 200 idle workers: 1,000 heartbeats,
-1,200 pings and 200 transfer probes, each with a reply. That is 62,000 in the 13 s of this night. **No change to jobs reaches 70,000 unless the
-probes change too.**
+I had assumed that idle traffic was a detail. From the constants I then derived 4,800 messages per second on 200 idle workers: 1,000 heartbeats,
+1,200 pings and 200 transfer probes, each with a reply. That applies to 200 separate hosts, and is not measured. On one host the probe interval grows to 10 s.
+There, **200 workers in 10 processes measure 2,300 per second**: 970 heartbeats, 140 probes and 40 `FindLeader`, each with a reply ([engine-counters](engine-counters.md)).
+The workers send 1,300 of them, and the local target counts only theirs. That is 17,000 of its 70,000 in the 13 s of this night, where I had derived 62,000.
+So I was wrong that this target cannot be met without changing the probes. Locally, heartbeats are 84% of the idle messages; on separate hosts, probes would be 58%.
 
 | Sequential round trips of a forest of 1M edges, 200 workers | |
 |---|---|

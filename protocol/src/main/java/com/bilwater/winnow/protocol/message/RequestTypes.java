@@ -16,6 +16,7 @@ public final class RequestTypes {
   private static final Set<Class<?>> CARRIERS =
       Set.of(
           Message.Forward.class,
+          MembershipMessage.Relay.class,
           DispatchMessage.Batch.class,
           DispatchMessage.StartCall.class,
           DispatchMessage.CallDriver.class);
@@ -31,6 +32,7 @@ public final class RequestTypes {
       case Message.ForCatalog envelope -> countEncodedRequest(counter, envelope.request());
       case Message.ForProcess envelope -> countEncodedRequest(counter, envelope.request());
       case Message.Forward envelope -> countEncodedRequest(counter, envelope.request());
+      case MembershipMessage.Relay relay -> countEncodedRequest(counter, relay.request());
       case DispatchMessage.DispatchedCall call -> countEncodedRequest(counter, call.request());
       case DispatchMessage.CallDriver call -> countEncodedRequest(counter, call.request());
       case DispatchMessage.StartCall start -> countRequest(counter, start.call());

@@ -34,6 +34,8 @@ class RequestTypesTest {
     Message call = new DispatchMessage.CallDriver("host:1", encodeMessage(PROBE));
     assertThat(countRequest(new Message.Forward("worker:1", encodeMessage(call), 1000)))
         .isEqualTo(Map.of("Forward", 1L, "CallDriver", 1L, "Probe", 1L));
+    assertThat(countRequest(new MembershipMessage.Relay(encodeMessage(PROBE))))
+        .isEqualTo(Map.of("Relay", 1L, "Probe", 1L));
   }
 
   @Test
