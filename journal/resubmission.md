@@ -43,8 +43,8 @@ in one place, `AttachmentCheck`, so raw HTTP clients are covered too. `SourceCom
 ## Cost and limits
 
 A repeated `worker://` submission calls every worker once, 32 at a time. This was not measured on a large fleet; a listing per batch should replace it.
-A changed permission or hard link, or an identical second export, refuses the attach. A worker that the job skipped, or that held no part and does not
-answer now, is assumed to have no new part. An export that has deleted its old parts and written no new one yet counts as gone.
+A changed permission or hard link, or an identical second export, refuses the attach. A worker that is down is assumed
+to be unchanged. An export that has deleted its old parts and written no new one yet counts as gone.
 
 ## Related findings
 
@@ -58,3 +58,32 @@ help, because the later change typically restores them. A list of request ids ne
 **`result` overwrote the former target of a relinked input.** Recording every target would put a listing in the catalog. Keeping every overwritten
 file would fill `_previous/` each night. Downloads now refuse an existing file of a possible age and size if a link of the input is newer than the job's start.
 A link that was deleted, not replaced, leaves no such evidence.
+
+## Independent review
+
+A model that did not write this design reviewed it. The invariant: a repeated submission attaches if, and only if, a new job would list the same files or none.
+The trials used real processes, with different `worker://` parts on each worker.
+
+| Trial | Before | Outcome |
+|---|---|---|
+| A part added on a worker that the job had skipped | The old result, as a success | Fixed |
+| A rerun while the only holder of a part is down, with the other parts unchanged or deleted | 503 until that worker returned | Fixed |
+| `chmod` on one part | `INPUT_CHANGED` | Not fixed; a known issue |
+| Old parts deleted, nothing written yet | Attaches; refused once `_temporary` exists | A limit: it equals a source deleted after acceptance |
+| One worker's part corrected, also while another worker is down | `INPUT_CHANGED` | Correct |
+| The client killed with 9 of 40 jobs finished and 6 loading | Attaches to all 40 | Correct |
+| Centers behind a link loop for two batches, then behind a link to the output | Renamed, kept, and used again | Correct |
+
+**Skipped workers.** Refusing any part there would refuse every replicated input whose worker has returned. A sum of hashes cannot show a subset. So for a job that skipped
+a worker, the workers also return 8 bytes per file, and each of the skipped worker's files must be on an unchanged holder.
+
+**Workers that are down.** This is a trade-off. Among 2,000 workers one is nearly always down, so no batch could have been resumed. The other holders now decide,
+and a correction that exists only on the worker that is down goes unnoticed. A worker that is unreachable but not declared down still gives 503.
+
+**Permissions.** Ignoring the change time would miss a rewrite that keeps the size and modification time. Recording the mode would only make that rarer, and `chmod`
+to the same mode would still be refused. Only contents can decide, and the load's digests depend on its splits. Until an input has a digest that does not, the refusal stays and names both causes.
+
+**Cost.** Repeating a finished batch of 40 jobs on 16 workers, which shared 4 cores, took 2.4, 2.6 and 2.6 s with its downloads, and 5.5 to 6.0 s of the workers' CPU time.
+That is 640 listings. At 2,000 workers it would be 80,000, which was not measured.
+
+With the check disabled, all 9 cases of `ResubmissionIT` that were run fail. Without the renames, 3 cases of `LocalOutputTest` fail.

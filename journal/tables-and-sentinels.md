@@ -35,3 +35,21 @@ so admission checks that. It costs nothing, and accepted jobs never repeat it. `
 An exact test for distinct integers needs a shuffle, so the inspection reads a prefix. With 1,000 rows, uniform integers over a range of 180,000, such as
 salaries, are all distinct with probability 0.06. With 16,384 rows that is negligible up to a range of 10^7. Only columns without a duplicate in the first sample are read further.
 Three tests had declared 1,000 distinct integers an ordinary coordinate; each now has one duplicate.
+
+## Independent review
+
+A model that did not write this design reviewed it. The invariant: no job reads a file that the metadata around it may have removed, or a value whose name or encoding gives it a second meaning.
+
+- **Real tables.** Overwritten tables of `deltalake` and `pyiceberg`, including Iceberg's object-storage layout, were refused through directories, globs, single files and links.
+  Some of these were repeated as uploads, on `worker://`, on the mock S3 server and in Python, with the same outcome. No file of Spark, Hive, Hudi or Paimon was tested.
+- **A wrong answer, fixed.** PyArrow's `partitioning=["day"]` names directories by bare values, and `_metadata` was compared only with `KEY=VALUE` directories. A data set that was written twice gave a weight of 3 instead of 30.
+  A file as deep as a listed part is now compared too. An input that names one such directory is still read as it is, since nothing marks it as a partition.
+- **A second gap, found by reading and fixed.** The summary repeats a path for each column, and the second `x=1/0.parquet` vouched for a stale `0.parquet` one level up.
+- **Integer features.** Ages, incomes (1,200 and 5,000 rows) and populations beside a fraction are read, in CSV and Parquet. Sizes of around 500 MB in bytes had no duplicate in 16,384 rows,
+  and need `--columns`, where 3.0.0 read them. They cannot be told from keys, so that stays.
+- **Latencies and vectors.** A -1 was refused under 10 latency names, as FLOAT and as a duration, with string ids and with `--max-invalid-fraction`. Mixed sparse and dense vectors gave the cost of the same points as lists,
+  also as initial centers and on S3.
+- **Upgrade.** A running 3.0.0 job on a glob in a Delta table lost both replicas of a block after the upgrade. It reloaded, and gave the digest of 3.0.0. `InputListerTest` now covers the worker's part.
+  With the replicas lost before the upgrade, the job failed with `INPUT_LOST`, where 3.0.0 reloads. The cause was the checksum migration, which waited for the files.
+
+Committed tests fail when the table, staging, vector, key or latency check is disabled. The changed tests are as strict as before: each input that is now refused has a refusal test of its kind, and the request count is still exact.
