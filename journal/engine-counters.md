@@ -21,7 +21,7 @@ handshakes, so every question about which requests or fsyncs grow needed a patch
 
 One run each, on **3 cores of a busy machine** (load average 30 to 130), with TLS and shared paths: the `fleet` night at scale 0.005, fraction min(1, 20 / workers),
 12 workers in 2 JVMs and 50 in 3, without warm-up. The engine is that of release 3.0.0. Counts are the workers', until 3 s after the night.
-Overload lengthens a night, and with it every periodic count and every timeout.
+Overload lengthens a night, and with it every periodic count and every timeout. The requests inside a `Relay` were not yet counted.
 
 | Count | 12 workers: first night | Second | 50 workers: first night | Second |
 |---|---|---|---|---|
@@ -58,7 +58,7 @@ Overload lengthens a night, and with it every periodic count and every timeout.
 | Driver starts | 40 | 40 | 76 | 40 |
 | Attempts | 427 | 378 | 727 | 596 |
 
-I had expected block files to cause most fsyncs. On this small night the catalog position causes 45 to 52% of them, in the second nights.
+I had expected block files to cause most fsyncs. On this small night the catalog position causes 45 and 50% of them in the second nights.
 The overloaded first night on 50 workers shows the feedback: 76 driver starts for 40 jobs without a fault, 1,800 `ListBlocks` of successors, and 8,754 `FindLeader`.
 
 ### Idle, per second
