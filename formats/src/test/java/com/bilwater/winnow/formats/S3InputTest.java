@@ -96,6 +96,19 @@ class S3InputTest {
         "SignatureDoesNotMatch");
   }
 
+  /** All empty markers have one entity tag, and their times have a resolution of a second. */
+  @Test
+  void givesARewrittenEmptyMarkerAnotherVersion() throws InterruptedException {
+    InputStore store = createStore("s3://bucket/nightly", SECRET_KEY);
+    SERVER.putObject("nightly/_SUCCESS", "");
+    String version = store.requireMarker("s3://bucket/nightly", false).version();
+    assertThat(store.requireMarker("s3://bucket/nightly", false).version()).isEqualTo(version);
+    Thread.sleep(1100);
+    SERVER.putObject("nightly/_SUCCESS", "");
+
+    assertThat(store.requireMarker("s3://bucket/nightly", false).version()).isNotEqualTo(version);
+  }
+
   @Test
   void reportsAGlobWithAMarkerButNoPartsAsNotReady() {
     InputStore store = createStore("s3://bucket/dated", SECRET_KEY);

@@ -3,7 +3,9 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -133,15 +135,75 @@ class StoppedWorkerCapTest extends ScriptedScenario {
   void chargesTheChunksOfAnUpload() {
     startJob(SimulatedInput.Location.CLIENT, MIN_FRACTION, 35_000);
     waitForAcceptance();
-    SimulatedWorker worker =
-        cluster.getWorkers().stream()
-            .filter(candidate -> !candidate.equals(getDriverHost()))
-            .max(Comparator.comparingInt(StoppedWorkerCapTest::countChunks))
-            .orElseThrow();
+    SimulatedWorker worker = findWorkerWithMostChunks();
     worker.killProcess();
     assertThat(countChunks(worker)).isPositive();
 
     waitForSuccess();
+  }
+
+  @Test
+  void successorRunsNoTaskBesideAPausedWorkerWithALoggedCount() {
+    startJob(SimulatedInput.Location.SHARED, 0.99, 35_000);
+    waitForAcceptance();
+    SimulatedWorker pausedWorker = findFullestWorker();
+    faults.injectFault(FaultInjector.Fault.PAUSE, pausedWorker, 60_000);
+    waitUntil("its count is logged", () -> !getEntry().driver().stoppedWorkers().isEmpty());
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    sentMessages.clear();
+    loop.advanceTime(30_000);
+
+    assertThat(findWorkers(TaskWork.Compute.class).map(cluster::getWorker))
+        .isNotEmpty()
+        .noneMatch(worker -> worker.disk.machineId.equals(pausedWorker.disk.machineId));
+    waitForSuccess();
+  }
+
+  @Test
+  void logsNoCountForAWorkerWithChunksBeforeTheInputIsLoaded() {
+    startJob(SimulatedInput.Location.CLIENT, 0.99, 0);
+    cluster.attemptDelayMillis = _ -> 20_000;
+    waitUntil(
+        "a worker has a chunk",
+        () -> cluster.getWorkers().stream().anyMatch(worker -> countChunks(worker) > 0));
+    loop.advanceTime(2000);
+    findWorkerWithMostChunks().killProcess();
+    loop.advanceTime(15_000);
+
+    assertThat(job.input.accepted).isFalse();
+    assertThat(getEntry().driver().stoppedWorkers()).isEmpty();
+    waitForSuccess();
+  }
+
+  @Test
+  void newPlanUsesTheReserveAfterAMachineIsRemoved() {
+    startCluster(8, 2, LARGE_DISK_BYTES);
+    cluster.algorithms = new AlgorithmRegistry(List.of(new SyntheticAlgorithm(1, true)));
+    delayTasks(_ -> true, 2000);
+    submitJob(SHAPE, 300_000, MIN_FRACTION);
+    waitForAcceptance();
+    String machineId = findFullestWorker().disk.machineId;
+    // The other workers return with less memory than the plan needs.
+    cluster.taskMemoryBytes /= 2;
+    for (SimulatedWorker worker : List.copyOf(cluster.getWorkers())) {
+      if (worker.disk.machineId.equals(machineId)) {
+        faults.destroyWorker(worker);
+        faults.setWorkerMode(worker, WorkerEntry.Mode.REMOVED);
+      } else {
+        worker.killProcess();
+        cluster.restartWorker(worker);
+      }
+    }
+
+    waitForSuccess();
+    assertThat(getEntry().events()).anyMatch(event -> event.type().equals("REPLANNED"));
+  }
+
+  private SimulatedWorker findWorkerWithMostChunks() {
+    return cluster.getWorkers().stream()
+        .filter(candidate -> !candidate.equals(getDriverHost()))
+        .max(Comparator.comparingInt(StoppedWorkerCapTest::countChunks))
+        .orElseThrow();
   }
 
   private void startJob(SimulatedInput.Location location, double fraction, long taskMillis) {

@@ -304,13 +304,14 @@ class WorkerNodeTest {
   }
 
   @Test
-  void rejectsAttemptsAndCopiesThatWereMeantForAnotherProcess() throws IOException {
+  void rejectsAttemptsListingsAndCopiesThatWereMeantForAnotherProcess() throws IOException {
     long incarnation = cluster.getWorkers().getFirst().incarnation() - 1;
     JobLease lease = new JobLease(0, 1);
     for (Message request :
         List.of(
             new TaskMessage.UpdateAttempts(
                 lease, incarnation, "", List.of(), List.of(1L), List.of(), List.of()),
+            new TaskMessage.ListParts(directory.toString(), null, incarnation),
             new TaskMessage.StoreOutput(
                 incarnation, new BlockMessage.StoreBlock(lease, 1, List.of(), true, 1)))) {
       assertThat(callFirstWorker(request))
