@@ -44,6 +44,8 @@ The limit is now the message size of 8 MiB, about 2.1 TB of full blocks.
   forced, and missed the true files within 64 selections for 6 foreign workers of 16. Blocks that holders connect now follow each other.
 - **Deleting old files.** A deleted job has no manifest, so that request cannot carry checksums. Instead a listing omits the checksum of a file with another tag, the repair
   names it, and the worker remembers that for this file alone.
+- **Lost input.** My first driver waited until every load task had matching files, so a job that 3.0.0 would have reloaded from its source failed. A model reviewer showed it.
+  Unverified blocks now count as unavailable, and the search continues beside the reload.
 - **Displaced files.** A true copy on a foreign directory is the newer of two files after a restart. When the directory's own catalog rejects it, the older one leaves the quarantine.
 
 ## Two suspicions
@@ -55,7 +57,7 @@ The limit is now the message size of 8 MiB, about 2.1 TB of full blocks.
 ## Costs and limits
 
 - After a restart, a replica counts only once its file has been read, which the worker did anyway.
-- Every unfinished job of an earlier release repeats its rounds, and is not reloaded from its source while its input is unchecked.
+- Every unfinished job of an earlier release repeats its rounds.
 - Quarantined files are no longer evicted for space, and they count against the cap. Under 3.0.0 that charge [stalled jobs](bug-242-quarantine-exceeds-cap.md); the purge is the remedy.
 - A stored job manifest of an earlier release has no digest. If every holder that answers is foreign, the job computes that catalog's input.
 - The migration sees the newest file of a block on each worker. If another catalog has migrated first and displaced every true file, they must be moved back by hand.

@@ -180,6 +180,7 @@ public final class JobDriver {
     }
     job.storage.inventory.sendRequests();
     job.storage.quotas.checkWriters();
+    job.advanceMigration();
     job.reloader.checkReloads();
     job.scheduler.launchAttempts(reclaimer.getMaxLaunchStageIndex());
     job.storage.replicator.sendRequests();

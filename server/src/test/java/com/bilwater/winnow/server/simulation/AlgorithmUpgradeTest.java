@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.MigrationMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +38,32 @@ class AlgorithmUpgradeTest extends ScriptedScenario {
     assertThat(getStartedAttempts(task -> task.roundIndex() == 0)).isNotEmpty();
     assertThat(getStartedAttempts(_ -> true))
         .allMatch(attempt -> ((TaskWork.Compute) attempt.work()).algorithmVersion() == 2);
+  }
+
+  @Test
+  void repeatsTheRoundsWithoutChecksumsAndReloadsAnInputThatNoFileReproduces() {
+    cluster.checksumsComputed = false;
+    job.input.afterAcceptance = SimulatedInput.AfterAcceptance.KEEP;
+    waitForAcceptance();
+    waitUntil("two rounds are committed", () -> getEntry().execution().rounds().size() == 2);
+    faults.injectFault(FaultInjector.Fault.CLUSTER_POWER_LOSS, getDriverHost(), 1000);
+    cluster.checksumsComputed = true;
+    sentMessages.clear();
+    SimulatedNetwork.Interceptor recorder = cluster.network.interceptor;
+    // The reply to a listing has no checksums.
+    cluster.network.interceptor =
+        (source, target, message) ->
+            recorder.interceptMessage(
+                source,
+                target,
+                message instanceof MigrationMessage.FindChecksums search
+                    ? new BlockMessage.ListBlocks(search.lease())
+                    : message);
+
+    assertJobSucceeds();
+    assertThat(getEntry().events())
+        .anyMatch(event -> event.message().startsWith("The rounds of an earlier release"));
+    assertThat(getStartedAttempts(task -> task.roundIndex() == 0)).isNotEmpty();
   }
 
   @Test

@@ -251,7 +251,9 @@ final class SimulatedAttempt {
             recordCount,
             recordCount * STORED_RECORD_BYTES,
             kind.isCapped(),
-            Long.hashCode(allocation.blockId()) | 1);
+            worker.cluster.checksumsComputed
+                ? Long.hashCode(allocation.blockId()) | 1
+                : BlockInfo.UNKNOWN_CHECKSUM);
     job.defineBlock(info, remaining.sliceRange(0, recordCount), kind.isCapped() ? recordCount : 0);
     Consumer<Message> onReply =
         createReplyStep(

@@ -49,6 +49,9 @@ final class SimulatedCluster {
 
   List<String> sourceColumns = List.of("x");
 
+  /** False while the workers are of a release before 4.0.0. */
+  boolean checksumsComputed = true;
+
   /** Runs each event of a driver; a benchmark times them. */
   Consumer<Runnable> driverExecutor = Runnable::run;
 

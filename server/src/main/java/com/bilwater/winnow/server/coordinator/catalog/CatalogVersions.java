@@ -14,14 +14,14 @@ import java.util.List;
  *     count
  * @param skippedRanges the versions that were skipped since the latest accepted loss
  * @param firstVersion the version of the first start, which no recovery changes, or 0
- * @param unassignedRanges all skipped versions, including those whose loss was accepted
+ * @param reserved ignored; it keeps the component order of release 3.0.0
  */
 public record CatalogVersions(
     long lastVersion,
     long nextVersion,
     List<CatalogHistory.IdRange> skippedRanges,
     long firstVersion,
-    List<CatalogHistory.IdRange> unassignedRanges) {
+    List<CatalogHistory.IdRange> reserved) {
   static final CatalogVersions NONE = new CatalogVersions(0, 0, List.of(), 0, List.of());
 
   /**
@@ -53,8 +53,7 @@ public record CatalogVersions(
   CatalogVersions countChange() {
     return nextVersion == 0
         ? this
-        : new CatalogVersions(
-            nextVersion, nextVersion + 1, skippedRanges, firstVersion, unassignedRanges);
+        : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges, firstVersion, List.of());
   }
 
   /** Returns the versions after a possible rollback, which continue from {@code minVersion}. */
@@ -63,11 +62,11 @@ public record CatalogVersions(
     var skipped = new CatalogHistory.IdRange(nextVersion, version - 1);
     List<CatalogHistory.IdRange> ranges =
         lossAccepted ? List.of() : skipped.appendTo(skippedRanges);
-    List<CatalogHistory.IdRange> allRanges = skipped.appendTo(unassignedRanges);
+
     // The first start counts as a change, because upgraded catalogs all have the same id.
     return nextVersion == 0
-        ? new CatalogVersions(version, version + 1, ranges, version, allRanges)
-        : new CatalogVersions(lastVersion, version, ranges, firstVersion, allRanges);
+        ? new CatalogVersions(version, version + 1, ranges, version, List.of())
+        : new CatalogVersions(lastVersion, version, ranges, firstVersion, List.of());
   }
 
   /**
@@ -75,13 +74,6 @@ public record CatalogVersions(
    */
   public boolean hasAcceptedLoss() {
     return !isLost(1);
-  }
-
-  /** Returns whether this history assigned {@code version}. No recovery changes that. */
-  public boolean isAssigned(long version) {
-    return version > 0
-        && version < nextVersion
-        && unassignedRanges.stream().noneMatch(range -> range.containsId(version));
   }
 
   /** Returns whether another history assigned {@code version}, and its loss is not accepted. */

@@ -39,6 +39,9 @@ public final class Block {
   /** Whether a deletion waits for the verification of the replicas that are kept. */
   boolean verificationPending;
 
+  /** Whether its files may be another catalog's, so that none counts as a replica yet. */
+  boolean unverified;
+
   Block(BlockInfo info, boolean complete) {
     this.info = info;
     this.complete = complete;
@@ -148,10 +151,14 @@ public final class Block {
     return null;
   }
 
+  private boolean isReadable(Replica replica) {
+    return replica.state == Replica.State.PRESENT && !unverified;
+  }
+
   /** Returns whether a responsive worker holds the block. */
   public boolean isAvailable() {
     for (Replica replica : replicas) {
-      if (replica.state == Replica.State.PRESENT && replica.worker.isResponsive()) {
+      if (isReadable(replica) && replica.worker.isResponsive()) {
         return true;
       }
     }
@@ -161,9 +168,7 @@ public final class Block {
   /** Returns whether a responsive worker that is not degraded holds the block. */
   public boolean hasReliableHolder() {
     for (Replica replica : replicas) {
-      if (replica.state == Replica.State.PRESENT
-          && replica.worker.isResponsive()
-          && !replica.worker.isDegraded()) {
+      if (isReadable(replica) && replica.worker.isResponsive() && !replica.worker.isDegraded()) {
         return true;
       }
     }
@@ -176,7 +181,7 @@ public final class Block {
     int healthyCount = 0;
     for (Replica replica : replicas) {
       WorkerState worker = replica.worker;
-      if (replica.state == Replica.State.PRESENT && !worker.isDown()) {
+      if (isReadable(replica) && !worker.isDown()) {
         holders.add(worker.isHealthy() ? healthyCount++ : holders.size(), worker);
       }
     }
@@ -211,7 +216,7 @@ public final class Block {
    * Returns whether {@code replica} was stored, fsynced if required, and on a worker that is up.
    */
   boolean isRetained(Replica replica) {
-    return replica.state == Replica.State.PRESENT
+    return isReadable(replica)
         && (replica.durable || !durable)
         && replica.worker.isRetainingReplicas();
   }

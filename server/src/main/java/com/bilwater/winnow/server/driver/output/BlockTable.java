@@ -139,6 +139,13 @@ public final class BlockTable {
     return block;
   }
 
+  /** Registers a block of an earlier release, which is unavailable until it has a checksum. */
+  public void registerMigratedBlock(BlockInfo info) {
+    Block block = registerBlock(info);
+    block.unverified = !block.info.hasChecksum();
+    changedBlocks.add(block);
+  }
+
   /** Returns the block that a worker lists, whose file may be another catalog's. */
   Block registerListedBlock(BlockInfo info) {
     Block block =

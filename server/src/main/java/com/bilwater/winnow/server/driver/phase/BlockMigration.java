@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver.phase;
 
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.MigrationMessage;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.migration.ChecksumClient;
@@ -30,21 +29,20 @@ final class BlockMigration {
   }
 
   private final JobServices job;
-  private final ErrorCode lossCode;
+
   private final List<Search> searches = new ArrayList<>();
   private final Map<Long, Integer> checksumsByBlockId = new HashMap<>();
   private int runningCount;
 
-  /** The job ends with {@code lossCode} if no files reproduce a digest within the wait timeout. */
-  BlockMigration(
-      JobServices job, List<? extends MigrationMessage.DigestedBlocks> groups, ErrorCode lossCode) {
+  BlockMigration(JobServices job, List<? extends MigrationMessage.DigestedBlocks> groups) {
     this.job = job;
-    this.lossCode = lossCode;
+
     groups.stream().filter(blocks -> !hasChecksums(blocks)).map(Search::new).forEach(searches::add);
+    searches.forEach(this::registerBlocks);
   }
 
-  /** Returns whether every block has its checksum in the job's block table. */
-  boolean advanceMigration() {
+  /** Starts the searches that are due. One that fails is repeated at growing intervals. */
+  void startSearches() {
     if (!searches.isEmpty() && job.storage.inventory.isComplete()) {
       for (Search search : searches) {
         if (!search.running
@@ -54,13 +52,27 @@ final class BlockMigration {
         }
       }
     }
-    if (searches.stream().anyMatch(search -> search.failureCount > 0)) {
-      job.context.reportWait(
-          lossCode,
-          "files that reproduce the digest that an earlier release has logged; check the workers'"
-              + " mounts");
-    }
+  }
+
+  /** Returns whether every block has its checksum in the job's block table. */
+  boolean isFinished() {
     return searches.isEmpty();
+  }
+
+  /** Returns whether every search has ended at least once, whatever it has found. */
+  boolean hasTriedAll() {
+    return searches.stream().allMatch(search -> search.failureCount > 0);
+  }
+
+  private void registerBlocks(Search search) {
+    search
+        .blocks
+        .streamBlocks()
+        .map(
+            block ->
+                block.withChecksum(
+                    checksumsByBlockId.getOrDefault(block.blockId(), block.checksum())))
+        .forEach(job.storage.blocks::registerMigratedBlock);
   }
 
   Map<Long, Integer> getChecksums() {
@@ -78,7 +90,8 @@ final class BlockMigration {
         search
             .blocks
             .streamBlocks()
-            .flatMap(block -> job.storage.blocks.registerBlock(block).getHolders().stream())
+            .map(job.storage.blocks::registerBlock)
+            .flatMap(block -> block.listWorkers().stream().filter(block::isHeldBy))
             .filter(WorkerState::isResponsive)
             .distinct()
             .toList();
@@ -108,14 +121,7 @@ final class BlockMigration {
       recordFailure(search);
       return;
     }
-    search
-        .blocks
-        .streamBlocks()
-        .map(
-            block ->
-                block.withChecksum(
-                    checksumsByBlockId.getOrDefault(block.blockId(), block.checksum())))
-        .forEach(job.storage.blocks::registerBlock);
+    registerBlocks(search);
     searches.remove(search);
     job.context.recordProgress();
     job.context.requestAdvance();
@@ -123,6 +129,7 @@ final class BlockMigration {
 
   private void recordFailure(Search search) {
     search.failureCount++;
+    job.context.requestAdvance();
     search.nextAttemptMillis =
         job.context.getTimeMillis()
             + Math.min(MAX_RETRY_DELAY_MILLIS, MIN_RETRY_DELAY_MILLIS * search.failureCount);

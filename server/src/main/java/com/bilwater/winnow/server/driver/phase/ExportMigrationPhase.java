@@ -29,15 +29,18 @@ public final class ExportMigrationPhase implements Phase {
     this.result = result;
     this.exportFactory = exportFactory;
     migration =
-        new BlockMigration(
-            job,
-            List.of(new MigrationMessage.ResultBlocks(result.manifest())),
-            ErrorCode.RESULT_LOST);
+        new BlockMigration(job, List.of(new MigrationMessage.ResultBlocks(result.manifest())));
   }
 
   @Override
   public Phase advancePhase() {
-    if (!commitStarted && migration.advanceMigration()) {
+    migration.startSearches();
+    if (!migration.isFinished() && migration.hasTriedAll()) {
+      job.context.reportWait(
+          ErrorCode.RESULT_LOST,
+          "files that reproduce the digest that an earlier release has published; check the"
+              + " workers' mounts");
+    } else if (migration.isFinished() && !commitStarted) {
       commitStarted = true;
       commitChecksums(ChecksumClient.applyChecksums(result.manifest(), migration.getChecksums()));
     }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.server.driver.input.InputReloader;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import org.jspecify.annotations.Nullable;
 
 /** The components of a driver that all of its phases share. */
 public final class JobServices {
@@ -21,6 +22,9 @@ public final class JobServices {
   public final StoppedWorkerLog stoppedWorkers;
   final Replanner replanner;
 
+  /** Set by the recovery of an accepted job. */
+  @Nullable BlockMigration inputMigration;
+
   public JobServices(DriverContext context) {
     this.context = context;
     workers = new WorkerTable(context);
@@ -32,5 +36,12 @@ public final class JobServices {
     commits =
         new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
     replanner = new Replanner(context, workers, scheduler, stoppedWorkers, commits);
+  }
+
+  /** Searches for the input files of an earlier release that have no checksum yet. */
+  public void advanceMigration() {
+    if (inputMigration != null) {
+      inputMigration.startSearches();
+    }
   }
 }

@@ -49,7 +49,6 @@ public final class RecoveryPhase implements Phase {
   private long nextReadMillis;
   private boolean columnsReserved;
   private Planner.@Nullable Choice cachedChoice;
-  private @Nullable BlockMigration inputMigration;
 
   public RecoveryPhase(JobServices job, Algorithm algorithm) {
     this.job = job;
@@ -97,7 +96,7 @@ public final class RecoveryPhase implements Phase {
         || !job.storage.inventory.isComplete()) {
       return this;
     }
-    if (inputMigration == null) {
+    if (job.inputMigration == null) {
       Manifest.Input input = decodeInput();
       if (!choice.limits().equals(getStoredLimits(input))) {
         job.replanner.changeLimits(choice, /* keepsRounds= */ false);
@@ -107,15 +106,15 @@ public final class RecoveryPhase implements Phase {
         job.replanner.repeatRounds(choice, "The rounds of an earlier release are repeated");
         return this;
       }
-      inputMigration =
+      job.inputMigration =
           new BlockMigration(
               job,
               input.tasks().stream()
                   .map(task -> new MigrationMessage.InputBlocks(task.output()))
-                  .toList(),
-              ErrorCode.INPUT_LOST);
+                  .toList());
     }
-    return inputMigration.advanceMigration() ? replayManifests(decodeInput(), choice) : this;
+    // A task whose files are not found is reloaded like any lost one, while its search continues.
+    return job.inputMigration.hasTriedAll() ? replayManifests(decodeInput(), choice) : this;
   }
 
   private boolean hasRoundWithoutChecksums() {
