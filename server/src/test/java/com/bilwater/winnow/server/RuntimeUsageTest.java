@@ -45,8 +45,6 @@ class RuntimeUsageTest {
           "OutageDiagnosis",
           "PeerMonitor",
           "RatisLog",
-          "RequestBuffer",
-          "RoutingWorkerClient",
           "Submission");
 
   /** Each matches the full name of a method or constructor, such as {@code a.B.c(long, a.D)}. */

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +58,11 @@ final class RoutingWorkerClient extends DelegatingRpcClient<Message> {
     CompletableFuture<Message> reply = new CompletableFuture<>();
     CompletableFuture<Message> attempt = sendRequest(nextHop, address, request, timeout);
     var _ =
-        attempt
-            .handle((_, failure) -> failure == null)
-            .completeOnTimeout(false, SEARCH_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+        runtime
+            .failAfterTimeout(
+                attempt.handle((_, failure) -> failure == null),
+                Duration.ofMillis(SEARCH_DELAY_MILLIS))
+            .exceptionally(_ -> false)
             .thenCompose(
                 answered ->
                     answered

@@ -110,7 +110,7 @@ final class StorageScenario {
                 () -> {
                   while (true) {
                     storeBlock(client, lease);
-                    deleteOrReadBlock(client, lease);
+                    useEarlierBlock(client, lease);
                     driver.sleep(Duration.ofMillis(random.nextInt(10)));
                   }
                 });
@@ -127,22 +127,30 @@ final class StorageScenario {
       return;
     }
     for (StorageNode node : List.of(chooseNode(), chooseNode())) {
-      boolean durable = random.nextInt(4) > 0;
-      var store =
-          new BlockMessage.StoreBlock(
-              lease, blockId, List.of(source.getAddress()), durable, ++lastSequence);
-      if (callNode(client, node, store) instanceof BlockMessage.StoreOutcome outcome
-          && outcome.stored()
-          && durable) {
-        durableReplicas.add(new Replica(node, blockId));
-      }
+      storeReplica(client, lease, new Replica(node, blockId), source);
     }
   }
 
-  private void deleteOrReadBlock(RpcClient<Message> client, JobLease lease) {
+  private void storeReplica(
+      RpcClient<Message> client, JobLease lease, Replica replica, StorageNode source) {
+    boolean durable = random.nextInt(4) > 0;
+    var store =
+        new BlockMessage.StoreBlock(
+            lease, replica.blockId(), List.of(source.getAddress()), durable, ++lastSequence);
+    if (callNode(client, replica.node(), store) instanceof BlockMessage.StoreOutcome outcome
+        && outcome.stored()
+        && durable) {
+      durableReplicas.add(replica);
+    }
+  }
+
+  private void useEarlierBlock(RpcClient<Message> client, JobLease lease) {
     Replica replica = new Replica(chooseNode(), random.nextLong(1, lastBlockId + 1));
-    if (random.nextBoolean()) {
+    int choice = random.nextInt(3);
+    if (choice == 0) {
       var _ = readReplica(client, replica);
+    } else if (choice == 1) {
+      storeReplica(client, lease, replica, chooseNode());
     } else {
       deletedReplicas.add(replica);
       var _ =

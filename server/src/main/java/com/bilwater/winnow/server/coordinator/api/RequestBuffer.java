@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.runtime.NodeLocal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -16,12 +17,16 @@ import java.util.concurrent.Semaphore;
 final class RequestBuffer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = 8 << 20;
   private static final int CHUNK_BYTES = 16 << 10;
-  private static final Semaphore SHARED_CHUNKS =
-      new Semaphore(
-          Math.clamp(Runtime.getRuntime().maxMemory() / 16 / CHUNK_BYTES, 0, Integer.MAX_VALUE));
+  private static final NodeLocal<Semaphore> SHARED_CHUNKS =
+      new NodeLocal<>(
+          () ->
+              new Semaphore(
+                  Math.clamp(
+                      Runtime.getRuntime().maxMemory() / 16 / CHUNK_BYTES, 0, Integer.MAX_VALUE)));
 
   /** Large requests are parsed one at a time, which bounds their total memory. */
-  private static final Semaphore LARGE_REQUEST_PERMIT = new Semaphore(1, true);
+  private static final NodeLocal<Semaphore> LARGE_REQUEST_PERMIT =
+      new NodeLocal<>(() -> new Semaphore(1, true));
 
   private int sharedChunkCount;
   private boolean permitHeld;
@@ -36,7 +41,7 @@ final class RequestBuffer implements AutoCloseable {
       return chunks.getFirst();
     }
     while (chunks.getLast().length == CHUNK_BYTES) {
-      if (!permitHeld && SHARED_CHUNKS.tryAcquire()) {
+      if (!permitHeld && SHARED_CHUNKS.getValue().tryAcquire()) {
         sharedChunkCount++;
       } else {
         acquirePermit();
@@ -57,14 +62,14 @@ final class RequestBuffer implements AutoCloseable {
 
   private void acquirePermit() throws IOException {
     if (!permitHeld) {
-      RequestHeap.acquirePermits(LARGE_REQUEST_PERMIT, 1);
+      RequestHeap.acquirePermits(LARGE_REQUEST_PERMIT.getValue(), 1);
       permitHeld = true;
     }
   }
 
   @Override
   public void close() {
-    SHARED_CHUNKS.release(sharedChunkCount);
-    LARGE_REQUEST_PERMIT.release(permitHeld ? 1 : 0);
+    SHARED_CHUNKS.getValue().release(sharedChunkCount);
+    LARGE_REQUEST_PERMIT.getValue().release(permitHeld ? 1 : 0);
   }
 }
