@@ -1,0 +1,77 @@
+package com.bilwater.winnow.simulation.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.simulation.Simulation;
+import com.bilwater.winnow.simulation.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A failed fsync leaves clean pages that only the page cache has. */
+class FailedFsyncTest {
+  private static final JobLease LEASE = new JobLease(1, 1);
+  private static final long BLOCK_ID = 1;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private StorageNode node;
+  private RpcClient<Message> client;
+
+  @Test
+  void blockThatIsConfirmedAfterAFailedFsyncSurvives() {
+    Simulation.runSeed(1, simulation -> checkDurability(simulation, false));
+  }
+
+  @Test
+  @ExpectedToFail("Only the process whose fsync failed knows that it must rewrite the file")
+  void blockThatTheNextProcessConfirmsSurvives() {
+    Simulation.runSeed(1, simulation -> checkDurability(simulation, true));
+  }
+
+  private void checkDurability(Simulation simulation, boolean restartedAfterFailure)
+      throws Exception {
+    ClusterCredentials credentials = ClusterCredentials.generateInMemory();
+    node = new StorageNode(simulation.addMachine("node"), credentials, StorageScenario.Defect.NONE);
+    client = RpcClient.create(Message.class, credentials, StorageNode.OPTIONS);
+    SimulatedDisk disk = node.getMachine().getDisk();
+    var store = new BlockMessage.StoreBlock(LEASE, BLOCK_ID, List.of(), true, 1);
+    byte[] content = new byte[10_000];
+    Arrays.fill(content, (byte) 1);
+    callNode(new BlockMessage.PutRawBlock(LEASE, BLOCK_ID, content));
+    restartNode();
+    callNode(new BlockMessage.ListBlocks(LEASE));
+    disk.setFailureProbability(SimulatedDisk.Operation.SYNC, 1);
+    assertThat(callNode(store)).isInstanceOf(Message.Failure.class);
+    disk.setFailureProbability(SimulatedDisk.Operation.SYNC, 0);
+    if (restartedAfterFailure) {
+      restartNode();
+    }
+
+    assertThat(callNode(store)).isEqualTo(new BlockMessage.StoreOutcome(true, List.of()));
+    node.getMachine().losePower();
+    restartNode();
+
+    assertThat(callNode(new BlockMessage.GetRawBlock(LEASE.jobId(), BLOCK_ID)))
+        .isInstanceOf(BlockMessage.RawBlock.class);
+  }
+
+  private void restartNode() {
+    node.getProcess().kill();
+    node.startProcess();
+  }
+
+  private Message callNode(Message request) throws Exception {
+    while (node.findStorage() == null) {
+      NodeRuntime.getCurrent().sleep(Duration.ofMillis(10));
+    }
+    return client.call(node.getAddress(), request, TIMEOUT);
+  }
+}
