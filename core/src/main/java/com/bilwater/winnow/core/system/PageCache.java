@@ -5,6 +5,7 @@ import static com.bilwater.winnow.core.system.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.bilwater.winnow.runtime.PageCacheModel;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -15,8 +16,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * Access to the Linux page cache, for which the JDK has no API. On other systems, and for a
- * simulated file, it has no effect.
+ * Access to the Linux page cache, for which the JDK has no API. Elsewhere it has no effect.
  *
  * <p>In a virtual machine, a page that the cache takes for the first time costs about 10 times the
  * CPU of one that it has just freed. See journal/page-cache.md.
@@ -34,6 +34,10 @@ public final class PageCache {
    * file exists. A {@code byteCount} of 0 extends to the end of the file.
    */
   public static void evictRange(Path file, long offset, long byteCount) {
+    if (file.getFileSystem() instanceof PageCacheModel model) {
+      model.evictRange(file, offset, byteCount);
+      return;
+    }
     testFile(file, descriptor -> adviseKernel(descriptor, offset, byteCount, POSIX_FADV_DONTNEED));
   }
 

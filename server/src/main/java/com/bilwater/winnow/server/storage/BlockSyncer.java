@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.bilwater.winnow.core.system.PageCache;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -103,6 +104,8 @@ final class BlockSyncer implements AutoCloseable {
     } catch (IOException e) {
       Waits.checkInterrupt(e);
       // Linux marks pages clean after a failed writeback, so another fsync would falsely succeed.
+      // A later process does not know of the failure, so it must not verify those pages.
+      PageCache.evictRange(directory.getFilePath(block), 0, 0);
       if (block.isRecovered()) {
         block.requireRewrite();
       } else {

@@ -69,6 +69,23 @@ final class FileInode extends Inode {
     dirtyPages.clear();
   }
 
+  /** Makes later reads of the clean pages in a range return what the medium has. */
+  void evictCleanPages(long start, long end) {
+    for (long offset = Math.ceilDiv(start, PAGE_BYTES) * PAGE_BYTES;
+        offset < Math.min(end, size);
+        offset += PAGE_BYTES) {
+      int pageStart = (int) offset;
+      if (!dirtyPages.get(pageStart / PAGE_BYTES)) {
+        int pageEnd = Math.min(pageStart + PAGE_BYTES, size);
+        Arrays.fill(cachedBytes, pageStart, pageEnd, (byte) 0);
+        int length = Math.min(pageEnd, durableBytes.length) - pageStart;
+        if (length > 0) {
+          System.arraycopy(durableBytes, pageStart, cachedBytes, pageStart, length);
+        }
+      }
+    }
+  }
+
   /** Returns whether the medium lacks bytes, which after a failed fsync no dirty page shows. */
   boolean differsFromMedium() {
     return !Arrays.equals(cachedBytes, 0, size, durableBytes, 0, durableBytes.length);

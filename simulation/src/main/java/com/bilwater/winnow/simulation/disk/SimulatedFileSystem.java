@@ -1,5 +1,7 @@
 package com.bilwater.winnow.simulation.disk;
 
+import com.bilwater.winnow.runtime.PageCacheModel;
+import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -12,18 +14,31 @@ import java.util.List;
 import java.util.Set;
 
 /** The {@code java.nio.file} view of a {@link SimulatedDisk}. */
-final class SimulatedFileSystem extends FileSystem {
+final class SimulatedFileSystem extends FileSystem implements PageCacheModel {
+  private final InodeTable inodes;
   private final FileStore fileStore;
   private final FileSystemProvider provider;
 
   SimulatedFileSystem(SimulatedDisk disk) {
-    fileStore = new SimulatedFileStore(disk.getInodes());
+    inodes = disk.getInodes();
+    fileStore = new SimulatedFileStore(inodes);
     provider = new SimulatedFileProvider(disk, fileStore);
   }
 
   @Override
   public FileSystemProvider provider() {
     return provider;
+  }
+
+  @Override
+  public void evictRange(Path path, long offset, long byteCount) {
+    try {
+      if (inodes.findInode(path) instanceof FileInode file) {
+        file.evictCleanPages(offset, byteCount == 0 ? file.getSize() : offset + byteCount);
+      }
+    } catch (IOException _) {
+      // As with the native call, an absent file has no pages.
+    }
   }
 
   @Override

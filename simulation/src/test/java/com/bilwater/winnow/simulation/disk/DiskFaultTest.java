@@ -1,11 +1,13 @@
 package com.bilwater.winnow.simulation.disk;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.simulation.SimulatedMachine;
 import com.bilwater.winnow.simulation.SimulatedProcess;
@@ -90,6 +92,23 @@ class DiskFaultTest {
                   assertThat(Files.readString(root.resolve("a"))).isEqualTo(PAGE);
                 }))
         .containsOnly("a=0 b=-");
+  }
+
+  @Test
+  void evictionRevealsOnlyThePagesThatAFailedFsyncLost() {
+    runOnDisk(
+        (disk, root) -> {
+          DurableFiles.writePrivateFile(root, "a", PAGE);
+          Path file = Files.writeString(root.resolve("a"), PAGE, APPEND);
+          disk.setFailureProbability(Operation.SYNC, 1);
+          assertThatThrownBy(() -> DurableFiles.syncPath(file)).hasMessage("Input/output error");
+          Files.writeString(file, PAGE, APPEND);
+          assertThat(describeFile(file)).isEqualTo("xxx");
+
+          PageCache.evictRange(file, 0, 0);
+
+          assertThat(describeFile(file)).isEqualTo("x0x");
+        });
   }
 
   @Test

@@ -13,8 +13,8 @@ import com.bilwater.winnow.simulation.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failed fsync leaves clean pages that only the page cache has. */
 class FailedFsyncTest {
@@ -25,18 +25,16 @@ class FailedFsyncTest {
   private StorageNode node;
   private RpcClient<Message> client;
 
-  @Test
-  void blockThatIsConfirmedAfterAFailedFsyncSurvives() {
-    Simulation.runSeed(1, simulation -> checkDurability(simulation, false));
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void blockIsConfirmedOnlyIfItSurvivesAPowerLoss(
+      boolean syncedEarlier, boolean restartedAfterFailure) {
+    Simulation.runSeed(
+        1, simulation -> checkDurability(simulation, syncedEarlier, restartedAfterFailure));
   }
 
-  @Test
-  @ExpectedToFail("Only the process whose fsync failed knows that it must rewrite the file")
-  void blockThatTheNextProcessConfirmsSurvives() {
-    Simulation.runSeed(1, simulation -> checkDurability(simulation, true));
-  }
-
-  private void checkDurability(Simulation simulation, boolean restartedAfterFailure)
+  private void checkDurability(
+      Simulation simulation, boolean syncedEarlier, boolean restartedAfterFailure)
       throws Exception {
     ClusterCredentials credentials = ClusterCredentials.generateInMemory();
     node = new StorageNode(simulation.addMachine("node"), credentials, StorageScenario.Defect.NONE);
@@ -46,6 +44,9 @@ class FailedFsyncTest {
     byte[] content = new byte[10_000];
     Arrays.fill(content, (byte) 1);
     callNode(new BlockMessage.PutRawBlock(LEASE, BLOCK_ID, content));
+    if (syncedEarlier) {
+      callNode(store);
+    }
     restartNode();
     callNode(new BlockMessage.ListBlocks(LEASE));
     disk.setFailureProbability(SimulatedDisk.Operation.SYNC, 1);
@@ -55,12 +56,13 @@ class FailedFsyncTest {
       restartNode();
     }
 
-    assertThat(callNode(store)).isEqualTo(new BlockMessage.StoreOutcome(true, List.of()));
+    boolean confirmed = ((BlockMessage.StoreOutcome) callNode(store)).stored();
     node.getMachine().losePower();
     restartNode();
 
-    assertThat(callNode(new BlockMessage.GetRawBlock(LEASE.jobId(), BLOCK_ID)))
-        .isInstanceOf(BlockMessage.RawBlock.class);
+    Message reply = callNode(new BlockMessage.GetRawBlock(LEASE.jobId(), BLOCK_ID));
+    assertThat(confirmed).isEqualTo(reply instanceof BlockMessage.RawBlock);
+    assertThat(confirmed || !syncedEarlier).as("An earlier durable file is kept").isTrue();
   }
 
   private void restartNode() {
