@@ -48,24 +48,31 @@ class WorkerPartResubmissionIT {
     Files.writeString(file, "source,target,weight\n" + row + "\n");
   }
 
-  private CommandRunner.Execution submitJob(int expectedStatus, String name, int recordCount)
+  /** {@code arguments} is the input's name, which is also the request id, and any options. */
+  private CommandRunner.Execution submitJob(int expectedStatus, String arguments, int recordCount)
       throws Exception {
     return firstRunner.runWinnow(
         expectedStatus,
-        "submit msf --input worker:///proc/self/cwd/%s --request-id %1$s --min-records %d --cluster %s --json"
-            .formatted(name, recordCount, clusterDirectory));
+        "submit msf --input worker:///proc/self/cwd/%s --request-id %s --min-records %d --cluster %s --json"
+            .formatted(arguments, arguments.split(" ", 2)[0], recordCount, clusterDirectory));
   }
 
-  private String submitAndGetId(String name, int recordCount) throws Exception {
-    return submitJob(0, name, recordCount).readJson(JobStatus.class).id();
+  private String submitAndGetId(String arguments, int recordCount) throws Exception {
+    return submitJob(0, arguments, recordCount).readJson(JobStatus.class).id();
   }
 
   @Test
-  void attachesBesideAWorkerThatIsDownAndComparesItsPartsOnceItReturns() throws Exception {
+  void attachesOnlyOnceEveryUnsealedPartIsCompared() throws Exception {
     writePart(firstRunner, "distinct/0.csv", "1,2,5");
     writePart(secondRunner, "distinct/1.csv", "2,3,5");
     writePart(firstRunner, "copied/0.csv", "1,2,5");
     writePart(secondRunner, "copied/0.csv", "1,2,5");
+    writePart(firstRunner, "sealed/0.csv", "1,2,5");
+    writePart(secondRunner, "sealed/1.csv", "2,3,5");
+    firstRunner.runWinnow(0, "seal sealed --input-version 1 --shard 0/2");
+    secondRunner.runWinnow(0, "seal sealed --input-version 1 --shard 1/2");
+    String sealed = "sealed --input-version 1";
+    String sealedJobId = submitAndGetId(sealed, 2);
     String distinctJobId = submitAndGetId("distinct", 2);
     LocalCluster.open(clusterDirectory)
         .listNodes()
@@ -75,11 +82,13 @@ class WorkerPartResubmissionIT {
         .destroyForcibly();
 
     String skippingJobId = submitAndGetId("copied", 1);
-    assertThat(submitAndGetId("distinct", 2)).isEqualTo(distinctJobId);
-    writePart(firstRunner, "distinct/0.csv", "1,2,7");
-    assertThat(submitJob(1, "distinct", 2).readStdout()).contains("INPUT_CHANGED");
+    assertThat(submitAndGetId(sealed, 2)).isEqualTo(sealedJobId);
+    writePart(secondRunner, "distinct/1.csv", "2,3,7");
+    assertThat(submitJob(5, "distinct --retry-timeout 2s", 2).readStdout())
+        .contains("CLUSTER_UNAVAILABLE", "worker-2", "job " + distinctJobId);
 
     startLastWorker();
+    assertThat(submitJob(1, "distinct", 2).readStdout()).contains("INPUT_CHANGED");
     assertThat(submitAndGetId("copied", 1)).isEqualTo(skippingJobId);
     writePart(secondRunner, "copied/1.csv", "2,3,5");
     assertThat(submitJob(1, "copied", 1).readStdout())

@@ -268,7 +268,7 @@ final class AttachmentCheck {
                     new WorkerReply(
                         worker.getId(),
                         distinct ? worker.getInfo().machineId() : "",
-                        worker.down(),
+                        worker.down() && spec.inputVersion() != null,
                         digestInput(worker, request))))
         .toList();
   }

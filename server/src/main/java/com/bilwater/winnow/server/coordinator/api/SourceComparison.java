@@ -36,9 +36,10 @@ record SourceComparison(Verdict verdict, String detail) {
    * A worker's reply to {@link TaskMessage.DigestInput}.
    *
    * @param partScope files are copies of one part only on workers with an equal scope
-   * @param down whether the cluster had declared the worker down
+   * @param exempt whether the worker's parts need no comparison, because it is down and the job has
+   *     an input version, which a new export would change
    */
-  record WorkerReply(String workerId, String partScope, boolean down, Message message) {
+  record WorkerReply(String workerId, String partScope, boolean exempt, Message message) {
     LongStream streamPartKeys() {
       return message instanceof TaskMessage.InputDigest digest
           ? LongStream.of(digest.partKeys()).map(key -> Hashing.hashLong(partScope.hashCode(), key))
@@ -123,8 +124,7 @@ record SourceComparison(Verdict verdict, String detail) {
 
   /**
    * Compares the parts on the workers' disks. A holder need not answer if the others still have
-   * every part. Nor need one that is down, unless all are: a large cluster always has such a
-   * worker, and a new export would show on the others.
+   * every part. Nor need one that is {@link WorkerReply#exempt}, unless all are.
    *
    * @param replies has every worker that is not removed
    */
@@ -137,7 +137,7 @@ record SourceComparison(Verdict verdict, String detail) {
     List<WorkerReply> unchangedHolders = new ArrayList<>();
     List<WorkerReply> skippedWorkers = new ArrayList<>();
     List<SourceComparison> unknownHolders = new ArrayList<>();
-    int downCount = 0;
+    int exemptCount = 0;
     int goneCount = 0;
     for (WorkerReply reply : replies) {
       String workerId = reply.workerId();
@@ -160,8 +160,8 @@ record SourceComparison(Verdict verdict, String detail) {
         unchangedHolders.add(reply);
       } else if (worker.verdict == Verdict.GONE) {
         goneCount++;
-      } else if (reply.down()) {
-        downCount++;
+      } else if (reply.exempt()) {
+        exemptCount++;
         unknownHolders.addLast(worker.addWorkerId(workerId));
       } else {
         unknownHolders.addFirst(worker.addWorkerId(workerId));
@@ -181,7 +181,7 @@ record SourceComparison(Verdict verdict, String detail) {
           : unknownHolders.getFirst();
     }
     int unprovenCount =
-        unknownHolders.size() - (unchangedHolders.size() + goneCount > 0 ? downCount : 0);
+        unknownHolders.size() - (unchangedHolders.size() + goneCount > 0 ? exemptCount : 0);
     if (unchangedHolders.isEmpty()) {
       return unprovenCount < minCopyCount ? GONE : unknownHolders.getFirst();
     }

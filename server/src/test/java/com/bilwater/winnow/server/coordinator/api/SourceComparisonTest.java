@@ -41,7 +41,7 @@ class SourceComparisonTest {
 
   /**
    * The workers have the ids 0, 1 and so on. One with the reply {@code removed} is omitted, and an
-   * {@code unreachable} one is not declared down.
+   * {@code unreachable} one is not exempt, unlike one that is {@code down}.
    */
   private static List<WorkerReply> createReplies(String kinds) {
     List<WorkerReply> replies = new ArrayList<>();
