@@ -79,6 +79,8 @@ a worker, the workers also return 8 bytes per file, and each of the skipped work
 
 **Workers that are down.** This is a trade-off. Among 2,000 workers one is nearly always down, so no batch could have been resumed. The other holders now decide,
 and a correction that exists only on the worker that is down goes unnoticed. A worker that is unreachable but not declared down still gives 503.
+That exemption was then limited to jobs with an input version, because it gave an old result under default settings. A new export changes the version, so a sealed night
+resumes beside workers that are down. An unsealed one waits for the holder, and `winnow wait` and `winnow result` still reach its jobs.
 
 **Permissions.** Ignoring the change time would miss a rewrite that keeps the size and modification time. Recording the mode would only make that rarer, and `chmod`
 to the same mode would still be refused. Only contents can decide, and the load's digests depend on its splits. Until an input has a digest that does not, the refusal stays and names both causes.
