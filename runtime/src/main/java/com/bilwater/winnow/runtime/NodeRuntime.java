@@ -3,6 +3,7 @@ package com.bilwater.winnow.runtime;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.FileSystem;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +135,14 @@ public abstract class NodeRuntime {
    * {@code FileChannel} then reach it through the path, fsync and direct I/O included.
    */
   public abstract FileSystem getFileSystem();
+
+  /** Returns the path {@code text} in the file system of the calling thread's runtime. */
+  public static Path parsePath(String text, String... more) {
+    return getCurrent().getFileSystem().getPath(text, more);
+  }
+
+  /** Returns the operating system's id of the process. */
+  public abstract long getProcessId();
 
   /**
    * Returns whether threads and sockets are the kernel's, so that native calls and {@code /proc}

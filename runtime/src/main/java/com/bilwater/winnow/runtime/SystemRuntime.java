@@ -165,6 +165,11 @@ final class SystemRuntime extends NodeRuntime {
   }
 
   @Override
+  public long getProcessId() {
+    return ProcessHandle.current().pid();
+  }
+
+  @Override
   public boolean hasNativeAccess() {
     return true;
   }

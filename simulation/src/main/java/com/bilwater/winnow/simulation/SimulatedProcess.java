@@ -45,6 +45,7 @@ public final class SimulatedProcess extends NodeRuntime {
   private final ProcessState state = new ProcessState();
   private final List<Runnable> exitActions = new ArrayList<>();
   private final RandomGenerator random;
+  private final long processId;
 
   /** Differs between processes, which must not compare their monotonic clocks. */
   private final long clockOriginNanos;
@@ -59,6 +60,7 @@ public final class SimulatedProcess extends NodeRuntime {
     this.scheduler = scheduler;
     this.machine = machine;
     random = scheduler.createSource().getRandom();
+    processId = random.nextInt(1, Integer.MAX_VALUE);
     clockOriginNanos = scheduler.getTimeNanos() - random.nextLong(MAX_CLOCK_ORIGIN_NANOS);
   }
 
@@ -253,6 +255,11 @@ public final class SimulatedProcess extends NodeRuntime {
   @Override
   public FileSystem getFileSystem() {
     return machine.getDisk().getFileSystem();
+  }
+
+  @Override
+  public long getProcessId() {
+    return processId;
   }
 
   @Override

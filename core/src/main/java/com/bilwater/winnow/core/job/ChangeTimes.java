@@ -2,10 +2,10 @@ package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +83,8 @@ public final class ChangeTimes {
   private static long readNanos(InputFile file) {
     FileLookup.countLookup();
     try {
-      FileTime time = (FileTime) Files.getAttribute(Path.of(file.location()), "unix:ctime");
+      FileTime time =
+          (FileTime) Files.getAttribute(NodeRuntime.parsePath(file.location()), "unix:ctime");
       return time.to(TimeUnit.NANOSECONDS);
     } catch (IOException e) {
       throw new WinnowException(

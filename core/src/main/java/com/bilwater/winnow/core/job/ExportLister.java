@@ -2,9 +2,9 @@ package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -204,7 +204,8 @@ public final class ExportLister {
   /** A worker cannot tell whether a path that it lacks is a directory or a file. */
   private Optional<FoundMarker> findMarkerBesideAbsentPath() {
     try {
-      return FileLookup.isPresent(Path.of(location.substring(WorkerPartMode.SCHEME.length())))
+      return FileLookup.isPresent(
+              NodeRuntime.parsePath(location.substring(WorkerPartMode.SCHEME.length())))
           ? Optional.empty()
           : Optional.of(
               new FoundMarker(

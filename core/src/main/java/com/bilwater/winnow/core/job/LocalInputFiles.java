@@ -2,6 +2,7 @@ package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -90,7 +91,7 @@ public final class LocalInputFiles {
     @Override
     public boolean isAccessible(String directory) {
       try {
-        accessCheck.accept(Path.of(directory));
+        accessCheck.accept(NodeRuntime.parsePath(directory));
         return true;
       } catch (WinnowException e) {
         if (e.getCode() != ErrorCode.INPUT_NOT_ALLOWED) {
@@ -103,7 +104,7 @@ public final class LocalInputFiles {
     /** Both the directories above a symbolic link and those above its target contain a file. */
     @Override
     public List<String> listEnclosingDirectories(String location) {
-      Path path = Path.of(location);
+      Path path = NodeRuntime.parsePath(location);
       Set<Path> directories = new LinkedHashSet<>();
       try {
         Path root = rootFinder.apply(path.toRealPath());
@@ -134,7 +135,8 @@ public final class LocalInputFiles {
     @Override
     public boolean hasEntry(String directory, String name) {
       try {
-        return FileLookup.isPresent(Path.of(directory, name), LinkOption.NOFOLLOW_LINKS);
+        return FileLookup.isPresent(
+            NodeRuntime.parsePath(directory, name), LinkOption.NOFOLLOW_LINKS);
       } catch (WinnowException e) {
         if (e.getCause() instanceof AccessDeniedException) {
           return false;
@@ -145,10 +147,10 @@ public final class LocalInputFiles {
 
     @Override
     public List<String> listNames(String directory, String prefix) {
-      if (!isAccessible(directory) || !Files.isDirectory(Path.of(directory))) {
+      if (!isAccessible(directory) || !Files.isDirectory(NodeRuntime.parsePath(directory))) {
         return List.of();
       }
-      try (Stream<Path> entries = Files.list(Path.of(directory))) {
+      try (Stream<Path> entries = Files.list(NodeRuntime.parsePath(directory))) {
         return entries
             .map(entry -> String.valueOf(entry.getFileName()))
             .filter(name -> name.startsWith(prefix))
@@ -164,7 +166,7 @@ public final class LocalInputFiles {
 
     @Override
     public Optional<InputStream> openFile(String location) throws IOException {
-      Path path = Path.of(location);
+      Path path = NodeRuntime.parsePath(location);
       return isAccessible(location) && Files.isRegularFile(path) && Files.isReadable(path)
           ? Optional.of(Files.newInputStream(path))
           : Optional.empty();
@@ -233,7 +235,7 @@ public final class LocalInputFiles {
   public static MarkerFile requireMarker(
       String location, boolean partsCompared, Consumer<Path> accessCheck) {
     Tree tree = Tree.resolveLocation(location, accessCheck);
-    Path path = SuccessMarker.resolvePath(Path.of(location));
+    Path path = SuccessMarker.resolvePath(NodeRuntime.parsePath(location));
     accessCheck.accept(path);
     BasicFileAttributes attributes =
         FileLookup.findAttributes(path)
@@ -296,7 +298,7 @@ public final class LocalInputFiles {
 
   private static Path parsePath(String location, Consumer<Path> accessCheck) {
     try {
-      Path path = Path.of(location).toAbsolutePath();
+      Path path = NodeRuntime.parsePath(location).toAbsolutePath();
       accessCheck.accept(path);
       return path;
     } catch (InvalidPathException e) {

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.MarkerFile;
 import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class InputStores implements InputStore {
         new LocalInputStore(
             roots.stream()
                 .filter(root -> !root.startsWith(S3Location.SCHEME))
-                .map(Path::of)
+                .map(NodeRuntime::parsePath)
                 .toList(),
             Stream.concat(credentialFiles.stream(), S3Credentials.findFile(environment).stream())
                 .toList());
@@ -66,7 +67,7 @@ public final class InputStores implements InputStore {
     } catch (WinnowException failure) {
       // Only here does an absent input count as no parts.
       if (failure.getCode() == ErrorCode.INPUT_NOT_FOUND) {
-        LocalInputFiles.requireNoDanglingLink(Path.of(path));
+        LocalInputFiles.requireNoDanglingLink(NodeRuntime.parsePath(path));
       }
       throw failure;
     }
@@ -82,7 +83,7 @@ public final class InputStores implements InputStore {
   public List<InputFile> listSealedFiles(String directory) {
     return directory.startsWith(S3Location.SCHEME)
         ? s3Store.listSealedFiles(directory)
-        : LocalInputFiles.listSealedFiles(Path.of(directory));
+        : LocalInputFiles.listSealedFiles(NodeRuntime.parsePath(directory));
   }
 
   @Override

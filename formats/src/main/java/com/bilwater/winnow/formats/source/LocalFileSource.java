@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.system.PageCache;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,8 @@ final class LocalFileSource implements ByteSource {
   static InputFile addInode(InputFile file) {
     try {
       Object key =
-          Files.readAttributes(Path.of(file.location()), BasicFileAttributes.class).fileKey();
+          Files.readAttributes(NodeRuntime.parsePath(file.location()), BasicFileAttributes.class)
+              .fileKey();
       String hash = Integer.toUnsignedString(Objects.hashCode(key), Character.MAX_RADIX);
       return new InputFile(
           file.location(), file.sizeBytes(), file.version() + INODE_SEPARATOR + hash);
@@ -84,7 +85,8 @@ final class LocalFileSource implements ByteSource {
   private boolean wasCached() {
     if (initiallyCached == null) {
       long[] offsets =
-          ThreadLocalRandom.current()
+          NodeRuntime.getCurrent()
+              .getRandom()
               .longs(PROBE_COUNT, 0, Math.max(rangeEnd, file.sizeBytes()))
               .toArray();
       initiallyCached = PageCache.isCached(path, offsets);
@@ -95,7 +97,7 @@ final class LocalFileSource implements ByteSource {
   @Override
   public void checkUnchanged() throws IOException {
     try {
-      InputFile current = LocalInputFiles.describeFile(Path.of(file.location()));
+      InputFile current = LocalInputFiles.describeFile(NodeRuntime.parsePath(file.location()));
       current = file.version().contains(INODE_SEPARATOR) ? addInode(current) : current;
       current = ChangeTimes.isInVersion(file) ? ChangeTimes.addToVersion(current) : current;
       if (current.sizeBytes() != file.sizeBytes() || !current.version().equals(file.version())) {

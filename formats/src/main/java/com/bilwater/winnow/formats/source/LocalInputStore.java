@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.MarkerFile;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -42,7 +43,7 @@ public final class LocalInputStore implements InputStore {
 
   /** Returns a store of all local files, for commands that run with the user's own permissions. */
   public static LocalInputStore createUnrestricted() {
-    return new LocalInputStore(List.of(Path.of("/")), List.of());
+    return new LocalInputStore(List.of(NodeRuntime.parsePath("/")), List.of());
   }
 
   @Override
@@ -51,7 +52,7 @@ public final class LocalInputStore implements InputStore {
         location,
         maxListingBytes,
         this::resolveAllowedPath,
-        realPath -> findRoot(Path.of(location), realPath));
+        realPath -> findRoot(NodeRuntime.parsePath(location), realPath));
   }
 
   /** Returns the outermost root above {@code realPath}, to which the input {@code path} leads. */
@@ -70,7 +71,7 @@ public final class LocalInputStore implements InputStore {
 
   @Override
   public ByteSource openFile(InputFile file) throws IOException {
-    Path path = resolveAllowedPath(Path.of(file.location()));
+    Path path = resolveAllowedPath(NodeRuntime.parsePath(file.location()));
     try {
       for (Path credentialFile : credentialFiles) {
         if (Files.exists(credentialFile) && Files.isSameFile(path, credentialFile)) {
@@ -128,7 +129,7 @@ public final class LocalInputStore implements InputStore {
       Path path, Predicate<Path> parentFilter, BiConsumer<Path, Path> linkListener) {
     Deque<Path> names = new ArrayDeque<>();
     path.toAbsolutePath().forEach(names::add);
-    Path resolved = Path.of("/");
+    Path resolved = NodeRuntime.parsePath("/");
     for (int linkCount = 0; !names.isEmpty(); ) {
       Path next = resolved.resolve(names.remove());
       if (next.endsWith("..") && !parentFilter.test(resolved)) {
@@ -143,7 +144,7 @@ public final class LocalInputStore implements InputStore {
         for (int index = target.get().getNameCount() - 1; index >= 0; index--) {
           names.push(target.get().getName(index));
         }
-        resolved = target.get().isAbsolute() ? Path.of("/") : resolved;
+        resolved = target.get().isAbsolute() ? NodeRuntime.parsePath("/") : resolved;
         linkListener.accept(path, names.stream().reduce(resolved, Path::resolve).normalize());
       }
     }

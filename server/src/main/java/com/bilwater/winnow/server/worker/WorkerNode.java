@@ -322,7 +322,7 @@ public final class WorkerNode implements AutoCloseable {
                 workerInfo,
                 ProcessInfo.getVersion(),
                 configuration.memoryBytes(),
-                ProcessHandle.current().pid(),
+                NodeRuntime.getCurrent().getProcessId(),
                 configuration.dataDirectory().toAbsolutePath().toString(),
                 storage.getHighestJobId(),
                 catalogPosition.getCatalogId(),

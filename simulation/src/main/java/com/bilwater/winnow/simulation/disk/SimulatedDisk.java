@@ -5,8 +5,11 @@ import com.bilwater.winnow.simulation.scheduler.Scheduler;
 import com.bilwater.winnow.simulation.scheduler.SimulatedThread;
 import com.bilwater.winnow.simulation.scheduler.WaitQueue;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -59,6 +62,26 @@ public final class SimulatedDisk {
 
   public FileSystem getFileSystem() {
     return fileSystem;
+  }
+
+  /** Creates a durable file and its directories at once, as if the machine's image had them. */
+  public void installFile(String location, byte[] content, Instant modifiedTime)
+      throws IOException {
+    Path path = fileSystem.getPath("/");
+    Path file = fileSystem.getPath(location);
+    for (int index = 0; index < file.getNameCount(); index++) {
+      Inode parent = inodes.getInode(path);
+      path = path.resolve(file.getName(index));
+      if (inodes.findInode(path) == null) {
+        Inode inode = inodes.createInode(path, index < file.getNameCount() - 1);
+        if (inode instanceof FileInode created) {
+          var _ = inodes.writeFile(created, ByteBuffer.wrap(content), 0);
+        }
+        inode.modifiedMillis = modifiedTime.toEpochMilli();
+        var _ = inodes.syncInode(inode);
+        var _ = inodes.syncInode(parent);
+      }
+    }
   }
 
   /** Makes each later {@code operation} fail with an I/O error with {@code probability}. */

@@ -9,20 +9,17 @@ import com.bilwater.winnow.simulation.FaultSchedule;
 import com.bilwater.winnow.simulation.Seeds;
 import com.bilwater.winnow.simulation.SimulatedProcess;
 import com.bilwater.winnow.simulation.Simulation;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Real jobs on real workers under faults succeed, with the digest of a run without faults. */
 class ClusterSimulationTest {
@@ -36,18 +33,16 @@ class ClusterSimulationTest {
   private static final List<JobSpec> JOBS = new ArrayList<>();
   private static final Map<JobSpec, String> EXPECTED_DIGESTS = new HashMap<>();
 
-  private static Path inputRoot;
+  private static final Map<String, String> INPUTS = generateEdges();
 
   @BeforeAll
-  static void computeExpectedDigests(@TempDir Path directory) throws IOException {
-    inputRoot = directory.toRealPath();
-    String edges = writeEdges(inputRoot.resolve("edges"));
-    JOBS.add(JobSpec.builder("msf", edges).build());
-    JOBS.add(JobSpec.builder("matching", edges).build());
+  static void computeExpectedDigests() {
+    JOBS.add(JobSpec.builder("msf", SimulatedCluster.INPUT_DIRECTORY).build());
+    JOBS.add(JobSpec.builder("matching", SimulatedCluster.INPUT_DIRECTORY).build());
     Simulation.runSeed(
         0,
         simulation -> {
-          SimulatedCluster cluster = new SimulatedCluster(simulation, 2, inputRoot);
+          SimulatedCluster cluster = new SimulatedCluster(simulation, 2, INPUTS);
           for (JobSpec job : JOBS) {
             EXPECTED_DIGESTS.put(job, requireDigest(cluster.runJob(job.type(), job)));
           }
@@ -67,7 +62,7 @@ class ClusterSimulationTest {
   private static void runJobsUnderFaults(Simulation simulation) throws Exception {
     RandomGenerator random = simulation.getRandom();
     int workerCount = Integer.getInteger("simulation.workerCount", random.nextInt(3, 7));
-    SimulatedCluster cluster = new SimulatedCluster(simulation, workerCount, inputRoot);
+    SimulatedCluster cluster = new SimulatedCluster(simulation, workerCount, INPUTS);
     SimulatedProcess clients = simulation.addMachine("clients").startProcess();
     FaultSchedule faults =
         new FaultSchedule(
@@ -101,9 +96,9 @@ class ClusterSimulationTest {
     return status.result().digest();
   }
 
-  private static String writeEdges(Path directory) throws IOException {
+  private static Map<String, String> generateEdges() {
     SplittableRandom random = new SplittableRandom(1);
-    Files.createDirectory(directory);
+    Map<String, String> textsByName = new TreeMap<>();
     for (int part = 0; part < PART_COUNT; part++) {
       StringBuilder text = new StringBuilder("source,target,weight\n");
       for (int row = 0; row < ROWS_PER_PART; row++) {
@@ -111,8 +106,8 @@ class ClusterSimulationTest {
         int target = (source + random.nextInt(1, VERTEX_COUNT)) % VERTEX_COUNT;
         text.append("%d,%d,%d\n".formatted(source, target, random.nextInt(1, 1_000)));
       }
-      Files.writeString(directory.resolve("part-" + part + ".csv"), text);
+      textsByName.put("part-" + part + ".csv", text.toString());
     }
-    return directory.toString();
+    return textsByName;
   }
 }

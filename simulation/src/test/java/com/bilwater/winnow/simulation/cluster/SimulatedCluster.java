@@ -11,21 +11,20 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.simulation.FaultSchedule;
-import com.bilwater.winnow.simulation.SimulatedProcess;
 import com.bilwater.winnow.simulation.Simulation;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
-/**
- * A real coordinator service and real workers. They read inputs from a real directory, which acts
- * as a shared mount without faults.
- */
+/** A real coordinator service and real workers, each of which has a copy of the input files. */
 final class SimulatedCluster {
+  static final String INPUT_DIRECTORY = "/input";
   static final AlgorithmRegistry ALGORITHMS =
       new AlgorithmRegistry(
           List.of(
@@ -39,25 +38,25 @@ final class SimulatedCluster {
   private final List<WorkerHost> workers = new ArrayList<>();
 
   /** Returns when all workers have registered. */
-  SimulatedCluster(Simulation simulation, int workerCount, Path inputRoot) throws Exception {
+  SimulatedCluster(Simulation simulation, int workerCount, Map<String, String> inputsByName)
+      throws Exception {
     NodeRuntime runtime = NodeRuntime.getCurrent();
     Path credentialsDirectory = runtime.getFileSystem().getPath("/credentials");
     coordinator =
         new CoordinatorHost(
             simulation.addMachine("coordinator"),
             ClusterCredentials.generate(credentialsDirectory));
-    SimulatedProcess installer = simulation.addMachine("installer").startProcess();
-    List<Future<WorkerHost>> installations = new ArrayList<>();
-    for (int index = 0; index < workerCount; index++) {
-      var machine = simulation.addMachine("worker" + index);
-      installations.add(
-          installer.submitTask(
-              () ->
-                  new WorkerHost(
-                      machine, credentialsDirectory, coordinator.getAddress(), inputRoot)));
+    Map<String, String> textsByLocation = new TreeMap<>();
+    inputsByName.forEach((name, text) -> textsByLocation.put(INPUT_DIRECTORY + "/" + name, text));
+    try (Stream<Path> files = Files.list(credentialsDirectory)) {
+      for (Path file : files.toList()) {
+        textsByLocation.put(file.toString(), Files.readString(file));
+      }
     }
-    for (Future<WorkerHost> installation : installations) {
-      workers.add(installation.get());
+    for (int index = 0; index < workerCount; index++) {
+      workers.add(
+          new WorkerHost(
+              simulation.addMachine("worker" + index), coordinator.getAddress(), textsByLocation));
     }
     while (!workers.stream().allMatch(WorkerHost::isReady)) {
       runtime.sleep(POLL_INTERVAL);

@@ -1,41 +1,43 @@
 package com.bilwater.winnow.simulation.cluster;
 
-import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import com.bilwater.winnow.server.worker.WorkerNode;
 import com.bilwater.winnow.simulation.FaultSchedule;
 import com.bilwater.winnow.simulation.SimulatedMachine;
 import com.bilwater.winnow.simulation.SimulatedProcess;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link WorkerNode} on a simulated machine. */
 final class WorkerHost implements FaultSchedule.Node {
   private static final long MEMORY_BYTES = 256 << 20;
+  private static final Instant INSTALL_TIME = Instant.parse("2029-01-01T00:00:00Z");
 
   private final SimulatedMachine machine;
   private final WorkerConfiguration configuration;
   private SimulatedProcess process;
   private @Nullable WorkerNode node;
 
-  /** Copies {@code credentialsSource} to the machine, and starts the worker. */
+  /**
+   * Installs {@code textsByLocation}, which hold the credentials and inputs, and starts the worker.
+   */
   WorkerHost(
-      SimulatedMachine machine, Path credentialsSource, String coordinatorAddress, Path inputRoot)
+      SimulatedMachine machine, String coordinatorAddress, Map<String, String> textsByLocation)
       throws IOException {
     this.machine = machine;
     String name = machine.getHost().getName();
     Path root = machine.getDisk().getFileSystem().getPath("/");
-    try (Stream<Path> files = Files.list(credentialsSource)) {
-      for (Path file : files.toList()) {
-        DurableFiles.writePrivateFile(
-            root.resolve("credentials"), file.getFileName().toString(), Files.readString(file));
-      }
+    for (Map.Entry<String, String> file : textsByLocation.entrySet()) {
+      machine
+          .getDisk()
+          .installFile(
+              file.getKey(), file.getValue().getBytes(StandardCharsets.UTF_8), INSTALL_TIME);
     }
     configuration =
         new WorkerConfiguration(
@@ -53,7 +55,7 @@ final class WorkerHost implements FaultSchedule.Node {
             MEMORY_BYTES,
             1,
             Long.MAX_VALUE,
-            List.of(inputRoot.toString()),
+            List.of(SimulatedCluster.INPUT_DIRECTORY),
             List.of(),
             Map.of(),
             false,

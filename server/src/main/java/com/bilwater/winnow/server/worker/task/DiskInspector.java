@@ -45,11 +45,10 @@ public final class DiskInspector {
     Path realDataDirectory = resolveLinks(dataDirectory);
     Map<String, DiskIdentity.Mount> mountsByPath = new LinkedHashMap<>();
     for (String rootName : inputRoots.stream().filter(root -> !root.contains("://")).toList()) {
-      Path root =
-          NodeRuntime.getCurrent().getFileSystem().getPath(rootName).toAbsolutePath().normalize();
+      Path root = NodeRuntime.parsePath(rootName).toAbsolutePath().normalize();
       Path realRoot = resolveLinks(root);
       for (MountTable.Entry entry : table) {
-        Path mountPoint = NodeRuntime.getCurrent().getFileSystem().getPath(entry.mountPoint());
+        Path mountPoint = NodeRuntime.parsePath(entry.mountPoint());
         if (entry.isLocal() && mountPoint.startsWith(realRoot)) {
           mountsByPath.put(
               root.resolve(realRoot.relativize(mountPoint)).toString(),
@@ -69,7 +68,7 @@ public final class DiskInspector {
   }
 
   private static DiskIdentity.Mount describeMount(MountTable.Entry entry, Path dataDirectory) {
-    Path mountPoint = NodeRuntime.getCurrent().getFileSystem().getPath(entry.mountPoint());
+    Path mountPoint = NodeRuntime.parsePath(entry.mountPoint());
     return new DiskIdentity.Mount(
         entry.mountPoint(),
         entry.isLocal() ? readBirthMillis(mountPoint, entry.hasBirthTimes()) : 0,
