@@ -95,4 +95,6 @@ The fifth came from taking equal birth and modification times as unknown, which 
 Mounts are compared by path, so another list of roots is no change. An empty data directory exempts the input mounts that are identified as unchanged and do not have it.
 From reading: the 66th change evicted the first, and so lifted its refusal. The changes now merge into one for all paths.
 
-The original reproduction was refused in 3 of 3 runs.
+The original reproduction was refused in 3 of 3 runs. A generated night of 40 jobs on four workers kept the digests of release 3.0.0 after an upgrade, with one and two copies and without `min_records`.
+After a disk was replaced, all 40 jobs succeeded with two copies. With one copy 14 were refused, and all succeeded once that machine had exported again.
+No test failed without the incarnation check of a listing request, so one was added. A real reboot was not tried; the identity has no device number or mount id.

@@ -61,3 +61,20 @@ Two batches that both list one export before either is accepted both read it.
 
 The notes come from the load, not from the inspection's sample, so they cover every part and need no further request to S3. They are not in
 `InputStatistics`, whose encoded state is also the stored output of a round.
+
+## Independent review
+
+A model that had not written the design reviewed it. The invariants are that a sealed job reads exactly the sealed names and sizes, and that a consumed marker ends no other batch's wait. No wrong answer was found.
+
+Real workers with their own mounts ran jobs from the command line and from Python, on a shared path, as uploads, on the mock S3 server and on `worker://`:
+
+- Intact exports ran with globs, single files, links, `..`, and names with spaces, percent signs and characters beyond ASCII.
+- A missing, truncated or further part, an old token, a JSON marker, an unsealed holder and a lost or duplicated shard were refused.
+- A consumed marker kept a job waiting beside new parts, on one of three machines, and across a failover at the deadline. A new marker during a failover ended the wait.
+- Jobs that release 3.0.0 had left waiting succeeded after the upgrade. A sealed load survived the restart of a holder, and was refused if that holder's disk was replaced.
+
+The mock reports no modification times, so a rewritten empty marker stayed consumed there. That is the ordinary case on S3 and had no test; it passes against S3Proxy.
+The listing's own check of consumed markers and the check of a client's seal failed no unit test when disabled, and have one now.
+The tests of a marker beside a worker's file and of one probe per job are restored. The other deleted tests asserted the deleted comparisons of times and extensions of the deadline.
+
+The manual allowed a copy in any order, but an old file of the same size passes in a reused directory, so it now states that limit.

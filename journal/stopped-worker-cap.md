@@ -40,3 +40,15 @@ The job of the earlier tests, 300,000 records on 8 machines, needs fraction 0.87
 still hold their share of the input. With a stopped worker on four more machines, it waits until they return or are removed.
 
 **Cost.** Such a job fails after `--wait-timeout`, where it formerly exceeded the cap. A result gets no new replica on a machine with a worker that stopped after the job's end.
+
+## Independent review
+
+A model that had not written the design reviewed it. The invariant is that no machine takes a capped record unless an upper bound of its count leaves room for it. No violation was found.
+
+- **Rounds.** `ReservedMachineTest` plans forests, matchings and k-means for 4 to 31 machines. Of 1,686 jobs that fit without the reserve, 1,500 fit with it, and 186 are refused
+  with `INPUT_FRACTION_EXCEEDED` and a remedy. None is refused for its rounds or memory. The grid is dense near the smallest fraction, so that share is no forecast. It has no named vertices.
+- **Real workers.** On 8 machines of two workers at fraction 0.75, a night of 40 jobs at scale 0.01 gave the digests of release 3.0.0: without faults, with a driver's host and another worker killed, and with both still down.
+  That run did not measure the cap; the simulation does.
+- **Changed tests.** Fractions rose only where admission now refuses the old ones, and a test asserts that refusal. The deleted lower bound of 30 s described the deleted timeout, and a minute of further checks replaces it.
+- **Disabled guards.** Of eight, four failed no test of the cap. The buffers of a paused worker and the reserve of a new plan have tests now. The other two concern uploaded chunks:
+  `areChunksCharged` repeats a condition of `JobDriver` in the case that is now tested, and the charge in `RecoveryPhase` replaces an unknown count, which is already safe. Neither has a test of its own.
