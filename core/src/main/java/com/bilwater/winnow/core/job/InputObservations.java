@@ -26,6 +26,9 @@ public record InputObservations(
 
   private static final int MAX_NAMED_COLUMNS = 3;
 
+  /** Truncates a column name, because the notes share the acceptance's log entry with all names. */
+  private static final String NAME_FORMAT = "%.64s";
+
   /** Observes the records of one task. Not thread-safe. */
   public static final class Collector {
     private final int coordinateCount;
@@ -109,6 +112,7 @@ public record InputObservations(
               .formatted(
                   integerColumns.stream()
                       .limit(MAX_NAMED_COLUMNS)
+                      .map(NAME_FORMAT::formatted)
                       .collect(Collectors.joining(", ")),
                   integerColumns.size() > MAX_NAMED_COLUMNS ? ", ..." : ""));
     }
