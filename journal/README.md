@@ -17,6 +17,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | [engine-stages](engine-stages.md) | Groups, batch listings, stage messages, widths and idle workers |
 | [engine-recovery](engine-recovery.md) | Task keys, adoption, resumed readers and priority |
 | [engine-replicas](engine-replicas.md) | Loss probabilities of replica placements |
+| [engine-interfaces](engine-interfaces.md) | The signatures and messages that the parts share, and the files of each part |
 
 ## Measurements
 

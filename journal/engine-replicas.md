@@ -9,7 +9,7 @@ Losing 2 of 20 workers failed the two largest jobs once their sources were gone,
 ## Loss probabilities
 
 `bench/alternatives/engine-model/replica_loss.py` draws simultaneous losses among 2,000 machines, 200,000 times each. Each percentage is the share of draws that destroy a block of a job which uses every machine
-and every permitted set of holders. It ignores repairs, and copies that leave their cell.
+and every permitted set of holders. It ignores repairs, copies that leave their cell, and blocks that were placed before a join shifted the cells.
 
 | Scheme | Fatal sets | 2 lost | 5 lost | 20 lost | 40 lost | Bytes sent per byte |
 |---|---|---|---|---|---|---|
@@ -28,7 +28,9 @@ No arrangement of two copies is acceptable at 1%. Disjoint cells halve the risk 
 ## Decision
 
 - **Cells of four machines.** Smaller cells are safer, but one pair of the test machines carries 70 MB/s and four peers 270 MB/s, so a writer needs three. A cell spans as many zones as exist, and then racks.
-- The second replica is in another zone. With two or more zones, acceptance waits for that. A cell that has no such healthy member, or no room, borrows from the next cell of its group.
+- The second replica is in another zone than the first, also for manifests and results. A cell that has no such healthy member, or no room, borrows from the next cell, and then from other groups.
+- With two or more zones up, acceptance waits for that replica. A zone whose workers are all down does not count, or its loss would fail every loading job. The job's events say so, and repairs restore the spread.
+- The machines outside the largest zone must hold one copy within the cap. Admission checks that and names the fraction that fits; otherwise acceptance would wait until its timeout.
 - `input-replicas` 3 waits for the third replica before acceptance. By default it follows at the lowest [stream priority](engine-streams.md), and repairs of blocks with one replica precede it.
 
 ## Open, until it is measured

@@ -31,15 +31,21 @@ through the JDK's poller and then a carrier. Platform threads are as cheap as th
 **Chosen: a selector thread, which runs short handlers itself.** Each hand-off adds 0.1 to 0.2 ms, so a message has at most one: to the driver's thread, a disk thread or a task.
 Even so a message costs 0.3 ms net of the timer, only 2.8 times less than a call. Most of the gain must come from sending fewer.
 
+Only a handler that takes no contended lock and touches no file runs on the loop. Today's `RequestHandler`s may block, so they keep a thread each until they are converted.
+
 ## Connections
 
-- A pair of nodes shares one control connection in both directions. If both connect at once, the one that the lower address opened stays.
+- A pair of nodes shares one control connection in both directions. If both connect at once, the one that the lower address opened stays, and the other closes once its calls and streams have ended.
 - A stream of over 64 KiB uses a second connection, so that bulk bytes in socket buffers never delay a control message. It has its own loop, and a worker has one such loop per 4 cores.
-- Connections open on first use, and the least recently used idle one closes at the limit. Handshakes and TLS are unchanged; the public-key step runs off the loop.
-- A sender encodes and writes on its own thread if the socket takes the bytes. Otherwise the frame joins the connection's queue, and the loop writes all waiting frames at once.
-- The handshake names both incarnations, so that no request has to. A broken connection fails its calls and streams, and tells the listeners. Nothing is resent below
-  the protocol: drivers and workers are level-triggered, and repeat their state on a new connection.
-- Queued messages are charged to a heap account. A connection whose peer reads nothing is closed when its account is full or its timeout ends.
+- Connections open on first use, and the least recently used idle one closes at the limit. So a closed connection proves no death; a refused new one does.
+- The handshake runs on a blocking thread, as today, and then hands the socket to the loop. `TlsStream` blocks and serves one thread, so its record layer must become non-blocking.
+- Only the loop may use a `StreamSelector`'s sockets. A sender encodes and queues its frame, and the loop writes all waiting frames at once. Writing from the sender's thread would save
+  a hand-off, but needs a lock per connection and a wider contract.
+- Requests keep `ForProcess` and `ForCatalog`, because a forwarded request has no handshake with its sender, and a process can change its catalog. `RelayingClient` also forwards messages and streams around a broken path.
+- A broken connection fails its calls and streams, and tells the listeners. A message can be lost without that notice, so drivers and workers repeat unconfirmed state on a timer too.
+- Each connection's queue has its own limit, within one heap account that also covers partial frames and TLS records. At the limit a message is dropped and a stream's sender waits.
+  A connection whose peer reads nothing is closed after a timeout.
+- A frame has at most 64 KiB. The transport sends a larger message, and every `Body`, as a stream. The loop never stops reading for a slow handler: a message that does not fit the handler's account is dropped, and its sender repeats it.
 
 | Frame | Use |
 |---|---|
@@ -52,16 +58,18 @@ Even so a message costs 0.3 ms net of the timer, only 2.8 times less than a call
 A credit is a number of bytes **and** a number of capped records. The receiver reserves both before it grants them, in its memory pool and its [ledger](engine-cap.md).
 The loop can therefore always finish reading a frame, and a stalled stream blocks no other. It wakes the consumer when half a window has arrived, the stream ends, or the consumer is starved.
 
-- **Read.** `OPEN` lists all the ranges that a reader needs from one holder, with the first credit. A small read is two messages. A reader opens its next holders while it consumes
-  the present one. A disk thread of the holder reads and sends; the loop never touches a file.
-- **Write.** `OPEN` names the block and the job's cap, the holder answers with a credit or a refusal, and `END` is answered once the block is stored, with its fsync if required. A writer opens its next block
-  while it fills the present one. A copy is the same stream from a file, so a task never waits for another machine's disk unless its own machine is full.
+- **Read.** `OPEN` lists the ranges that one `RecordReader` needs from one holder, in the order of their use, with the first credit. Readers share no stream, since a merge needs the start of every run.
+  A small read is two messages. A disk thread of the holder reads only what the connection can queue; the loop never touches a file.
+- **Pages are indivisible.** If the next page exceeds the credit, the holder sends its size. A reader opens its next holders while it consumes the present one, and resets those streams if the present one needs their credit.
+- **Write.** `OPEN` names the block and the holder's share. The holder reserves all of the block's records or refuses, so that two partial blocks never wait for each other, and later credits are only bytes.
+  `END` is answered once the block is stored, with its fsync if required. A writer opens its next block early only where that leaves room for another.
+  A copy is the same stream from a file, so a task never waits for another machine's disk unless its own machine is full.
 - **Merge.** Each run keeps one page, and the rest of the task's window goes to the run that stalled last. Runs of sorted input drain one after another, and equal windows make each page a round trip.
 - **Priority.** Reads that a task waits for come first, then copies that a commit waits for, repairs, and third replicas. A holder grants the lower classes only while the higher ones leave its cores idle,
   with a minimum share so that none starves. This replaces the deferral of up to 40 s and its `GetActivity` queries.
 
-A stream with outstanding credit and no progress is reopened at its record offset on another replica.
+A stream with outstanding credit and no progress is reset, and reopened at its record offset on another replica. After a reset the loop discards its frames, so the buffer can be reused.
 
 ## Deleted when this is built
 
-`ConnectionPool`, `SocketRpcClient`, `ElasticExecutor`, `PagePrefetcher`, `PageFetcher`, `FetchExecutor`, `RemoteBlockSink`, `CopyDeferral`, and the messages `ReadPages`, `WritePages` and `GetActivity`.
+`ConnectionPool`, `SocketRpcClient`, `PagePrefetcher`, `PageFetcher`, `FetchExecutor`, `RemoteBlockSink`, `CopyDeferral`, and the messages `ReadPages`, `WritePages` and `GetActivity`.

@@ -70,7 +70,7 @@ So I was wrong that this target cannot be met without changing the probes. Local
 
 | Invariant | Owner | Runs in |
 |---|---|---|
-| The cap | `CapLedger` | Each worker |
+| The cap of a running job | `CapLedger`, and `ShareTable` for its division | Each worker; drivers |
 | Which machines form cells and groups | `Topology`, a pure function of the membership | Everywhere |
 | Where a replica goes, and which one is surplus | `ReplicaPlanner`, pure | Drivers, and the leader's repair |
 | Which workers may get work | `WorkerEligibility`, pure | Drivers and the leader |
@@ -81,19 +81,51 @@ So I was wrong that this target cannot be met without changing the probes. Local
 
 ## Order of work
 
-Parts of one step touch different packages. Each deletes what it replaces, and is gated on the counters of `/metrics`, which are steadier than times.
+[engine-interfaces](engine-interfaces.md) has the shared types, which land first, and the files of each part. Each part deletes what it replaces, and is gated on the counters of `/metrics`, which are steadier than times.
 
-| Step | Part | Packages | Gate |
+| Step | Part | Needs | Gate |
 |---|---|---|---|
-| 1 | The multiplexed transport, first behind `RpcClient`, so that all callers move at once | `protocol.transport` | Connections; CPU per message |
-| 1 | Atomic batches, one listing per worker, widths | `coordinator`, `driver.input`, clients | Listing requests; attempts |
-| 1 | Task keys, output records, adoption, resumed reads | `driver.phase`, `driver.schedule`, `worker.task` | Repeated work after a kill |
-| 1 | `Topology`, zones, `ReplicaPlanner` | `policy`, `coordinator.repair` | Jobs lost with a zone |
-| 1 | Idle cost, driver supervision, warm-up | `worker.health`, `worker.membership`, `cli.node` | Idle messages and fsyncs; start time |
-| 1 | Real workers and coordinators under seeds | `simulation` | Seeded coverage |
-| 2 | Block streams and `CapLedger`; delete quotas | `storage`, `driver.output` | Data messages; round trips |
-| 2 | Stage messages and relays; delete dispatchers | `driver.schedule`, `worker.dispatch` | Control messages |
-| 2 | Yielding, and fair shares | `worker.task` | The urgent job's time |
-| 3 | Collectors for small shuffles; segment files if files still show in the profile | `storage` | Communicating pairs; fsyncs |
+| 1 | A. The multiplexed transport, first behind `RpcClient`, so that all callers move at once | | Connections; CPU per message |
+| 1 | B. Atomic batches and widths | | Log entries; attempts |
+| 1 | C. The relay tree, and one listing per worker | | Listing requests |
+| 1 | D. Load plans, task keys, output records, and adoption of finished output | F's fences | Repeated work after a kill |
+| 1 | E. `Topology`, zones, `ReplicaPlanner`, `WorkerEligibility` | | Jobs lost with a zone |
+| 1 | F. Fences at registration, idle cost, driver supervision, warm-up, `Timeouts` | | Idle messages and fsyncs; start time |
+| 1 | G. Real nodes under seeds, with a check of the cap against their disks and buffers | | Seeded coverage; 2,000 and 10,000 workers |
+| 1 | H. Yielding and eviction; replannable programs | | The urgent job's time |
+| 2 | I. Write streams and `CapLedger`; delete quotas | A, E, G's check | Data messages; round trips |
+| 2 | J. Read streams and waiting readers | A, H | Round trips; a kill every 2 s |
+| 2 | K. Stage messages; delete dispatchers | A, C, D | Control messages |
+| 2 | L. Counts within load tasks; several scan tasks per core; work for added workers | B, D | Round trips; the slowest scan |
+| 3 | Adoption of running attempts, which until then need their driver's quotas and are cancelled by the fence | I, K | Repeated work after a kill |
+| 3 | Collectors; stripes; segment files if files still show in the profile | I, J | Communicating pairs; fsyncs |
 
-Step 2 needs only the interfaces of step 1's transport, which therefore land first. The model-based simulation keeps running until the real nodes pass its scenarios.
+The model-based simulation keeps running until the real nodes pass its scenarios, so each part also updates its models.
+
+The production night needs more than this design: `winnow explain`, the prefix merge, tiles, Parquet requests and 2 billion vertices. Loading a shared input once for several jobs conflicts with it,
+because a block's key, checksum salt, cap and deletion all belong to one job.
+
+## Independent review
+
+A model that had not written the design reviewed it against the code at 61024759. It only read, so each schedule below is derived and needs a seeded test. The entries have the corrections.
+
+| Kind | Finding in the first version | Entry |
+|---|---|---|
+| Wrong answer | Distinct `worker://` parts with one path, size and time had one key, and no key could be derived from a manifest | recovery |
+| Wrong answer | A lister's kept listing let a repeated submission attach to old data | stages |
+| Wrong answer | A driver that started before its upload offer read the workers' files at the client's path | stages |
+| Loss | A restarted worker forgot its fence, so a paused driver could delete adopted blocks or raise a share | recovery |
+| Loss | Deleting output "without a matching key" included committed blocks, and nothing said which adopted replicas are durable | recovery |
+| Loss | The registration quorum could miss all witnesses of a rollback | stages |
+| Cap | A lowered share ignored the charge, a late share of an old epoch passed the fence, and a successor could miss a new sibling | cap |
+| Cap | The cap shrinks when a load restarts, chunks have no record count, and nobody issued shares for a published result | cap |
+| Deadlock | A page above its credit, one stream for a merge, two partly reserved blocks, and a report held for a refused copy | streams, stages |
+| Deadlock | Waiting readers of two jobs, orphans that hold memory, and a yield with a permit | recovery |
+| Stall | A small or lost zone blocked acceptance, and a host cut off from the coordinators kept its driver | replicas, stages |
+| Heap | Incoming messages and partial TLS records had no bound | streams |
+| Speed | Loads under the floor stored tiny pages, and planned locality labels did not bind placement | stages, recovery |
+| False statement | In today's code, TLS blocks, senders may not write a selector's socket, handlers block, limits are unknown before loading, and a record cannot follow earlier copies | streams, recovery |
+| Omitted | Forwarding around broken paths, disk space without quotas, the size sample, and parts for replans, stripes, `Timeouts` and `WorkerEligibility` | all |
+| Order | Running attempts need the ledger, resumed reads need streams, and listings need the tree. Four parts edited `driver.schedule` or `driver.input` at once | above |
+
+The message budget was not recomputed. It now also lacks a message per copied output record, second reports after slow copies, and the transfers of shares on machines with several workers.
