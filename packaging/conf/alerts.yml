@@ -50,6 +50,11 @@ groups:
         expr: winnow_results_lost > 0
         annotations:
           summary: "{{ $value }} retained results have lost every replica of a block"
+      - alert: WinnowDiskChanged
+        expr: winnow_workers_with_changed_disks > 0
+        for: 5m
+        annotations:
+          summary: "{{ $value }} workers may have lost worker:// parts; check them, then run 'winnow cluster confirm-workers'"
       - alert: WinnowCatalogLost
         expr: max(winnow_catalog_loss_detected) == 1
         for: 2m

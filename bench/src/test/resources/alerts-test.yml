@@ -79,6 +79,15 @@ tests:
       - {expr: *firing, eval_time: 13m, exp_samples: []}
       - {expr: *firing, eval_time: 20m, exp_samples: [{labels: '{alertname="WinnowCoordinatorMissing"}', value: 1}]}
       - {expr: *firing, eval_time: 30m, exp_samples: []}
+  # A replaced disk is confirmed after 20 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'winnow_coordinator_leader', values: '1x40'}
+      - {series: 'winnow_workers_with_changed_disks', values: '0x5 1x19 0x15'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 8m, exp_samples: []}
+      - {expr: *firing, eval_time: 12m, exp_samples: [{labels: '{alertname="WinnowDiskChanged"}', value: 1}]}
+      - {expr: *firing, eval_time: 30m, exp_samples: []}
   # The only succeeded job is deleted after an hour.
   - interval: 1m
     input_series:

@@ -5,6 +5,7 @@ import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
 import com.bilwater.winnow.server.coordinator.raft.MemberState;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
@@ -126,6 +127,14 @@ final class MonitoringRoutes {
         "Retained results that have lost every replica of a block.",
         (double)
             leader.getCatalog().getJobs().stream().filter(job -> job.getLoss() != null).count());
+    page.addGauge(
+        "winnow_workers_with_changed_disks",
+        "Workers whose disk change refuses worker:// inputs until 'winnow cluster confirm-workers'"
+            + " runs.",
+        countMatches(
+            List.copyOf(leader.getCatalog().getWorkers().getEntries()),
+            worker ->
+                worker.mode() != WorkerEntry.Mode.REMOVED && !worker.diskChanges().isEmpty()));
     List<ClusterStatus.Node> workers = leader.getFleet().listWorkers();
     for (String state : List.of("UP", "DEGRADED", "DRAINING", "DRAINED", "DOWN")) {
       page.addGauge(
