@@ -63,6 +63,9 @@ class S3OutputIT {
 
   private static final String SMALL_FOREST = "source,target,weight\n1,2,3\n";
   private static final byte[] OTHER_CONTENT = "other".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] STALE_MANIFEST =
+      "{\"jobs\": [{\"file\": \"forest.csv\", \"digest\": \"0a\"}]}"
+          .getBytes(StandardCharsets.UTF_8);
 
   @TempDir private static Path directory;
 
@@ -331,7 +334,7 @@ class S3OutputIT {
               String jobId = client.submitJob(name + "-second", second, false, _ -> {}).id();
               Polling.waitUntil(
                   "the second job waits for the lease",
-                  () -> isWaitingForLease(client.getJob(jobId)));
+                  () -> isWaitingFor(client.getJob(jobId), "lease"));
               waitingJobId.complete(jobId);
             }
             waitingJobId.get(2, TimeUnit.MINUTES);
@@ -353,19 +356,46 @@ class S3OutputIT {
     assertThat(server.getOpenUploadIds()).isEmpty();
   }
 
-  private static boolean isWaitingForLease(JobStatus job) {
-    return job.progress() != null && String.valueOf(job.progress().waitingFor()).contains("lease");
-  }
-
   @Test
-  void deletesAManifestThatAppearsDuringItsCompletion() throws Exception {
-    String manifest = "{\"jobs\": [{\"file\": \"forest.csv\", \"digest\": \"0a\"}]}";
+  void waitingJobNamesTheRemedyForAFailingCleanup() throws Exception {
+    String manifestKey = "results/blocked/_MANIFEST.json";
     setHook(
         exchange -> {
           if (isCompletion(exchange) && observations.isEmpty()) {
             observations.add("manifest written");
-            server.putObject(
-                "results/batch/_MANIFEST.json", manifest.getBytes(StandardCharsets.UTF_8));
+            server.putObject(manifestKey, STALE_MANIFEST);
+          }
+          return exchange.getRequestMethod().equals("DELETE")
+                  && exchange.getRequestURI().getPath().endsWith(manifestKey)
+              ? Fault.ACCESS_DENIED
+              : Fault.NONE;
+        });
+    var spec = createJob("small", "blocked/forest.csv");
+    JobStatus holder = runJob("blocking", spec);
+    assertThat(holder.state()).isEqualTo(JobState.FAILED);
+    client.deleteJob(holder.id());
+
+    String jobId = client.submitJob("blocked", spec.build(), false, _ -> {}).id();
+    Polling.waitUntil(
+        "the status names the remedy",
+        () -> isWaitingFor(client.getJob(jobId), manifestKey + " would stay"));
+    server.deleteObject(manifestKey);
+
+    assertExported(client.waitForJob(jobId, Polling.TIMEOUT, _ -> {}));
+  }
+
+  private static boolean isWaitingFor(JobStatus job, String expectedText) {
+    return job.progress() != null
+        && String.valueOf(job.progress().waitingFor()).contains(expectedText);
+  }
+
+  @Test
+  void deletesAManifestThatAppearsDuringItsCompletion() throws Exception {
+    setHook(
+        exchange -> {
+          if (isCompletion(exchange) && observations.isEmpty()) {
+            observations.add("manifest written");
+            server.putObject("results/batch/_MANIFEST.json", STALE_MANIFEST);
           }
           return Fault.NONE;
         });

@@ -155,6 +155,70 @@ class ExportCleanupTest {
     assertOnlyResult("new");
   }
 
+  /** The catalog's backup was taken before the primary upload was logged. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cleanupOfARestoredLeaseKeepsTheTableOfItsCommit(boolean commitDelayed) {
+    Export export = new Export("new");
+    export.completeUpload(export.immutableLocation);
+    if (!commitDelayed) {
+      export.completeUpload(PRIMARY);
+    }
+
+    Map<String, ExportUpload> restoredUploads = new HashMap<>(export.uploadsByLocation);
+    restoredUploads.remove(PRIMARY);
+    new ExportCleanup(export.descriptor, this::openObject).endUploads(restoredUploads);
+    if (commitDelayed) {
+      export.completeUpload(PRIMARY);
+    }
+
+    assertThat(getExportId(PRIMARY)).isEqualTo("new");
+    assertThat(openObject(export.immutableLocation).findObject()).isPresent();
+    assertThat(getExportId(COPY)).isEqualTo(commitDelayed ? "old" : "new");
+    assertThat(server.getOpenUploadIds()).isEmpty();
+  }
+
+  /** The upload ends during the attempt's first request with {@code method} for the manifest. */
+  @ParameterizedTest
+  @ValueSource(strings = {"HEAD", "DELETE"})
+  void attemptDeletesNoManifestOnceItsUploadHasEnded(String method) {
+    Export export = new Export("new");
+    writeManifest("0c");
+    AtomicBoolean uploadEnded = new AtomicBoolean();
+    server.setFaultSelector(
+        exchange -> {
+          if (exchange.getRequestMethod().equals(method) && !uploadEnded.getAndSet(true)) {
+            server.getOpenUploadIds().clear();
+            return Fault.SLOW_DOWN;
+          }
+          return Fault.NONE;
+        });
+
+    assertThatThrownBy(() -> export.completeUpload(PRIMARY))
+        .hasMessageContaining("ended its upload");
+
+    assertThat(server.findObject(MANIFEST_KEY)).isPresent();
+  }
+
+  @Test
+  void attemptWithAnOpenUploadKeepsAManifestThatWasReplacedDuringItsPause() {
+    Export export = new Export("new");
+    export.completeUpload(export.immutableLocation);
+    writeManifest("0c");
+    server.setFaultSelector(
+        exchange -> {
+          if (!MockS3Server.getParameter(exchange, "uploadId").isEmpty()
+              && server.findObject(MANIFEST_KEY).isPresent()) {
+            writeManifest("0a");
+          }
+          return Fault.NONE;
+        });
+
+    export.completeUpload(PRIMARY);
+
+    assertThat(server.findObject(MANIFEST_KEY)).isPresent();
+  }
+
   @Test
   void completesNoCopyThatLacksAPart() {
     Export export = new Export("new");

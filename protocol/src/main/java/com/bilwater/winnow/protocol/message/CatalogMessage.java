@@ -125,8 +125,10 @@ public sealed interface CatalogMessage extends Message {
    *
    * @param exporting whether a driver is running that export; otherwise it awaits its cleanup or a
    *     driver
+   * @param cleanupFailure why the last attempt of its cleanup has failed, if one has
    */
-  record ExportLeaseHeld(long jobId, boolean exporting) implements CatalogMessage {}
+  record ExportLeaseHeld(long jobId, boolean exporting, @Nullable Reason cleanupFailure)
+      implements CatalogMessage {}
 
   /** Adds an upload to the job's export lease, in place of {@code endedUpload}. */
   record RecordExportUpload(

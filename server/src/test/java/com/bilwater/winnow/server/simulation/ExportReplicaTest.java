@@ -150,6 +150,36 @@ class ExportReplicaTest extends ScriptedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void abortsTheUploadOfALostResult(boolean driverReplaced) {
+    loseResultDuringExport();
+    if (driverReplaced) {
+      getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    }
+    cluster.loop.runUntil(() -> getEntry().isFinished(), 600_000);
+
+    assertThat(getEntry().getReason().code()).isEqualTo(ErrorCode.RESULT_LOST);
+    assertThat(getStartedAttempts()).anyMatch(ExportReplicaTest::isCleanup);
+  }
+
+  /** A cleanup can delete the immutable keys at any later time, so no commit may follow it. */
+  @Test
+  void successorOfADriverThatBeganItsCleanupOnlyCleansUp() {
+    loseResultDuringExport();
+    cluster.loop.runUntil(
+        () -> getStartedAttempts().stream().anyMatch(ExportReplicaTest::isCleanup), 600_000);
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    sentMessages.clear();
+    cluster.loop.runUntil(() -> getEntry().isFinished(), 600_000);
+
+    assertThat(getEntry().getReason().code()).isEqualTo(ErrorCode.RESULT_LOST);
+    assertThat(getStartedAttempts()).isNotEmpty().allMatch(ExportReplicaTest::isCleanup);
+  }
+
+  private static boolean isCleanup(Attempt attempt) {
+    return attempt.work() instanceof TaskWork.WriteObject write
+        && write.operation() instanceof ObjectOperation.EndUploads;
+  }
+
+  private void loseResultDuringExport() {
     submitExport(5, 0);
     cluster.attemptDelayMillis =
         attempt -> attempt.work() instanceof TaskWork.WriteObject ? 5000 : 0;
@@ -162,17 +192,6 @@ class ExportReplicaTest extends ScriptedScenario {
     cluster.coordinator.leader.getAudit().startCheck();
     loop.advanceTime(10_000);
     assertThat(getMessages(CatalogMessage.RecordExportUpload.class)).isNotEmpty();
-    if (driverReplaced) {
-      getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
-    }
-    cluster.loop.runUntil(() -> getEntry().isFinished(), 600_000);
-
-    assertThat(getEntry().getReason().code()).isEqualTo(ErrorCode.RESULT_LOST);
-    assertThat(getStartedAttempts())
-        .anyMatch(
-            attempt ->
-                attempt.work() instanceof TaskWork.WriteObject write
-                    && write.operation() instanceof ObjectOperation.EndUploads);
   }
 
   private void killMachine(String machineId) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -27,6 +28,22 @@ final class DriverPlacement {
 
   /** The ratio of a small worker's memory budget to its heap. */
   private static final int MEMORY_BYTES_PER_HEAP_BYTE = 7;
+
+  /**
+   * Each class may take one more slot per worker than the preceding one. Otherwise the drivers that
+   * wait for a job's disk space or export lease could occupy every slot.
+   */
+  enum SlotClass {
+    LOADING(0),
+    ACCEPTED(1),
+    EXPORT_LEASE_HOLDER(2);
+
+    private final int maxDriverCount;
+
+    SlotClass(int extraSlotCount) {
+      maxDriverCount = MAX_DRIVERS_PER_WORKER + extraSlotCount;
+    }
+  }
 
   /**
    * A driver's use of its host.
@@ -77,24 +94,30 @@ final class DriverPlacement {
     return slots;
   }
 
-  /** Reserves a slot as for a job that has not loaded its input. */
-  @Nullable Slot reserveSlot(
-      @Nullable WorkerProcess previousHost, long offerBytes, boolean accepted) {
+  SlotClass getSlotClass(JobEntry job) {
+    if (job.getState() == JobState.LOADING) {
+      return SlotClass.LOADING;
+    }
+    return catalog.getExportLeases().findLease(job.id()).isPresent()
+        ? SlotClass.EXPORT_LEASE_HOLDER
+        : SlotClass.ACCEPTED;
+  }
+
+  /** Reserves a slot for the first driver of a job. */
+  @Nullable Slot reserveSlot(long offerBytes) {
     return reserveSlot(
-        previousHost, offerBytes, accepted, detector.getHealth()::findHostingProblem);
+        null, offerBytes, SlotClass.LOADING, detector.getHealth()::findHostingProblem);
   }
 
   /**
    * Reserves a driver slot until {@link #releaseSlot}, or returns null if none is free.
    *
    * @param previousHost avoided, like a suspect worker, unless it has far fewer drivers
-   * @param accepted whether the job may take one more slot per worker. Otherwise jobs that wait for
-   *     its disk space could occupy every slot.
    */
   @Nullable Slot reserveSlot(
       @Nullable WorkerProcess previousHost,
       long offerBytes,
-      boolean accepted,
+      SlotClass slotClass,
       Function<WorkerInfo, @Nullable String> problemFinder) {
     cachedOfferBytesByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
     Map<String, Integer> driverCounts = new HashMap<>();
@@ -112,7 +135,7 @@ final class DriverPlacement {
     long minCost = Long.MAX_VALUE;
     // A drain of all workers waits for the accepted jobs.
     WorkerInfo.State hostState =
-        accepted && !catalog.getWorkers().hasWorkerUp()
+        slotClass != SlotClass.LOADING && !catalog.getWorkers().hasWorkerUp()
             ? WorkerInfo.State.DRAINING
             : WorkerInfo.State.UP;
     for (WorkerEntry worker : catalog.getWorkers().getEntries()) {
@@ -124,7 +147,7 @@ final class DriverPlacement {
           || detector.isLate(worker)
           || detector.isUnreachable(worker)
           || problemFinder.apply(worker.getInfo()) != null
-          || driverCount >= MAX_DRIVERS_PER_WORKER + (accepted ? 1 : 0)
+          || driverCount >= slotClass.maxDriverCount
           || (offerBytes > 0
               && otherOfferBytes > 0
               && otherOfferBytes + offerBytes > getMaxListingBytes(worker))) {

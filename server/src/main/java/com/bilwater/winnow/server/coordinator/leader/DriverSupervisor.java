@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every decision is derived from the catalog, so a new leader continues without a handover: it
  * repeats StartDriver for each lease, which is idempotent. Replacing a driver is always safe,
- * because the next epoch fences it. Jobs get slots by priority and age, but accepted ones first,
- * because others may wait for the disk space that they hold.
+ * because the next epoch fences it. Jobs get slots by priority and age, within each {@link
+ * DriverPlacement.SlotClass}.
  */
 final class DriverSupervisor {
   static final int MAX_ATTEMPT_COUNT = 20;
@@ -46,9 +46,6 @@ final class DriverSupervisor {
       Comparator.comparingInt((JobEntry job) -> job.submission().spec().priority())
           .reversed()
           .thenComparingLong(JobEntry::id);
-  private static final Comparator<JobEntry> SLOT_ORDER =
-      Comparator.comparing((JobEntry job) -> job.getState() == JobState.LOADING)
-          .thenComparing(QUEUE_ORDER);
 
   /** What this leader has observed of the driver that holds one lease. */
   private static final class DriverState {
@@ -102,7 +99,9 @@ final class DriverSupervisor {
     partitions.updateLoadHosts();
     statesByHost.values().forEach(states -> states.keySet().removeIf(catalog::isRevoked));
     statesByHost.values().removeIf(Map::isEmpty);
-    Map<JobEntry, String> causesByJob = new TreeMap<>(SLOT_ORDER);
+    Map<JobEntry, String> causesByJob =
+        new TreeMap<>(
+            Comparator.comparing(placement::getSlotClass).reversed().thenComparing(QUEUE_ORDER));
     activeJobCount = 0;
     for (JobEntry job : catalog.getJobs()) {
       boolean active = !job.isFinished() && !job.isWaitingForInput();
@@ -214,7 +213,7 @@ final class DriverSupervisor {
         placement.reserveSlot(
             job.driver().host(),
             offerBytes,
-            job.getState() != JobState.LOADING,
+            placement.getSlotClass(job),
             worker -> partitions.findHostingProblem(job, worker));
     if (slot == null) {
       return false;

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.message.ExportLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,7 @@ final class ExportCleaner {
     int attemptCount;
     long backoffMillis = MIN_BACKOFF_MILLIS;
     long nextAttemptMillis = Long.MIN_VALUE;
+    @Nullable Reason failure;
   }
 
   private final Catalog catalog;
@@ -77,6 +80,12 @@ final class ExportCleaner {
     }
   }
 
+  /** Returns the last failure that a worker has reported for the cleanup of {@code jobId}. */
+  @Nullable Reason findFailure(long jobId) {
+    RetryState state = statesByJobId.get(jobId);
+    return state == null ? null : state.failure;
+  }
+
   private void startAttempt(ExportLease lease, RetryState state) {
     List<WorkerInfo> workers =
         catalog.getWorkers().getEntries().stream()
@@ -100,6 +109,9 @@ final class ExportCleaner {
           if (reply instanceof Message.Ack) {
             releaseLease(lease);
           } else {
+            if (reply instanceof Message.Failure(Reason reason)) {
+              state.failure = reason;
+            }
             LOG.warn(
                 "job={} The cleanup of the failed export will be retried: {}",
                 lease.jobId(),

@@ -68,6 +68,7 @@ final class ExportLeaseQueue {
         !lease.export().exportId().isEmpty()
             && holder != null
             && !holder.isFinished()
-            && supervisor.hasDriver(holder));
+            && supervisor.hasDriver(holder),
+        cleaner.findFailure(lease.jobId()));
   }
 }

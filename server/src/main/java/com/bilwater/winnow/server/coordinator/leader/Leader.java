@@ -167,7 +167,7 @@ public final class Leader {
     DriverPlacement.Slot slot =
         othersQueued || request.job().waitForInputSeconds() != null
             ? null
-            : placement.reserveSlot(null, DriverPlacement.measureOffer(request.upload()), false);
+            : placement.reserveSlot(DriverPlacement.measureOffer(request.upload()));
     budget.appendSubmission(
         new CatalogRecord.SubmitJob(
             request, algorithmVersion, null, slot == null ? null : slot.host()),

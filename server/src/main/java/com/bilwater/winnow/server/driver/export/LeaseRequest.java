@@ -35,24 +35,31 @@ public final class LeaseRequest {
     if (lastReply instanceof CatalogMessage.ExportLeaseGranted(ExportLease lease)) {
       return lease;
     }
-    if (lastReply instanceof CatalogMessage.ExportLeaseHeld(long jobId, boolean exporting)) {
-      if (exporting) {
+    if (lastReply instanceof CatalogMessage.ExportLeaseHeld held) {
+      if (held.exporting()) {
         // That export has its own timeouts.
         context.recordProgress();
       }
-      context.reportWait(
-          ErrorCode.OUTPUT_UNWRITABLE,
-          "the %s of job %d, which has the lease of %s"
-              .formatted(
-                  exporting ? "export" : "unfinished uploads",
-                  jobId,
-                  context.assignment.spec().output()));
+      context.reportWait(ErrorCode.OUTPUT_UNWRITABLE, describeHolder(held));
     }
     if (context.getTimeMillis() >= nextRequestMillis) {
       nextRequestMillis = Long.MAX_VALUE;
       context.environment.callCoordinator(request, this::handleReply);
     }
     return null;
+  }
+
+  private String describeHolder(CatalogMessage.ExportLeaseHeld held) {
+    String holder =
+        "the %s of job %d, which has the lease of %s"
+            .formatted(
+                held.exporting() ? "export" : "unfinished uploads",
+                held.jobId(),
+                context.assignment.spec().output());
+    return held.cleanupFailure() == null
+        ? holder
+        : "%s; choose another --output, or correct the failure of its cleanup, which is retried: %s"
+            .formatted(holder, held.cleanupFailure().message());
   }
 
   private void handleReply(Message reply) {

@@ -40,7 +40,8 @@ public final class ExportCleanup {
       // The commit may be in flight. After the abort, the primary object shows its outcome.
       abortUpload(export.output(), primaryUpload);
     }
-    if (primaryUpload != null && objects.isCommitted()) {
+    boolean committed = objects.isCommitted();
+    if (committed) {
       for (String tableName : export.listExtraTableNames()) {
         String location = export.formatLocation(tableName);
         ExportUpload upload = uploadsByLocation.get(location);
@@ -48,10 +49,16 @@ public final class ExportCleanup {
           completeCopy(location, upload);
         }
       }
-      uploadsByLocation.forEach(this::abortUpload);
+    }
+    uploadsByLocation.forEach(this::abortUpload);
+    if (primaryUpload == null) {
+      // No object is completed before all uploads are logged. If one exists, the catalog was
+      // restored, and no abort has fenced the commit.
+      return;
+    }
+    if (committed) {
       deleteReplacedObjects(primaryUpload);
     } else {
-      uploadsByLocation.forEach(this::abortUpload);
       deleteImmutableTables(export.exportId(), export.listExtraTableNames());
     }
   }

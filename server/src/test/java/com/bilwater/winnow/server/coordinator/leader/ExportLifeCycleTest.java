@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.CatalogMessage.ExportLeaseGranted;
+import com.bilwater.winnow.protocol.message.ExportDescriptor;
 import com.bilwater.winnow.protocol.message.ExportLease;
 import com.bilwater.winnow.protocol.message.ExportUpload;
 import com.bilwater.winnow.protocol.message.JobCounters;
@@ -21,6 +22,8 @@ import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.ExportLeaseTable;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.io.IOException;
@@ -77,7 +80,7 @@ class ExportLifeCycleTest {
     cluster.advanceTime(1_000);
 
     assertEquals(
-        new CatalogMessage.ExportLeaseHeld(jobId, true), acquireLease(sameKeyId, "second"));
+        new CatalogMessage.ExportLeaseHeld(jobId, true, null), acquireLease(sameKeyId, "second"));
     // Two requests can pass the leader's check before either is applied.
     assertThat(
             cluster.catalog.applyRecord(
@@ -89,6 +92,49 @@ class ExportLifeCycleTest {
     cluster.sendAcknowledged(
         new CatalogMessage.FinishExport(cluster.getLease(jobId), JobCounters.ZERO, "first"));
     assertThat(acquireLease(sameKeyId, "second")).isInstanceOf(ExportLeaseGranted.class);
+  }
+
+  @Test
+  void leaseCoversTheKeyOfACopy() {
+    ExportDescriptor export =
+        new ExportDescriptor(
+            OUTPUT,
+            "first",
+            List.of(
+                new ExportDescriptor.Table("result", "0a"),
+                new ExportDescriptor.Table("components", "0b")));
+    List<ExportLease> leases = List.of(new ExportLease(jobId, export, Map.of(), null));
+    JobEntry copyWriter = cluster.catalog.getJob(publishJob("s3://bucket/a.components.csv"));
+
+    assertThat(
+            ExportLeaseTable.findConflict(
+                leases, ExportLeaseTable.describeExport(copyWriter, "second")))
+        .isPresent();
+  }
+
+  @Test
+  void holderGetsADriverAlthoughWaitingJobsOccupyEverySlot() {
+    long holderId = jobId;
+    while (cluster.catalog.getJobs().size() < 4 * 16) {
+      holderId = publishJob(OUTPUT);
+    }
+    // The drivers of this worker take the 17th slots of the others.
+    cluster.workers.values().stream()
+            .filter(worker -> worker != cluster.getDriverHost(cluster.catalog.getLastJobId()))
+            .findFirst()
+            .orElseThrow()
+            .state =
+        LeaderHarness.ProcessState.KILLED;
+    cluster.advanceTime(20_000);
+    assertThat(acquireLease(holderId, "first")).isInstanceOf(ExportLeaseGranted.class);
+    JobLease lostLease = cluster.getLease(holderId);
+    LeaderHarness.FakeWorker host = cluster.getDriverHost(holderId);
+
+    host.state = LeaderHarness.ProcessState.KILLED;
+    cluster.advanceTime(20_000);
+
+    assertThat(cluster.getLease(holderId)).isNotEqualTo(lostLease);
+    assertThat(cluster.getDriverHost(holderId)).isNotSameAs(host);
   }
 
   @Test
@@ -107,7 +153,8 @@ class ExportLifeCycleTest {
     cluster.failOver();
     cluster.advanceTime(600_000);
     assertEquals(
-        new CatalogMessage.ExportLeaseHeld(jobId, false), acquireLease(waitingId, "second"));
+        new CatalogMessage.ExportLeaseHeld(jobId, false, FAILURE),
+        acquireLease(waitingId, "second"));
 
     cluster.cleanupRequests.clear();
     cluster.cleanupReply = new Message.Ack();
@@ -306,7 +353,8 @@ class ExportLifeCycleTest {
     cluster.advanceTime(1_000);
     for (long requesterId : List.of(jobId, waitingId)) {
       assertEquals(
-          new CatalogMessage.ExportLeaseHeld(jobId, false), acquireLease(requesterId, "first"));
+          new CatalogMessage.ExportLeaseHeld(jobId, false, FAILURE),
+          acquireLease(requesterId, "first"));
     }
 
     cluster.cleanupReply = new Message.Ack();
