@@ -23,26 +23,16 @@ public final class FaultSchedule {
     FAILING_FSYNCS
   }
 
-  /** A machine with one server process. */
-  public interface Node {
-    SimulatedMachine getMachine();
-
-    SimulatedProcess getProcess();
-
-    /** Starts a new process, and returns before it serves. */
-    void startProcess();
-  }
-
   private final Simulation simulation;
   private final RandomGenerator random;
-  private final List<? extends Node> nodes;
+  private final List<? extends SimulatedNode<?>> nodes;
   private final Duration maxDuration;
   private final Duration maxInterval;
   private boolean stopped;
 
   public FaultSchedule(
       Simulation simulation,
-      List<? extends Node> nodes,
+      List<? extends SimulatedNode<?>> nodes,
       Duration maxDuration,
       Duration maxInterval) {
     this.simulation = simulation;
@@ -56,7 +46,7 @@ public final class FaultSchedule {
   public boolean injectFaults() throws InterruptedException {
     while (!stopped) {
       sleepRandomTime(maxInterval);
-      Node node = nodes.get(random.nextInt(nodes.size()));
+      SimulatedNode<?> node = nodes.get(random.nextInt(nodes.size()));
       Runnable repair = startFault(Fault.values()[random.nextInt(Fault.values().length)], node);
       sleepRandomTime(maxDuration);
       repair.run();
@@ -69,7 +59,7 @@ public final class FaultSchedule {
   }
 
   /** Returns the action that ends the fault. */
-  private Runnable startFault(Fault fault, Node node) {
+  private Runnable startFault(Fault fault, SimulatedNode<?> node) {
     SimulatedMachine machine = node.getMachine();
     SimulatedDisk disk = machine.getDisk();
     return switch (fault) {

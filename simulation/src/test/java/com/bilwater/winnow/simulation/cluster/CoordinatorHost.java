@@ -14,9 +14,8 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.service.CatalogStateMachine;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
-import com.bilwater.winnow.simulation.FaultSchedule;
 import com.bilwater.winnow.simulation.SimulatedMachine;
-import com.bilwater.winnow.simulation.SimulatedProcess;
+import com.bilwater.winnow.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,46 +24,21 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The real coordinator service, with its leader and catalog, on a {@link SingleMemberLog}. */
-final class CoordinatorHost implements FaultSchedule.Node {
+final class CoordinatorHost extends SimulatedNode<CoordinatorService> {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int MAX_CONNECTIONS = 65_536;
 
-  private final SimulatedMachine machine;
   private final ClusterCredentials credentials;
   private final List<byte[]> committedCommands = new ArrayList<>();
-  private SimulatedProcess process;
-  private @Nullable CoordinatorService service;
   private long term;
 
   CoordinatorHost(SimulatedMachine machine, ClusterCredentials credentials) {
-    this.machine = machine;
+    super(machine);
     this.credentials = credentials;
     startProcess();
-  }
-
-  @Override
-  public SimulatedMachine getMachine() {
-    return machine;
-  }
-
-  @Override
-  public SimulatedProcess getProcess() {
-    return process;
-  }
-
-  @Override
-  public void startProcess() {
-    service = null;
-    process = machine.startProcess();
-    process.startAction(this::startService);
-  }
-
-  String getAddress() {
-    return machine.getHost().getName() + ":7000";
   }
 
   /** Runs an idempotent request as the HTTP API would, and retries it as a client would. */
@@ -72,9 +46,9 @@ final class CoordinatorHost implements FaultSchedule.Node {
       throws ExecutionException, InterruptedException {
     NodeRuntime runtime = NodeRuntime.getCurrent();
     while (true) {
-      CoordinatorService current = service;
+      CoordinatorService current = findService();
       if (current != null) {
-        Future<T> reply = process.submitTask(() -> request.apply(current));
+        Future<T> reply = getProcess().submitTask(() -> request.apply(current));
         try {
           return runtime.awaitResult(reply, CALL_TIMEOUT);
         } catch (TimeoutException _) {
@@ -90,7 +64,8 @@ final class CoordinatorHost implements FaultSchedule.Node {
     }
   }
 
-  private void startService() throws IOException {
+  @Override
+  protected CoordinatorService startService() throws IOException {
     TransportOptions options =
         TransportOptions.createDefault(false).withConnectionLimits(1024, MAX_CONNECTIONS);
     CatalogStateMachine stateMachine = new CatalogStateMachine(new Catalog());
@@ -106,7 +81,7 @@ final class CoordinatorHost implements FaultSchedule.Node {
             });
     RpcServer.bind(getAddress(), Message.class, credentials, options)
         .start((request, _) -> Reply.of(handleRequest(started, request)));
-    service = started;
+    return started;
   }
 
   private static Message handleRequest(CoordinatorService service, Message request) {

@@ -10,7 +10,7 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.runtime.NodeRuntime;
-import com.bilwater.winnow.simulation.FaultSchedule;
+import com.bilwater.winnow.simulation.SimulatedNode;
 import com.bilwater.winnow.simulation.Simulation;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,8 +63,8 @@ final class SimulatedCluster {
     }
   }
 
-  List<FaultSchedule.Node> getNodes() {
-    return Stream.<FaultSchedule.Node>concat(Stream.of(coordinator), workers.stream()).toList();
+  List<SimulatedNode<?>> getNodes() {
+    return Stream.<SimulatedNode<?>>concat(Stream.of(coordinator), workers.stream()).toList();
   }
 
   /** Submits a job, and returns its final status. */

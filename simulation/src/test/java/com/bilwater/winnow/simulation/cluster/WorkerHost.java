@@ -2,9 +2,8 @@ package com.bilwater.winnow.simulation.cluster;
 
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import com.bilwater.winnow.server.worker.WorkerNode;
-import com.bilwater.winnow.simulation.FaultSchedule;
 import com.bilwater.winnow.simulation.SimulatedMachine;
-import com.bilwater.winnow.simulation.SimulatedProcess;
+import com.bilwater.winnow.simulation.SimulatedNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -12,17 +11,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A real {@link WorkerNode} on a simulated machine. */
-final class WorkerHost implements FaultSchedule.Node {
+final class WorkerHost extends SimulatedNode<WorkerNode> {
   private static final long MEMORY_BYTES = 256 << 20;
   private static final Instant INSTALL_TIME = Instant.parse("2029-01-01T00:00:00Z");
 
-  private final SimulatedMachine machine;
   private final WorkerConfiguration configuration;
-  private SimulatedProcess process;
-  private @Nullable WorkerNode node;
 
   /**
    * Installs {@code textsByLocation}, which hold the credentials and inputs, and starts the worker.
@@ -30,7 +25,7 @@ final class WorkerHost implements FaultSchedule.Node {
   WorkerHost(
       SimulatedMachine machine, String coordinatorAddress, Map<String, String> textsByLocation)
       throws IOException {
-    this.machine = machine;
+    super(machine);
     String name = machine.getHost().getName();
     Path root = machine.getDisk().getFileSystem().getPath("/");
     for (Map.Entry<String, String> file : textsByLocation.entrySet()) {
@@ -63,34 +58,19 @@ final class WorkerHost implements FaultSchedule.Node {
     startProcess();
   }
 
-  @Override
-  public SimulatedMachine getMachine() {
-    return machine;
-  }
-
-  @Override
-  public SimulatedProcess getProcess() {
-    return process;
-  }
-
-  @Override
-  public void startProcess() {
-    node = null;
-    process = machine.startProcess();
-    process.startAction(this::startNode);
-  }
-
   boolean isReady() {
+    WorkerNode node = findService();
     return node != null && node.isReady();
   }
 
   /** Retries after a disk error, as a service manager would. */
-  private void startNode() throws InterruptedException {
-    while (node == null) {
+  @Override
+  protected WorkerNode startService() throws InterruptedException {
+    while (true) {
       try {
-        node = WorkerNode.start(configuration, SimulatedCluster.ALGORITHMS);
+        return WorkerNode.start(configuration, SimulatedCluster.ALGORITHMS);
       } catch (IOException _) {
-        process.sleep(Duration.ofSeconds(1));
+        getProcess().sleep(Duration.ofSeconds(1));
       }
     }
   }

@@ -71,7 +71,7 @@ class FailedFsyncTest {
   }
 
   private Message callNode(Message request) throws Exception {
-    while (node.findStorage() == null) {
+    while (node.findService() == null) {
       NodeRuntime.getCurrent().sleep(Duration.ofMillis(10));
     }
     return client.call(node.getAddress(), request, TIMEOUT);

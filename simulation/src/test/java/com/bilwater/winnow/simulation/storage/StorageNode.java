@@ -13,64 +13,34 @@ import com.bilwater.winnow.server.storage.BlockDirectory;
 import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.EpochFences;
-import com.bilwater.winnow.simulation.FaultSchedule;
 import com.bilwater.winnow.simulation.SimulatedMachine;
-import com.bilwater.winnow.simulation.SimulatedProcess;
+import com.bilwater.winnow.simulation.SimulatedNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** A real data directory, block store and RPC server and client, on a simulated machine. */
-final class StorageNode implements FaultSchedule.Node {
+final class StorageNode extends SimulatedNode<StorageService> {
   static final TransportOptions OPTIONS = TransportOptions.createDefault(false);
 
   private static final long MAX_PREEMPTION_NANOS = 2_000_000;
 
-  private final SimulatedMachine machine;
   private final ClusterCredentials credentials;
   private final StorageScenario.Defect defect;
-  private SimulatedProcess process;
-  private @Nullable StorageService storage;
 
   StorageNode(
       SimulatedMachine machine, ClusterCredentials credentials, StorageScenario.Defect defect) {
-    this.machine = machine;
+    super(machine);
     this.credentials = credentials;
     this.defect = defect;
     startProcess();
   }
 
-  @Override
-  public SimulatedMachine getMachine() {
-    return machine;
-  }
-
-  @Override
-  public SimulatedProcess getProcess() {
-    return process;
-  }
-
-  @Override
-  public void startProcess() {
-    storage = null;
-    process = machine.startProcess();
-    process.startAction(this::startServer);
-  }
-
-  String getAddress() {
-    return machine.getHost().getName() + ":7000";
-  }
-
-  /** Returns the store of the latest process, once that serves. */
-  @Nullable StorageService findStorage() {
-    return storage;
-  }
-
   /** Retries after a disk error, as a service manager would. */
-  private void startServer() throws InterruptedException {
-    Path directory = process.getFileSystem().getPath("/data");
-    while (storage == null) {
+  @Override
+  protected StorageService startService() throws InterruptedException {
+    Path directory = getProcess().getFileSystem().getPath("/data");
+    while (true) {
       try (DataDirectory _ = DataDirectory.open(directory, "cluster", "node")) {
         StorageService service =
             new StorageService(
@@ -81,10 +51,10 @@ final class StorageNode implements FaultSchedule.Node {
                 RpcClient.create(Message.class, credentials, OPTIONS));
         RpcServer.bind(getAddress(), Message.class, credentials, OPTIONS)
             .start((request, body) -> service.handleRequest((BlockMessage) request, body));
-        machine.getDisk().setSyncIgnored(defect == StorageScenario.Defect.IGNORED_FSYNC);
-        storage = service;
+        getMachine().getDisk().setSyncIgnored(defect == StorageScenario.Defect.IGNORED_FSYNC);
+        return service;
       } catch (IOException _) {
-        process.sleep(Duration.ofMillis(100));
+        getProcess().sleep(Duration.ofMillis(100));
       }
     }
   }

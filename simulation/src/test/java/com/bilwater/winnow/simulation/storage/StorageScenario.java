@@ -165,7 +165,7 @@ final class StorageScenario {
   /** Fences are soft state, and damage removes blocks, so either excuses a change. */
   private void checkFence(StorageNode node, JobLease lease) throws InterruptedException {
     try (RpcClient<Message> client = createClient()) {
-      StorageService storage = node.findStorage();
+      StorageService storage = node.findService();
       long damageCount = storage == null ? 0 : storage.getDamageCount();
       List<Long> fencedIds = listBlockIds(client, node, lease);
       NodeRuntime.getCurrent().sleep(OBSERVATION_DURATION);
@@ -173,7 +173,7 @@ final class StorageScenario {
       if (fencedIds != null
           && laterIds != null
           && storage != null
-          && storage == node.findStorage()
+          && storage == node.findService()
           && storage.getDamageCount() == damageCount) {
         assertThat(laterIds)
             .as("The blocks of %s after the fence of %s", node.getAddress(), lease)

@@ -1,0 +1,45 @@
+package com.bilwater.winnow.simulation;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine with one server process, which a {@link FaultSchedule} restarts.
+ *
+ * @param <S> the service that the process runs
+ */
+public abstract class SimulatedNode<S> {
+  private final SimulatedMachine machine;
+  private SimulatedProcess process;
+  private @Nullable S service;
+
+  protected SimulatedNode(SimulatedMachine machine) {
+    this.machine = machine;
+  }
+
+  /** Runs on a thread of the new process. */
+  protected abstract S startService() throws Exception;
+
+  /** Starts a new process, and returns before it serves. */
+  public final void startProcess() {
+    service = null;
+    process = machine.startProcess();
+    process.startAction(() -> service = startService());
+  }
+
+  public final SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  public final SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public final String getAddress() {
+    return machine.getHost().getName() + ":7000";
+  }
+
+  /** Returns the service of the latest process, once that has started. */
+  public final @Nullable S findService() {
+    return service;
+  }
+}
