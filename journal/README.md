@@ -39,6 +39,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 |---|---|
 | [fault-harness](fault-harness.md) | The design of fault injection on real processes, and its findings |
 | [simulation](simulation.md) | The seeded simulation of the control plane, and its findings |
+| [node-runtime](node-runtime.md) | The runtime interface, and real nodes under seeds with power losses |
 | [verification](verification.md) | Checking results of any size without the algorithms' code |
 | [code-review](code-review.md) | A model's independent review of the server and client code |
 | [independent-check-2](independent-check-2.md) | The second independent check of the promises |
