@@ -67,3 +67,23 @@ On both, a forest of three parts with its components was exported to a key with 
 I had assumed that listing an ended upload fails everywhere. SeaweedFS answers 200, so an upload counts as open in the guard of the manifest's deletion only if it has parts.
 A SeaweedFS maintainer states in pull request 11025 that a completion which the server is already executing can finish after an abort has been answered. The 300 races did not show it, but it is a documented limit.
 Amazon S3 was not available for a test.
+
+## Independent review
+
+A model that had not written the design reviewed it. It found no violation of the invariant while the catalog is intact, and these faults:
+
+| Fault | Correction |
+|---|---|
+| A backup had the upload of the immutable key, but not yet the primary one. After a restore, the cleanup deleted the table that the committed primary object named | The cleanup always reads the export id, and deletes immutable keys only after it has aborted the primary upload |
+| A failing cleanup blocked its key, and only the leader's log said why | The waiting job's status and reason quote the failure |
+| The holder of a lease got no new driver while jobs that waited for it had every slot, until they failed | A holder goes first, and may take one more slot |
+
+With real processes and the mock server, which ignored conditions, these were correct: an upgrade from a 3.0.0 cluster that stopped between its copy and its primary object,
+whose completions then arrived after a later result; a batch that drops a table and is retried; keys with empty or dot segments; and, after the correction, a restore.
+A job whose primary key is another's copy replaces it, which is a known issue. Overlapping batches, and deleted or cancelled holders, were checked by reading the code and its tests.
+
+Disabling any of the six rules failed a committed test. Two finer mutations passed: a lease on the primary key alone, and the manifest's deletion without its second comparison.
+Both now fail a test, as does a successor that ignores `AbandonExport`. The deleted `StaleExportTest` had covered the deletion's guard for tables, so two of its scenarios are back for the manifest.
+The other changed tests are as strict as before, or tested deletions that no longer exist.
+
+There is no command that ends a lease. It would let a delayed completion replace a later result, and another key is always available.
