@@ -24,13 +24,23 @@ public sealed interface BlockMessage extends Message {
    * @param unusableRecordsByBlockId the capped records in files that exist but are no replicas,
    *     because a read or an unlink has failed, or they are quarantined; 0 if the worker does not
    *     know the count
+   * @param quarantinedIds the blocks with a file that only an operator deletes
    */
   record BlockList(
       List<BlockInfo> blocks,
       Set<Long> durableIds,
       Set<Long> unreadableIds,
-      Map<Long, Long> unusableRecordsByBlockId)
+      Map<Long, Long> unusableRecordsByBlockId,
+      Set<Long> quarantinedIds)
       implements BlockMessage {
+    public BlockList(
+        List<BlockInfo> blocks,
+        Set<Long> durableIds,
+        Set<Long> unreadableIds,
+        Map<Long, Long> unusableRecordsByBlockId) {
+      this(blocks, durableIds, unreadableIds, unusableRecordsByBlockId, Set.of());
+    }
+
     public BlockList(List<BlockInfo> blocks, Set<Long> durableIds) {
       this(blocks, durableIds, Set.of(), Map.of());
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param export set if the result is published, and remains to be written to the output
  * @param stoppedWorkers the record counts that earlier drivers have logged
  * @param submittedAtMillis the leader's wall-clock time at submission
+ * @param acceptedSize what the catalog has logged at acceptance, or null before it
  */
 public record JobAssignment(
     JobLease lease,
@@ -31,7 +32,11 @@ public record JobAssignment(
     CatalogMessage.@Nullable PublishedResult export,
     List<StoppedWorker> stoppedWorkers,
     long submittedAtMillis,
-    InputPolicy inputPolicy) {
+    InputPolicy inputPolicy,
+    @Nullable InputSize acceptedSize) {
+
+  /** The bytes and the rows of a job's source files. */
+  public record InputSize(long byteCount, long rowCount) {}
 
   /** Creates an assignment with the default input policy. */
   public JobAssignment(
@@ -58,7 +63,8 @@ public record JobAssignment(
         export,
         stoppedWorkers,
         submittedAtMillis,
-        InputPolicy.DEFAULT);
+        InputPolicy.DEFAULT,
+        null);
   }
 
   /** Returns a copy that a driver can keep for the whole job without retaining the listing. */
@@ -75,7 +81,8 @@ public record JobAssignment(
         export,
         stoppedWorkers,
         submittedAtMillis,
-        inputPolicy);
+        inputPolicy,
+        acceptedSize);
   }
 
   public JobAssignment withInputPolicy(InputPolicy policy) {
@@ -91,6 +98,7 @@ public record JobAssignment(
         export,
         stoppedWorkers,
         submittedAtMillis,
-        policy);
+        policy,
+        acceptedSize);
   }
 }

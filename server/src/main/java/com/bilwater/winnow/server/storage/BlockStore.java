@@ -319,7 +319,8 @@ final class BlockStore {
               .collect(Collectors.toSet());
     }
     staleWriters.forEach(BlockWriter::close);
-    return describeBlocks(replicas, unreadableIds, countUnusableRecords(lease.jobId(), _ -> true));
+    return describeBlocks(
+        lease.jobId(), replicas, unreadableIds, countUnusableRecords(lease.jobId(), _ -> true));
   }
 
   /** Returns {@link BlockMessage.BlockList#unusableRecordsByBlockId} for {@code blockIds}. */
@@ -336,7 +337,10 @@ final class BlockStore {
   }
 
   private BlockMessage.BlockList describeBlocks(
-      List<StoredBlock> replicas, Set<Long> unreadableIds, Map<Long, Long> unusableRecords) {
+      long jobId,
+      List<StoredBlock> replicas,
+      Set<Long> unreadableIds,
+      Map<Long, Long> unusableRecords) {
     return new BlockMessage.BlockList(
         replicas.stream().map(this::describeBlock).toList(),
         replicas.stream()
@@ -344,7 +348,14 @@ final class BlockStore {
             .map(block -> block.getInfo().blockId())
             .collect(Collectors.toSet()),
         unreadableIds,
-        unusableRecords);
+        unusableRecords,
+        directory
+            .getQuarantine()
+            .streamBlocks()
+            .map(StoredBlock::getKey)
+            .filter(key -> key.jobId() == jobId && unusableRecords.containsKey(key.blockId()))
+            .map(BlockKey::blockId)
+            .collect(Collectors.toSet()));
   }
 
   /** Omits the checksum of a file that is not owned, so that the catalog has to name it. */
@@ -384,6 +395,7 @@ final class BlockStore {
             false)
         .forEach(this::deleteOrQuarantineFile);
     return describeBlocks(
+        lease.jobId(),
         keptBlocks,
         Set.of(),
         countUnusableRecords(lease.jobId(), Set.copyOf(request.blockIds())::contains));

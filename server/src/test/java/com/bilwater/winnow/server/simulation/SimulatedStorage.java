@@ -81,6 +81,7 @@ final class SimulatedStorage {
       }
       case BlockMessage.VerifyBlock verify -> {
         SimulatedBlock block = cluster.getJob(verify.jobId()).blocks.get(verify.blockId());
+        requireChecksum(block, verify.checksum());
         onReply.accept(
             verifyReplica(block)
                 ? new BlockMessage.BlockVerified(block.info.checksum())
@@ -105,6 +106,15 @@ final class SimulatedStorage {
     int intactCount = verifyReplica(block) ? 1 : 0;
     return new BlockMessage.ReplicasVerified(
         intactCount, 1 - intactCount, block.info.blockId(), damageCount);
+  }
+
+  /** A request without the checksum of {@code block} would accept a file of another catalog. */
+  static void requireChecksum(@Nullable SimulatedBlock block, int requestedChecksum) {
+    InvariantChecker.checkInvariant(
+        block == null || block.info.checksum() == requestedChecksum,
+        "A request names checksum %d for %s",
+        requestedChecksum,
+        block);
   }
 
   private BlockRequestOrder getRequestOrder(SimulatedJob job) {
@@ -162,6 +172,7 @@ final class SimulatedStorage {
   private void storeBlock(BlockMessage.StoreBlock request, Consumer<Message> onReply) {
     SimulatedJob job = checkLease(request.lease());
     SimulatedBlock block = job.blocks.get(request.blockId());
+    requireChecksum(block, request.checksum());
     getRequestOrder(job).recordStore(request.blockId(), request.sequence());
     Set<ReplicaFailure> failures = new LinkedHashSet<>();
     Runnable replySender =

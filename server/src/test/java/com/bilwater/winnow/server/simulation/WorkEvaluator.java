@@ -155,6 +155,7 @@ final class WorkEvaluator {
     long checksum = 0;
     for (TaskWork.LocatedRun run : runs) {
       for (BlockSlice slice : run.slices()) {
+        SimulatedStorage.requireChecksum(job.blocks.get(slice.blockId()), slice.checksum());
         checksum +=
             readBlock(slice.blockId(), slice.addresses())
                 .sliceRange(slice.firstRecord(), slice.recordCount())

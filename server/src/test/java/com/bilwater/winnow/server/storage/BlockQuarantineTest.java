@@ -119,8 +119,11 @@ class BlockQuarantineTest extends StorageFixture {
     assertThat(
             holder.sendRequest(
                 new BlockMessage.DeleteBlocks(LEASE, List.of(block.blockId()), List.of(), 1)))
-        .isEqualTo(new BlockMessage.BlockList(List.of(), Set.of(), Set.of(), expectedCharge));
+        .isEqualTo(
+            new BlockMessage.BlockList(
+                List.of(), Set.of(), Set.of(), expectedCharge, expectedCharge.keySet()));
     assertThat(holder.getListing().unusableRecordsByBlockId()).isEqualTo(expectedCharge);
+    assertThat(holder.getListing().quarantinedIds()).containsExactly(block.blockId());
     long damageCount = holder.getStorage().getDamageCount();
 
     holder.sendRequest(new BlockMessage.PurgeQuarantine());

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.api.RoundReport;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.InputPolicy;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -211,6 +212,7 @@ public record JobEntry(
 
   /** Returns what the holder of the current lease needs in order to start. */
   public JobAssignment createAssignment() {
+    Acceptance acceptance = execution.acceptance();
     return new JobAssignment(
         getLease(),
         submission.spec(),
@@ -222,7 +224,12 @@ public record JobEntry(
         execution.listingsByLocation(),
         export == null ? null : describeResult(export.result()),
         driver.stoppedWorkers(),
-        submission.time().wallMillis());
+        submission.time().wallMillis(),
+        InputPolicy.DEFAULT,
+        acceptance == null
+            ? null
+            : new JobAssignment.InputSize(
+                acceptance.input().byteCount(), acceptance.input().recordCount()));
   }
 
   JobEntry withoutRequestId(LogTime time) {

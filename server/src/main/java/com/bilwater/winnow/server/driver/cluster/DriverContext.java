@@ -364,6 +364,18 @@ public final class DriverContext {
     }
   }
 
+  /**
+   * Records a wait that an operator's command ends. A third of the wait timeout always remains, so
+   * the job keeps its input until then, and has time to resume afterwards.
+   */
+  public void reportOperatorWait(ErrorCode code, String subject) {
+    reportWait(code, subject);
+    if (subject.equals(getWaitSubject())) {
+      waitStartMillis =
+          Math.max(waitStartMillis, getTimeMillis() - settings.waitTimeoutMillis() * 2 / 3);
+    }
+  }
+
   /** Returns for how long the job has been waiting without progress. */
   public long getWaitMillis() {
     return getWaitSubject() == null ? 0 : getTimeMillis() - waitStartMillis;

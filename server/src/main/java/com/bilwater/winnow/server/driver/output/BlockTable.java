@@ -352,7 +352,10 @@ public final class BlockTable {
                   .forEach(
                       (id, count) ->
                           unusableFiles.chargeFiles(
-                              worker, id, Math.max(count, recordsByBlockId.getOrDefault(id, 0L))));
+                              worker,
+                              id,
+                              Math.max(count, recordsByBlockId.getOrDefault(id, 0L)),
+                              keptBlocks.quarantinedIds().contains(id)));
             }
           } else {
             context.scheduleAction(DriverContext.TICK_MILLIS, () -> deletingWorkers.remove(worker));

@@ -18,7 +18,7 @@ public final class JobStorage {
   public JobStorage(DriverContext context, WorkerTable workers) {
     blocks = new BlockTable(context);
     inventory = new Inventory(context, workers, blocks);
-    placement = new Placement(context, workers);
+    placement = new Placement(context, workers, blocks.unusableFiles);
     replicator = new Replicator(context, workers, blocks, placement);
     reporter = new ReplicaReporter(context, workers, blocks);
     quotas = new QuotaTable(context, blocks);

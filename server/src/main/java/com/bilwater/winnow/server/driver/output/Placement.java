@@ -39,13 +39,15 @@ public final class Placement {
 
   private final DriverContext context;
   private final WorkerTable workers;
+  private final UnusableFiles unusableFiles;
   private RecordCap cap = RecordCap.UNLIMITED;
   private boolean prefetchExtensible = true;
   private boolean avoidingUnaccountedMachines;
 
-  Placement(DriverContext context, WorkerTable workers) {
+  Placement(DriverContext context, WorkerTable workers, UnusableFiles unusableFiles) {
     this.context = context;
     this.workers = workers;
+    this.unusableFiles = unusableFiles;
   }
 
   public RecordCap getCap() {
@@ -334,6 +336,13 @@ public final class Placement {
     if (workers.getRing().stream()
         .anyMatch(worker -> now < worker.disk.getUnwritableUntilMillis())) {
       context.reportWait(ErrorCode.INSUFFICIENT_DISK, "workers with free disk space");
+    } else if (cap.storedRecords() < RecordCap.UNLIMITED.storedRecords()
+        && unusableFiles.hasQuarantinedFiles()) {
+      context.reportOperatorWait(
+          ErrorCode.INSUFFICIENT_WORKERS,
+          "'winnow cluster purge-quarantine', because quarantined files count against its input"
+              + " fraction of "
+              + context.assignment.maxInputFraction());
     } else {
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,

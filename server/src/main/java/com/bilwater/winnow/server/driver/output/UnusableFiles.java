@@ -11,10 +11,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Charges machines for the files that are no replicas, because a read or an unlink has failed. */
+/**
+ * Charges machines for the files that are no replicas, because a read or an unlink has failed, or
+ * because they are quarantined.
+ */
 final class UnusableFiles {
   /** {@code sequence} is above the id of every request that preceded the charge. */
-  private record Charge(long recordCount, long sequence) {}
+  private record Charge(long recordCount, long sequence, boolean quarantined) {}
 
   private final DriverContext context;
   private final Map<Long, Block> blocksById;
@@ -26,17 +29,25 @@ final class UnusableFiles {
   }
 
   /** Sets the charge for a block's files. A {@code recordCount} of 0 stands for the block's own. */
-  void chargeFiles(WorkerState worker, long blockId, long recordCount) {
+  void chargeFiles(WorkerState worker, long blockId, long recordCount, boolean quarantined) {
     Block block = blocksById.get(blockId);
     Map<Long, Charge> charges = chargesByWorker.computeIfAbsent(worker, _ -> new HashMap<>());
-    long previousCount = charges.getOrDefault(blockId, new Charge(0, 0)).recordCount();
+    long previousCount = charges.getOrDefault(blockId, new Charge(0, 0, false)).recordCount();
     long chargedCount =
         Math.max(
             recordCount == 0 ? previousCount : recordCount,
             block == null ? 0 : block.getCappedRecords());
-    charges.put(blockId, new Charge(chargedCount, context.createId()));
+    charges.put(blockId, new Charge(chargedCount, context.createId(), quarantined));
     worker.addStoredRecords(chargedCount - previousCount);
     context.recordHeldRecords(worker.getMachine());
+  }
+
+  /** Returns whether a purge of the quarantines would release a charge. */
+  boolean hasQuarantinedFiles() {
+    return chargesByWorker.entrySet().stream()
+        .filter(entry -> !entry.getKey().isDown())
+        .flatMap(entry -> entry.getValue().values().stream())
+        .anyMatch(Charge::quarantined);
   }
 
   /** Corrects the charges that were made before the size of {@code block} was known. */
@@ -45,7 +56,7 @@ final class UnusableFiles {
         (worker, charges) -> {
           Charge charge = charges.get(block.getId());
           if (charge != null && charge.recordCount() == 0) {
-            chargeFiles(worker, block.getId(), 0);
+            chargeFiles(worker, block.getId(), 0, charge.quarantined());
           }
         });
   }
@@ -70,7 +81,7 @@ final class UnusableFiles {
           boolean chargedAsReplica =
               block != null && block.findReplica(worker) != null && !replicaIds.contains(blockId);
           if (!chargedAsReplica) {
-            chargeFiles(worker, blockId, recordCount);
+            chargeFiles(worker, blockId, recordCount, listing.quarantinedIds().contains(blockId));
           }
         });
   }

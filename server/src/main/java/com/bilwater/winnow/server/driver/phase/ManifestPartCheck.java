@@ -1,7 +1,9 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.server.driver.commit.Manifest;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether the bytes that a worker returns are a part of a stored manifest, and not another
  * catalog's block with the same ids. Earlier releases have logged no checksum, so all holders that
- * answer must then agree.
+ * answer must then agree, and the manifest must {@linkplain #describesInput describe the input}.
  */
 final class ManifestPartCheck {
   private final @Nullable Integer loggedChecksum;
@@ -31,6 +33,14 @@ final class ManifestPartCheck {
         ? holderIds.stream()
             .allMatch(holderId -> Objects.equals(checksumsByWorkerId.get(holderId), checksum))
         : loggedChecksum == checksum;
+  }
+
+  /** Returns whether {@code bytes} are the manifest of an input of {@code acceptedSize}. */
+  static boolean describesInput(byte[] bytes, JobAssignment.@Nullable InputSize acceptedSize) {
+    return Manifest.decodeManifest(bytes) instanceof Manifest.Input input
+        && new JobAssignment.InputSize(
+                input.statistics().byteCount(), input.statistics().countSourceRows())
+            .equals(acceptedSize);
   }
 
   boolean hasRead(String workerId) {

@@ -75,8 +75,14 @@ public final class RecoveryPhase implements Phase {
             readManifestPart(stored);
             return this;
           }
-          manifests.add(readParts.toByteArray());
+          byte[] bytes = readParts.toByteArray();
           endManifestRead();
+          if (manifests.isEmpty()
+              && !ManifestPartCheck.describesInput(bytes, assignment.acceptedSize())) {
+            nextReadMillis = job.context.getTimeMillis() + MISMATCH_RETRY_MILLIS;
+            return this;
+          }
+          manifests.add(bytes);
         }
       }
       if (!columnsReserved) {
@@ -117,17 +123,23 @@ public final class RecoveryPhase implements Phase {
     return job.inputMigration.hasTriedAll() ? replayManifests(decodeInput(), choice) : this;
   }
 
+  /** A stored manifest without checksums may be another catalog's, so its own prove nothing. */
   private boolean hasRoundWithoutChecksums() {
-    return manifests.stream()
-        .skip(1)
-        .map(Manifest::decodeManifest)
-        .flatMap(
-            manifest ->
-                manifest instanceof Manifest.Round round
-                    ? Stream.concat(round.mapTasks().stream(), round.reduceTasks().stream())
-                    : Stream.empty())
-        .flatMap(task -> task.output().streams().stream())
-        .anyMatch(stream -> !stream.blocks().stream().allMatch(BlockInfo::hasChecksum));
+    return job.context.assignment.manifests().subList(1, manifests.size()).stream()
+            .anyMatch(
+                pointer ->
+                    pointer instanceof ManifestPointer.Stored stored
+                        && stored.partChecksums().isEmpty())
+        || manifests.stream()
+            .skip(1)
+            .map(Manifest::decodeManifest)
+            .flatMap(
+                manifest ->
+                    manifest instanceof Manifest.Round round
+                        ? Stream.concat(round.mapTasks().stream(), round.reduceTasks().stream())
+                        : Stream.empty())
+            .flatMap(task -> task.output().streams().stream())
+            .anyMatch(stream -> !stream.blocks().stream().allMatch(BlockInfo::hasChecksum));
   }
 
   private Manifest.Input decodeInput() {
@@ -178,7 +190,8 @@ public final class RecoveryPhase implements Phase {
     }
     if (job.context.getTimeMillis() < nextReadMillis) {
       job.context.reportWait(
-          ErrorCode.INPUT_LOST, "a manifest whose files differ; check the workers' mounts");
+          ErrorCode.INPUT_LOST,
+          "files of its manifest that match each other and the catalog; check the workers' mounts");
       return;
     }
     for (long blockId : blockIds.subList(readPartCount, blockIds.size())) {
