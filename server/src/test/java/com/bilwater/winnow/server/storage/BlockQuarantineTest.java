@@ -142,9 +142,12 @@ class BlockQuarantineTest extends StorageFixture {
     assertThat(holder.listBlocks()).containsExactly(block);
   }
 
-  @Test
-  void keepsTheFileIfAnotherCatalogDeletesAResultWithEqualIds() throws IOException {
-    assertFailure(checkBlock(block.checksum() + 1), ErrorCode.BLOCK_UNAVAILABLE);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheFileIfAnotherCatalogDeletesAResultWithEqualIds(boolean checked) throws IOException {
+    if (checked) {
+      assertFailure(checkBlock(block.checksum() + 1), ErrorCode.BLOCK_UNAVAILABLE);
+    }
     retireJob(block.blockId());
     retireJob();
     assertThat(holder.listBlocks()).isEmpty();

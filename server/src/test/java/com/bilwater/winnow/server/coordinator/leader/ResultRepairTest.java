@@ -438,6 +438,29 @@ class ResultRepairTest {
   }
 
   @Test
+  void copiesNoForeignFileBesideTheLastReplica() {
+    getStore("a").storeForeignFile(jobId);
+    killWorkers("b");
+
+    assertEquals(List.of("a", "b", "c", "d"), listIntactHolders());
+    assertEquals(List.of("a", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
+    assertQuarantined("a");
+  }
+
+  @Test
+  void drainReplacesTheRemainingFileIfItIsForeign() {
+    getStore("a").storeForeignFile(jobId);
+    cluster.commitRecord(
+        new CatalogRecord.SetWorkerMode(List.of("b", "c"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(60_000);
+
+    assertEquals(List.of("UP", "DRAINED", "DRAINED", "UP"), cluster.getWorkerStates());
+    assertEquals(List.of("a", "b", "c", "d"), listIntactHolders());
+    assertEquals(List.of("a", "d"), cluster.catalog.getResult(jobId).holderIds());
+    assertQuarantined("a");
+  }
+
+  @Test
   void drainCopiesTheOnlyReplicaThatIsNotForeign() {
     List.of("a", "b").forEach(workerId -> getStore(workerId).storeForeignFile(jobId));
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("c"), WorkerEntry.Mode.DRAINING));
