@@ -79,7 +79,7 @@ Deliberate defects, 300 storage seeds each:
   `DataDirectory.open` now always syncs both directories, and 0 of 4,000 seeds failed. ext4 hides this by committing its journal in order.
 - **A restart forgot a failed fsync.** Linux marks the pages clean, so the next process verified them in the cache, synced nothing and confirmed the block. Random seeds did not find it; `FailedFsyncTest` scripts it.
   `BlockSyncer` now evicts the pages, so any later verification reads the disk. A never confirmed file is then discarded instead of being rescued from the cache.
-  A kill between the failed call and the eviction still leaves the pages. Evicting every file before its verification at start would close that, but makes each restart read all blocks from the disk.
+  A kill between the failed call and the eviction still left the pages, so `BlockVerifier` also evicts a file before its first verification. Each restart therefore reads its blocks from the disk, in the background. That cost was not measured.
 - **Three causes of diverging replays:** the static pool of `FetchExecutor`, whose threads outlived a seed; the process id in a registration, whose varint had another length in another JVM; and, suspected,
   the times of real input files, which are now on the simulated disks.
 

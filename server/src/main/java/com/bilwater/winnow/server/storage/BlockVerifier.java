@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.transport.BodyReader;
@@ -70,10 +71,18 @@ final class BlockVerifier implements AutoCloseable {
 
   /** Throws {@link MissingBlockException}, and deletes the block, if it is corrupt. */
   void verifyBlock(StoredBlock block) throws IOException {
+    if (!block.isVerified()) {
+      evictCleanPages(block);
+    }
     try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
       block.markVerified(
           store.readBlock(block, (file, trailer) -> computeChecksum(file, trailer, buffer)));
     }
+  }
+
+  /** After a failed fsync, also one of an earlier process, the disk may lack a clean page. */
+  private void evictCleanPages(StoredBlock block) {
+    PageCache.evictRange(store.getDirectory().getFilePath(block), 0, 0);
   }
 
   private static int computeChecksum(
@@ -190,6 +199,7 @@ final class BlockVerifier implements AutoCloseable {
 
   /** Returns {@code block} as its trailer describes it, which may not have been read before. */
   StoredBlock verifyFile(StoredBlock block) throws IOException {
+    evictCleanPages(block);
     BlockStore.OpenBlock open = store.openFile(block);
     StoredBlock verifiedBlock =
         new StoredBlock(
