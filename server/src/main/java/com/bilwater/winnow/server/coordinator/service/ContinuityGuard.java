@@ -127,8 +127,13 @@ final class ContinuityGuard {
     CatalogHistory history = catalog.getHistory();
     return switch (request) {
       case MembershipMessage.RegisterWorker registration -> {
-        quorum.recordRegistration(registration.worker().id());
-        yield checkRegistration(registration, NodeRuntime.getCurrent().getTimeNanos());
+        Optional<Message> reply =
+            checkRegistration(registration, NodeRuntime.getCurrent().getTimeNanos());
+        // A rejected worker must not count, because its evidence expires once it has stopped.
+        if (reply.filter(Message.Failure.class::isInstance).isEmpty()) {
+          quorum.recordRegistration(registration.worker().id());
+        }
+        yield reply;
       }
       // A worker that kept running during a rollback is still registered.
       case MembershipMessage.Heartbeat heartbeat ->

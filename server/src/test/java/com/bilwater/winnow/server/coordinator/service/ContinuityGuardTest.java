@@ -33,6 +33,10 @@ class ContinuityGuardTest {
     assertThat(guard.isAwaitingWorkers(startMillis)).isTrue();
     assertThat(guard.isAwaitingWorkers(startMillis + ContinuityGuard.GRACE_PERIOD.toMillis()))
         .isFalse();
+
+    catalog.applyRecord(
+        new CatalogRecord.AddWorkers(List.of(createRegistration("a"))), new LogTime(1_000, 1_000));
+    assertThat(guard.isAwaitingWorkers(startMillis)).isFalse();
   }
 
   @Test
@@ -125,6 +129,22 @@ class ContinuityGuardTest {
 
     registerWorkers(guard, "d");
     assertThat(guard.isAwaitingWorkers(3_500)).isFalse();
+  }
+
+  @Test
+  void aRejectedWorkerDoesNotCountAsRegistered() {
+    restartWithWorkers("a");
+    var quorum = new RegistrationQuorum(catalog);
+    var registration =
+        new MembershipMessage.RegisterWorker(
+            createRegistration("a").worker(), "", 0, 0, "", 9, catalog.getHistory().catalogId(), 0);
+    var guard = new ContinuityGuard(catalog, createLog(2, 0), quorum);
+
+    assertThat(guard.checkRequest(registration)).containsInstanceOf(Message.Failure.class);
+
+    // The evidence expires once the worker has stopped, which leaves a guard like this one.
+    var laterGuard = new ContinuityGuard(catalog, createLog(2, 0), quorum);
+    assertThatThrownBy(laterGuard::requireNoLoss).hasMessageContaining("must register");
   }
 
   @Test
