@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.raft;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * An operator's command that some processes take their floors from each other alone, under a new
@@ -19,10 +20,21 @@ record IdentitySwitch(
       Comparator.comparingInt(IdentitySwitch::sequence)
           .thenComparingLong(command -> command.nextIdentity().id());
 
-  /** A process, and the id of its log when the command was issued. */
-  record Participant(int memberIndex, long processId, long logId) {
+  /**
+   * A process as it was when the command was issued.
+   *
+   * @param logIds its log id, and that of an earlier switch which it may still complete. This
+   *     command replaces that switch on the other participants, so they could not follow it there.
+   */
+  record Participant(int memberIndex, long processId, List<Long> logIds) {
     static Participant fromSummary(MemberSummary member) {
-      return new Participant(member.memberIndex(), member.processId(), member.getLogId());
+      StoredState stored = member.gate().stored();
+      return new Participant(
+          member.memberIndex(),
+          member.processId(),
+          Stream.concat(Stream.of(stored.identity()), Stream.ofNullable(stored.nextIdentity()))
+              .map(LogIdentity::id)
+              .toList());
     }
   }
 
@@ -44,7 +56,8 @@ record IdentitySwitch(
   private boolean isFollowedBy(Participant participant, MemberSummary member) {
     IdentitySwitch latest = member.gate().command();
     return member.processId() == participant.processId()
-        && (member.getLogId() == participant.logId() || member.getLogId() == nextIdentity.id())
+        && (participant.logIds().contains(member.getLogId())
+            || member.getLogId() == nextIdentity.id())
         && (latest == null || ORDER.compare(latest, this) <= 0);
   }
 

@@ -289,21 +289,24 @@ final class RaftCluster implements AutoCloseable {
   }
 
   /**
-   * Waits until a member prints the command that excludes only {@code excludedIndex}, and runs it.
+   * Waits until a member prints the command that excludes only {@code excludedIndexes}, and runs
+   * it.
    */
-  void runPrintedResume(int index, int excludedIndex) throws InterruptedException {
-    String command = "'winnow cluster resume --without %d'".formatted(excludedIndex);
+  void runPrintedResume(int index, Integer... excludedIndexes) throws InterruptedException {
+    String command =
+        "'winnow cluster resume --without %s'"
+            .formatted(OutageDiagnosis.formatIndexes(List.of(excludedIndexes)));
     waitUntil(
         "member %d prints %s".formatted(index, command),
         () -> getLog(index).describeOutage().contains(command));
     assertTrue(getLog(index).isWaitingForResume());
-    waitUntil("the members resume", () -> tryResume(index, excludedIndex));
+    waitUntil("the members resume", () -> tryResume(index, excludedIndexes));
   }
 
   /** Returns false if the command must be repeated. */
-  boolean tryResume(int index, int excludedIndex) {
+  boolean tryResume(int index, Integer... excludedIndexes) {
     try {
-      getLog(index).resumeWithout(Set.of(excludedIndex));
+      getLog(index).resumeWithout(Set.of(excludedIndexes));
       return true;
     } catch (WinnowException exception) {
       assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, exception.getCode(), exception.getMessage());

@@ -19,6 +19,7 @@ class RestartProtocolTest {
   private static final Disk COMMON = Disk.withEntries(1, 1, 1);
   private static final Disk LONGER = Disk.withEntries(1, 1, 1, 1);
   private static final Disk LATER_TERM = Disk.withEntries(1, 1, 1, 3, 3);
+  private static final LogIdentity OTHER_IDENTITY = new LogIdentity(2, 7, false);
   private static final int[] ALL = {0, 1, 2, 3, 4};
   private static final int[] FOUR = {0, 1, 2, 3};
 
@@ -308,6 +309,108 @@ class RestartProtocolTest {
 
     members.assertUnanimousElection(COMMON, FOUR);
     assertThat(members.resumeWithout(0, 4)).isFalse();
+  }
+
+  @Test
+  void aLaterCommandIncludesAParticipantThatCompletesTheEarlierSwitch() {
+    beginResumeWithoutMember4();
+    members.probePeers(1, FOUR);
+    members.probePeers(2, FOUR);
+    members.probePeers(3, 0);
+    // Only member 2 gets the last report of member 3, and its disk is slow to store the switch.
+    members.probePeer(2, 3);
+    GateState switched = RestartProtocol.advanceState(members.createView(2), COMMON.getLastEntry());
+    assertThat(switched.getIdentity()).isNotEqualTo(SimulatedMembers.IDENTITY);
+    IntStream.range(0, 3).forEach(index -> members.getMember(index).replies.clear());
+    members.probePeers(1, 0, 2);
+    members.probePeers(0, 1, 2);
+    assertThat(members.resumeWithout(0, 3, 4)).isTrue();
+    members.probePeers(1, 0, 2);
+
+    members.getMember(2).gate = switched;
+    members.exchangeReports(0, 1, 2);
+
+    members.assertUnanimousElection(COMMON, 0, 1, 2);
+  }
+
+  @Test
+  void aMemberThatALaterCommandExcludesCancelsTheEarlierOne() {
+    beginResumeWithoutMember4();
+    members.probePeers(3, 0);
+    members.exchangeReports(0, 1, 2);
+    assertThat(members.resumeWithout(0, 3, 4)).isTrue();
+
+    members.probePeers(3, 0);
+
+    assertThat(members.getGate(3).getActiveCommand()).isNull();
+    assertThat(members.getGate(3).getIdentity()).isEqualTo(SimulatedMembers.IDENTITY);
+  }
+
+  @Test
+  void aParticipantThatAdoptsAnotherLogCancelsTheCommand() {
+    beginResumeWithoutMember4();
+    members.getMember(3).gate = members.getGate(3).bindIdentity(OTHER_IDENTITY);
+
+    members.probePeers(0, FOUR);
+
+    assertThat(members.getGate(0).getActiveCommand()).isNull();
+  }
+
+  @Test
+  void refusesACommandUntilAllParticipantsHaveSeenARestart() {
+    beginResumeWithoutMember4();
+    members.restartMembers(1);
+    members.probePeers(1, FOUR);
+
+    assertThatThrownBy(() -> members.resumeWithout(1, 4))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CLUSTER_UNAVAILABLE);
+  }
+
+  @Test
+  void takesNoFloorsFromCaughtUpPeersThatHaveYetToFollowItsSwitch() {
+    startCaughtUp(new Disk(COMMON.stored().withNextIdentity(OTHER_IDENTITY), COMMON.log(), 1));
+    members.startMembers(
+        new Disk(COMMON.stored().withIdentity(OTHER_IDENTITY), COMMON.log(), 1), 0);
+
+    members.probePeers(0, FOUR);
+
+    assertThat(members.getGate(0).hasFloor()).isFalse();
+    assertThat(members.getGate(0).getIdentity()).isEqualTo(OTHER_IDENTITY);
+  }
+
+  @Test
+  void refusesARecoveryFromUnrelatedLogs() {
+    members.startMembers(Disk.EMPTY, ALL);
+    members.startMembers(LATER_TERM, 0);
+    members.startMembers(
+        new Disk(COMMON.stored().withIdentity(OTHER_IDENTITY), COMMON.log(), 1), 1);
+
+    members.exchangeReports(ALL);
+
+    assertThat(members.acceptLoss(2)).isFalse();
+    assertThat(members.describeOutage(0)).contains("is unrelated to that of coordinator-1");
+  }
+
+  @ParameterizedTest(name = "restarting {0}")
+  @ValueSource(strings = {"0", "3", "01234"})
+  void completesARestoreThatARestartInterruptsAtAnyStep(String restartedIndexes) {
+    var backup = new Disk(StoredState.createComplete(new LogIdentity(3, 0, true)), LONGER.log(), 1);
+    for (int stepCount = 0; stepCount < 35; stepCount++) {
+      members.startMembers(Disk.EMPTY, ALL);
+      members.startMembers(backup, 0);
+      IntStream.range(0, stepCount).forEach(step -> members.probePeers(step % 5, ALL));
+
+      members.restartMembers(restartedIndexes.chars().map(Character::getNumericValue).toArray());
+      members.exchangeReports(ALL);
+      if (members.findElectableMember(ALL).isEmpty()) {
+        assertThat(members.describeOutage(1)).contains("cluster recover --accept-data-loss");
+        assertThat(members.acceptLoss(1)).isTrue();
+        members.exchangeReports(ALL);
+      }
+
+      assertThat(members.findElectableMember(ALL)).as("after %d steps", stepCount).contains(0);
+      assertThat(members.getGate(0).getIdentity().recoveryId()).isNotZero();
+    }
   }
 
   @Test

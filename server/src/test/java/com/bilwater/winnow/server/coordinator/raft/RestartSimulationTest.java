@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -24,19 +25,16 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class RestartSimulationTest {
   private static final int STEP_COUNT = 1_500;
+  private static final int SEED_COUNT = Integer.getInteger("winnow.raft.seedCount", 200);
 
   @ParameterizedTest(name = "memberCount={0}")
   @ValueSource(ints = {3, 5})
   void keepsEveryCommitWhileAMinorityHasOldDisks(int memberCount) {
     int commitCount = 0;
     int resumedCommitCount = 0;
-    for (int seed = 0; seed < Integer.getInteger("winnow.raft.seedCount", 200); seed++) {
-      var run = new Run(memberCount, seed);
-      try {
-        IntStream.range(0, STEP_COUNT).forEach(_ -> run.takeStep());
-      } catch (AssertionError error) {
-        throw new AssertionError("Seed " + seed, error);
-      }
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var run = new Run(memberCount, seed, true);
+      run.runSchedule();
       commitCount += run.commitsByLogId.size();
       resumedCommitCount +=
           (int) run.commitsByLogId.keySet().stream().filter(run.parentByLogId::containsKey).count();
@@ -45,7 +43,15 @@ class RestartSimulationTest {
     assertThat(resumedCommitCount).isGreaterThan(20);
   }
 
+  @ParameterizedTest(name = "memberCount={0}")
+  @ValueSource(ints = {3, 5})
+  void intactDisksNeverNeedARecovery(int memberCount) {
+    IntStream.range(0, SEED_COUNT).forEach(seed -> new Run(memberCount, seed, false).runSchedule());
+  }
+
   private static final class Run {
+    private final long seed;
+    private final boolean diskFaults;
     private final Random random;
     private final SimulatedMembers members;
     private final int[] indexes;
@@ -61,15 +67,26 @@ class RestartSimulationTest {
 
     private long nextValue = 100;
 
-    Run(int memberCount, long seed) {
+    Run(int memberCount, long seed, boolean diskFaults) {
+      this.seed = seed;
+      this.diskFaults = diskFaults;
       random = new Random(seed);
       members = new SimulatedMembers(memberCount, seed);
       indexes = IntStream.range(0, memberCount).toArray();
-      members.startMembers(Disk.EMPTY, indexes);
+      members.startMembers(diskFaults ? Disk.EMPTY : Disk.withEntries(1, 1), indexes);
       IntStream.of(indexes).forEach(_ -> images.add(new ArrayList<>()));
     }
 
-    void takeStep() {
+    void runSchedule() {
+      try {
+        IntStream.range(0, STEP_COUNT).forEach(_ -> takeStep());
+        followPrintedRemedies();
+      } catch (AssertionError error) {
+        throw new AssertionError("Seed " + seed, error);
+      }
+    }
+
+    private void takeStep() {
       int index = random.nextInt(indexes.length);
       int action = random.nextInt(100);
       if (action < 3 || !members.isRunning(index)) {
@@ -84,13 +101,68 @@ class RestartSimulationTest {
       } else if (action < 68) {
         images.get(index).add(members.getMember(index).getDisk());
       } else if (action < 76) {
-        electLeader(index);
+        long term = members.getMember(index).getReportedTerm() + 1 + random.nextInt(2);
+        electLeader(index, term, drawIndexes(index));
       } else {
         IntStream.of(indexes)
             .filter(leader -> members.isRunning(leader) && members.getMember(leader).leader)
-            .forEach(this::appendAndReplicate);
+            .forEach(
+                leader -> appendAndReplicate(leader, random.nextInt(4) / 3, drawIndexes(leader)));
       }
       oldIndexes.removeIf(old -> members.getGate(old).caughtUp());
+    }
+
+    /** Without further faults, the printed remedies lead to a commit on every member. */
+    private void followPrintedRemedies() {
+      for (int attempt = 0; attempt < 2 * indexes.length; attempt++) {
+        members.exchangeReports(indexes);
+        oldIndexes.removeIf(old -> members.getGate(old).caughtUp());
+        Optional<Integer> leader = members.findElectableMember(indexes);
+        if (leader.isEmpty()) {
+          applyRemedy();
+          continue;
+        }
+        IntStream.of(indexes).forEach(index -> members.getMember(index).leader = false);
+        long term =
+            IntStream.of(indexes)
+                .mapToLong(index -> members.getMember(index).getReportedTerm() + 1)
+                .max()
+                .orElseThrow();
+        electLeader(leader.get(), term, indexes);
+        if (appendAndReplicate(leader.get(), 0, indexes) == indexes.length) {
+          return;
+        }
+        replaceExitedMembers();
+      }
+      throw new AssertionError("No remedy helps: " + members.describeOutage(0));
+    }
+
+    private void applyRemedy() {
+      int[] running = IntStream.of(indexes).filter(members::isRunning).toArray();
+      String message = members.describeOutage(running[0]);
+      if (!diskFaults) {
+        assertThat(message).doesNotContain("cluster recover");
+      }
+      if (message.contains("cluster resume --without") || message.contains("cluster recover")) {
+        IntStream.of(running).forEach(this::runCommand);
+      } else if (running.length < indexes.length) {
+        replaceExitedMembers();
+      } else {
+        assertThat(diskFaults).as(message).isTrue();
+        IntStream.of(indexes)
+            .filter(index -> members.describeOutage(index).contains("is unrelated"))
+            .limit(1)
+            .forEach(this::replaceMember);
+      }
+    }
+
+    private void replaceExitedMembers() {
+      IntStream.of(indexes).filter(index -> !members.isRunning(index)).forEach(this::replaceMember);
+    }
+
+    private void replaceMember(int index) {
+      members.startMembers(Disk.EMPTY, index);
+      oldIndexes.remove(index);
     }
 
     private int[] drawIndexes(int includedIndex) {
@@ -102,10 +174,11 @@ class RestartSimulationTest {
     private void restartMember(int index) {
       List<Disk> disks = images.get(index);
       int choice = random.nextInt(6);
-      if (choice == 0) {
+      if (!diskFaults) {
+        members.restartMembers(index);
+      } else if (choice == 0) {
         disks.add(members.getMember(index).getDisk());
-        members.startMembers(Disk.EMPTY, index);
-        oldIndexes.remove(index);
+        replaceMember(index);
       } else if (choice <= 2
           && !disks.isEmpty()
           && (oldIndexes.contains(index) || oldIndexes.size() < indexes.length / 2)) {
@@ -141,10 +214,9 @@ class RestartSimulationTest {
       }
     }
 
-    private void electLeader(int index) {
+    private void electLeader(int index, long term, int[] reachableIndexes) {
       Member candidate = members.getMember(index);
-      long term = candidate.getReportedTerm() + 1 + random.nextInt(2);
-      List<Integer> voters = members.listVoters(index, term, drawIndexes(index));
+      List<Integer> voters = members.listVoters(index, term, reachableIndexes);
       if (voters.size() <= indexes.length / 2) {
         return;
       }
@@ -172,11 +244,14 @@ class RestartSimulationTest {
               .toList();
     }
 
-    private void appendAndReplicate(int leaderIndex) {
+    /**
+     * Sends all but the last {@code unsentCount} entries, and returns how many members have them.
+     */
+    private long appendAndReplicate(int leaderIndex, int unsentCount, int[] reachableIndexes) {
       Member leader = members.getMember(leaderIndex);
-      List<Entry> log = leader.log.subList(0, leader.log.size() - random.nextInt(4) / 3);
+      List<Entry> log = leader.log.subList(0, leader.log.size() - unsentCount);
       long holderCount =
-          IntStream.of(drawIndexes(leaderIndex))
+          IntStream.of(reachableIndexes)
               .filter(index -> !log.isEmpty() && members.replicateLog(leaderIndex, index, log))
               .count();
       if (holderCount > indexes.length / 2 && log.getLast().term() == leader.term) {
@@ -186,6 +261,7 @@ class RestartSimulationTest {
             .addAll(log.subList(1, log.size()));
         appendEntry(leader);
       }
+      return holderCount;
     }
   }
 }

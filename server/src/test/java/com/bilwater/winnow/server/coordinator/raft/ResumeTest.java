@@ -101,6 +101,43 @@ class ResumeTest {
   }
 
   @Test
+  void keepsPurgedEntriesAcrossTwoResumesAndLateMounts() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 16)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      cluster.backUpDisk(0);
+      cluster.stopMembers(1, 2);
+      cluster.commitValues(20, 100);
+      cluster.waitForValueCount(100);
+      cluster.stopMembers(0, 3, 4);
+      // Only member 3 takes part with the latest values, in a snapshot.
+      cluster.replaceDisk(0);
+      cluster.startMembers(0, 1, 2, 3);
+      cluster.runPrintedResume(0, 4);
+      cluster.waitForValueCount(100);
+      cluster.backUpDisk(4);
+      FileUtils.deleteFully(cluster.getDirectory(4));
+      cluster.startMembers(4);
+      cluster.waitForEqualStates(100);
+      cluster.stopMembers(2, 3);
+      cluster.commitValues(100, 150);
+      cluster.waitForValueCount(150);
+
+      // Member 4 mounts its excluded disk, and member 1 none, so only member 0 has the values.
+      cluster.stopMembers(0, 1, 4);
+      cluster.replaceDisk(4);
+      FileUtils.deleteFully(cluster.getDirectory(1));
+      cluster.startMembers(0, 1, 2, 3, 4);
+      assertThat(cluster.takeFailure()).hasMessageContaining("coordinator-4 is unrelated to");
+      cluster.runPrintedResume(2, 1, 4);
+      cluster.replaceMembers(4);
+
+      cluster.commitValues(150, 151);
+      cluster.waitForEqualStates(151);
+    }
+  }
+
+  @Test
   void keepsTheLogOfALateMemberIfNoCommandRan() throws Exception {
     try (var cluster = startCluster(5)) {
       int leader = cluster.waitForLeader();
