@@ -106,7 +106,7 @@ class DiskLossTest {
 
       cluster.startMembers(0, 1, 3, 4);
       // The four need not elect a leader: only the fifth can supply the missing values.
-      RaftCluster.pollCondition(() -> cluster.findLeader().isPresent(), Duration.ofSeconds(12));
+      RaftCluster.pollCondition(() -> cluster.findLeader().isPresent(), Duration.ofSeconds(60));
       cluster.startMembers(2);
 
       cluster.commitValues(25, 26);

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.segmented.DiskStall;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,37 +211,58 @@ class RatisLogTest {
       int memberCount, int snapshotIntervalEntries, int maxLatencyMillis) throws Exception {
     Random random = new Random(memberCount);
     Random latencies = new Random(maxLatencyMillis);
-    try (var cluster = new RaftCluster(directory, memberCount, snapshotIntervalEntries);
-        var executor = Executors.newSingleThreadExecutor()) {
+    try (var cluster = new RaftCluster(directory, memberCount, snapshotIntervalEntries)) {
       cluster.setLatencyMillis(
           () -> latencies.nextInt(4) == 0 ? latencies.nextInt(maxLatencyMillis + 1) : 0);
       cluster.waitForValueCount(0);
+      int faultCount = Integer.getInteger("winnow.raft.faultCount", 8);
+      // The states are compared after each phase, because a later restart could repair a member.
+      int valueCount =
+          writeDuringFaults(
+              cluster,
+              0,
+              faultCount,
+              () ->
+                  injectFault(
+                      cluster,
+                      random.nextBoolean() ? cluster.waitForLeader() : random.nextInt(memberCount),
+                      random.nextInt(3)));
+      writeDuringFaults(
+          cluster,
+          valueCount,
+          faultCount / 4,
+          () -> {
+            mountDiskLate(cluster, memberCount, random);
+            interruptResume(cluster, memberCount, random);
+          });
+    }
+  }
+
+  /** Commits values from {@code firstValue} on, and returns how many every member then has. */
+  private static int writeDuringFaults(
+      RaftCluster cluster, int firstValue, int faultCount, CheckedRunnable<Exception> fault)
+      throws Exception {
+    try (var executor = Executors.newSingleThreadExecutor()) {
       AtomicBoolean writing = new AtomicBoolean(true);
       Future<Integer> acknowledgedCount =
           executor.submit(
               () -> {
-                int count = 0;
+                int count = firstValue;
                 while (writing.get()) {
                   cluster.commitValues(count, ++count);
                 }
                 return count;
               });
       try {
-        for (int step = 0; step < Integer.getInteger("winnow.raft.faultCount", 8); step++) {
-          injectFault(
-              cluster,
-              random.nextBoolean() ? cluster.waitForLeader() : random.nextInt(memberCount),
-              random.nextInt(3));
-        }
-        for (int step = 0; step < Integer.getInteger("winnow.raft.faultCount", 8) / 4; step++) {
-          mountDiskLate(cluster, memberCount, random);
-          interruptResume(cluster, memberCount, random);
+        for (int step = 0; step < faultCount; step++) {
+          fault.run();
         }
       } finally {
         writing.set(false);
       }
-      assertTrue(acknowledgedCount.get() > 0);
+      assertTrue(acknowledgedCount.get() > firstValue);
       cluster.waitForEqualStates(acknowledgedCount.get());
+      return acknowledgedCount.get();
     }
   }
 
