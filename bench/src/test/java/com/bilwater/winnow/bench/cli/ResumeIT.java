@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The runbook for a power cut after which one of five coordinators stays down. */
+/** The runbook for a restart after which a coordinator stays down or has lost its disk. */
 class ResumeIT {
   private static final int JOB_COUNT = 40;
   private static final String BATCH = "batch night/night.json --cluster cluster --json --output ";
@@ -86,6 +86,28 @@ class ResumeIT {
       for (Process process : processes) {
         process.destroyForcibly().waitFor();
       }
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  @Test
+  void clusterUpPrintsTheCommandForWhichItWaits() throws Exception {
+    CommandRunner runner = new CommandRunner(directory);
+    try {
+      runner.runWinnow(
+          0, "cluster up cluster --workers 2 --coordinators 3 --worker-option warm-up=false");
+      runner.runWinnow(0, "cluster down cluster");
+      Files.move(directory.resolve("cluster/data/coordinator-2"), directory.resolve("lost"));
+      Execution start = runner.startProgram(CommandRunner.WINNOW, "cluster up cluster", Map.of());
+      processes.add(start.process());
+
+      CommandRunner.waitUntil(
+          () -> start.readStderr().contains("'winnow cluster resume --without 2'"));
+      runner.runWinnow(0, "cluster resume --without 2 --cluster cluster");
+
+      start.expectExit(0);
+    } finally {
+      processes.forEach(Process::destroyForcibly);
       runner.runWinnow(0, "cluster down cluster");
     }
   }

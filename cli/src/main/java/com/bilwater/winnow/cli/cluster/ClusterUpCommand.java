@@ -97,7 +97,8 @@ final class ClusterUpCommand implements Callable<Integer> {
     System.err.println("Starting " + stoppedCount + " of " + cluster.listNodes().size() + " nodes");
     cluster.startNodes(false);
     cluster.awaitReadiness(
-        cluster.listNodes().stream().filter(node -> node.role() == NodeRole.COORDINATOR).toList());
+        cluster.listNodes().stream().filter(node -> node.role() == NodeRole.COORDINATOR).toList(),
+        System.err::println);
     // The fractions differ if an earlier command was interrupted during its restore.
     double inputFraction = cluster.createClient(null).getClusterStatus().maxInputFraction();
     if (cluster.isRestoring() || inputFraction != settings.maxInputFraction()) {

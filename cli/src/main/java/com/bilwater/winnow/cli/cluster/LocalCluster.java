@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** A cluster on this machine, in which each node is a process and each worker a failure domain. */
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(290);
+  private static final Duration OUTAGE_REPORT_DELAY = Duration.ofSeconds(15);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
   private static final long MAX_COORDINATOR_MEMORY_BYTES = 1L << 30;
   private static final int POLL_MILLIS = 25;
@@ -250,15 +252,21 @@ public final class LocalCluster {
 
   /** Waits until there is a leader that reports the current process of every node as up. */
   public void awaitReadiness() throws IOException, InterruptedException {
-    awaitReadiness(listNodes());
+    awaitReadiness(listNodes(), _ -> {});
   }
 
-  /** Waits until there is a leader that reports the current processes of {@code nodes} as up. */
-  void awaitReadiness(List<LocalNode> nodes) throws IOException, InterruptedException {
+  /**
+   * Waits until there is a leader that reports the current processes of {@code nodes} as up.
+   *
+   * @param outageListener receives each distinct cause of a long wait, which may need an operator
+   */
+  void awaitReadiness(List<LocalNode> nodes, Consumer<String> outageListener)
+      throws IOException, InterruptedException {
     WinnowClient client = createClient(Duration.ofMillis(100));
     Duration timeout = START_TIMEOUT.plusSeconds(getSettings().workerCount());
     long startNanos = System.nanoTime();
     Set<LocalNode> pendingNodes = new LinkedHashSet<>(nodes);
+    Set<String> reportedOutages = new HashSet<>();
     while (true) {
       Set<Long> readyPids = Set.of();
       String outage = "";
@@ -269,6 +277,10 @@ public final class LocalCluster {
           throw e;
         }
         outage = ". " + e.getMessage();
+        if (System.nanoTime() - startNanos > OUTAGE_REPORT_DELAY.toNanos()
+            && reportedOutages.add(outage)) {
+          outageListener.accept(e.getMessage());
+        }
       }
       for (LocalNode node : List.copyOf(pendingNodes)) {
         Optional<ProcessHandle> process = findProcess(node);
