@@ -94,6 +94,29 @@ a mistake in the test. In run 2 all 40 digests equalled those of an undisturbed 
 
 ## Limits
 
-- If a participant stalls between the phases, and an operator excludes it within a probe interval of its return, one member can switch to the abandoned identity. It is then foreign, and must be excluded too.
+- If one participant completes a switch while a second command replaces it, and one of them restarts before that command ends, the first is foreign. It must be excluded too, or replaced before a recovery.
+- Where two logs meet and neither has a majority, the message does not say which one is obsolete.
 - A member that answers probes but can send none blocks a whole-cluster restart. The message names it.
 - An excluded coordinator never keeps its log, even if it had no later entry.
+
+## Independent review
+
+A model that did not write the design reviewed it. It compared the code with the Spin model, and found no schedule that loses a commit of the log within the invariant. It found three other faults:
+
+| Fault | Correction |
+|---|---|
+| A worker that showed a loss counted toward the registration quorum. Its evidence expired 10 s after it stopped, and the older catalog then confirmed submissions | Only a registration that is not rejected counts |
+| A slow disk completed a switch after a second command had replaced it on the others. With three participants, no log had a majority, and only a recovery helped | A command accepts a participant under either identity that it had stored |
+| `cluster up` printed nothing for its 5 minutes while the coordinators waited for `resume` | It prints each cause after 15 s |
+
+**Schedules.** Every simulated schedule now ends by following the printed remedies, which must lead to a commit on all members; with intact disks that must not need a recovery.
+5,000 seeds pass for three and five members. They did not find the second fault, which came from reading. New fixed schedules interrupt a restore at each step, and run two resumes
+on five real logs with snapshots, an old disk and late mounts.
+
+With real processes, these behaved as documented: restarts of one, three and five coordinators; a rolling restart with one of three workers alive; a restart and a failover with half
+of the workers dead; a restore into one coordinator with other workers; two different commands at once, with a participant paused between the phases; and the upgrade of five
+directories that 3.0.0 wrote with a pending omission. TLS, one-way partitions and a slow fsync were not tried with real processes.
+
+**Tests.** Two ported tests were weaker than in 3.0.0, and are restored. Bug 15's test waited 12 s instead of 60 s. The random test compared the states only after added restarts,
+which could have repaired a member. Of 25 mutations, 7 passed the tests that were run against them: the identity in rule 1, two causes that cancel a command, the process ids that a command requires,
+a recovery from unrelated logs, the storing of the term floor and the next identity, and the refusal of a foreign sender. Each now fails a test.
