@@ -59,5 +59,32 @@ The limit is now the message size of 8 MiB, about 2.1 TB of full blocks.
 - After a restart, a replica counts only once its file has been read, which the worker did anyway.
 - Every unfinished job of an earlier release repeats its rounds.
 - Quarantined files are no longer evicted for space, and they count against the cap. Under 3.0.0 that charge [stalled jobs](bug-242-quarantine-exceeds-cap.md); the purge is the remedy.
-- A stored job manifest of an earlier release has no digest. If every holder that answers is foreign, the job computes that catalog's input.
+- A stored job manifest of an earlier release has no digest. Only the input's logged size tells it from another catalog's.
 - The migration sees the newest file of a block on each worker. If another catalog has migrated first and displaced every true file, they must be moved back by hand.
+
+## Independent review
+
+A model that did not write this design reviewed it, on local clusters whose data releases 2.0.0 and 3.0.0 had written.
+
+**A wrong answer.** Two catalogs of 2.0.0 each had an accepted k-means job 2 with a stored manifest. With the workers' directories exchanged, the upgraded
+catalog published the other's result. The manifest must now have the input's bytes and rows that the catalog logged at acceptance, and the rounds of a stored
+manifest without a checksum are always repeated. The same run now waits, and gives its own result once the directories are back. File tags were rejected as
+further evidence: both jobs have tag 0, and after a restore a catalog's own files have another tag.
+
+**A lost job.** A forest of 2.0.0 on 8 workers, at the smallest admitted fraction of those tried (0.5), was stopped in its first round. Its uncommitted blocks
+went to the quarantine and filled the cap. It failed after the wait timeout with "enough machines to store replicas", and its source was gone. Release 3.0.0 finished it, because it did not charge those files.
+Nothing proves that uncommitted blocks are the catalog's own, and not charging them breaks the cap. So the job now waits without a timeout and names the purge, after which it gave the expected digest.
+
+| Trial | Outcome |
+|---|---|
+| 13 results of 3.0.0 with string and quoted ids, empty and extra tables; one worker down, one draining, corrupt files, and the leader killed during the migration | 75 CSV, Parquet and range downloads had equal bytes |
+| Jobs of 3.0.0 that were loading or between rounds; four accepted ones whose source was deleted; one that had lost an input block | Equal digests |
+| A segmented table of 17 million rows with a paused holder; then a restored backup of 3.0.0 | Equal bytes |
+| Two catalogs of 2.0.0 with 2 and with 3 of 3 directories exchanged, and then returned | True bytes or an error; both catalogs then had all results |
+| Fragments of 40 bytes and a snapshot every 7 entries on three coordinators, with the leader killed 6 times | 84 jobs with equal results |
+| Compressed manifest in the catalog, for 30,000 blocks on 200 workers | 22.0 bytes per block, against 26.2 in 3.0.0 |
+| Workers' reads for a range of 10 rows of a migrated table of 516 MB | About 1 MiB, so no file is hashed again |
+
+**Tests.** Disabling each of the five rules failed a test. Four parts of rule 4 failed none of the checksum unit tests: the checksum in a driver's reads, copies and
+verifications, and reading a file only once. The simulation now checks the first three in every scenario, and `CorruptionTest` the fourth.
+Two foreign-file scenarios of `ResultRepairTest` and one of `BlockQuarantineTest` had been dropped, and are restored.

@@ -84,7 +84,8 @@ class ForeignFileTest extends ScriptedScenario {
                 : removePartChecksums(message));
 
     assertJobSucceeds();
-    assertThat(getStartedAttempts(task -> task.roundIndex() == 0)).hasSizeGreaterThanOrEqualTo(400);
+    assertThat(getEntry().events())
+        .anyMatch(event -> event.message().startsWith("The rounds of an earlier release"));
   }
 
   /** Source columns of 40,000 bytes exceed the size of an inline manifest. */

@@ -94,6 +94,23 @@ class CorruptionTest extends StorageFixture {
   }
 
   @Test
+  void readsAFileOnlyOnceForItsChecksum() throws IOException {
+    BlockInfo block = blocks.getFirst();
+    var check = new BlockMessage.CheckBlock(LEASE.jobId(), block.blockId(), block.checksum());
+    var expectedReply = new BlockMessage.BlockVerified(block.checksum());
+    damaged.restartStorage(Long.MAX_VALUE);
+    assertThat(damaged.sendRequest(check)).isEqualTo(expectedReply);
+
+    applyDamage(Damage.FLIPPED_PAGE_BIT);
+
+    assertThat(damaged.sendRequest(check)).isEqualTo(expectedReply);
+    assertFailure(
+        damaged.sendRequest(
+            new BlockMessage.VerifyBlock(LEASE.jobId(), block.blockId(), block.checksum())),
+        ErrorCode.BLOCK_UNAVAILABLE);
+  }
+
+  @Test
   void restartRecoversIntactBlocksAndLeavesOtherFiles() throws IOException {
     Path unrelatedFile = Files.writeString(intact.directory.resolve("notes.txt"), "text");
     intact.restartStorage(Long.MAX_VALUE);
