@@ -81,7 +81,15 @@ final class JobRoutes {
     } else {
       // The request's heap is released by now, because a listing may be slow.
       attachmentCheck.requireSameInputs(job.attachment().get());
-      sendStatus(call, job.attachment().get().jobId());
+      long jobId = job.attachment().get().jobId();
+      JsonBodies.sendValue(
+          call,
+          service
+              .readLinearizable(
+                  leader ->
+                      Optional.ofNullable(leader.getCatalog().findJob(jobId))
+                          .map(leader::getJobStatus))
+              .orElseThrow(() -> createDeletionError(job.status().requestId())));
     }
   }
 
@@ -120,10 +128,13 @@ final class JobRoutes {
         return submitted.get();
       }
     }
-    throw new WinnowException(
+    throw createDeletionError(request.requestId());
+  }
+
+  private static WinnowException createDeletionError(String requestId) {
+    return new WinnowException(
         ErrorCode.CLUSTER_UNAVAILABLE,
-        "The job of request id '%s' was deleted during its submission; retry"
-            .formatted(request.requestId()));
+        "The job of request id '%s' was deleted during its submission; retry".formatted(requestId));
   }
 
   void listJobs(HttpCall call) throws IOException {
