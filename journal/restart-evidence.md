@@ -120,3 +120,8 @@ directories that 3.0.0 wrote with a pending omission. TLS, one-way partitions an
 **Tests.** Two ported tests were weaker than in 3.0.0, and are restored. Bug 15's test waited 12 s instead of 60 s. The random test compared the states only after added restarts,
 which could have repaired a member. Of 25 mutations, 7 passed the tests that were run against them: the identity in rule 1, two causes that cancel a command, the process ids that a command requires,
 a recovery from unrelated logs, the storing of the term floor and the next identity, and the refusal of a foreign sender. Each now fails a test.
+
+**A stall in Ratis.** The random test then failed once under load: a restarted member did not catch up in 60 s. Its log had 1,075 refusals of one request, with entries from
+index 1 and no predecessor. Ratis 3.3.1 initially assumes that a follower has a snapshot of entry 0, so a leader that has purged only that entry sends no snapshot. The follower
+throws, and the leader repeats the request until its term ends. A member now answers every such request with an inconsistency, which makes the leader send its snapshot.
+`catchesUpAMemberWhoseLastEntryIsTheOnlyPurgedOne` produces the same refusals without that change.

@@ -113,7 +113,25 @@ final class GatedRpc implements RaftServerRpc {
       return rejectLeader(request, gate.getState().stored().termFloor());
     }
     requireAllowedLeader(request.getLeaderTerm());
+    if (!request.hasPreviousLog()
+        && request.getEntriesCount() > 0
+        && request.getEntries(0).getIndex() > 0) {
+      return requestSnapshot(request);
+    }
     return lock.callExclusively(() -> server.appendEntries(limitCommitIndex(request)));
+  }
+
+  /**
+   * Returns the refusal of entries whose predecessor the leader has purged. The leader then steps
+   * back by one entry, and so sends its snapshot. Ratis omits that predecessor if it assumes that
+   * this member has a snapshot of it, as it initially does for entry 0. If the assumption is false,
+   * its follower throws, and its leader repeats the request indefinitely.
+   */
+  private static AppendEntriesReplyProto requestSnapshot(AppendEntriesRequestProto request) {
+    return rejectLeader(request, request.getLeaderTerm()).toBuilder()
+        .setResult(AppendEntriesReplyProto.AppendResult.INCONSISTENCY)
+        .setNextIndex(request.getEntries(0).getIndex())
+        .build();
   }
 
   /** Without a previous entry, Ratis would commit one entry beyond those that it has compared. */

@@ -205,6 +205,28 @@ class RatisLogTest {
     }
   }
 
+  @Test
+  void catchesUpAMemberWhoseLastEntryIsTheOnlyPurgedOne() throws Exception {
+    try (var cluster = new RaftCluster(directory, 3, 16)) {
+      cluster.waitForValueCount(0);
+      // Among equal logs, the lowest index is elected.
+      int lagging = 2;
+      RaftCluster.waitUntil(
+          "it has entry 0", () -> cluster.getReport(lagging).lastEntry().index() >= 0);
+      cluster.blockReplication(lagging);
+      // A new term closes the segment of entry 0, which the first snapshot then purges.
+      injectFault(cluster, cluster.waitForLeader(), 1);
+      cluster.commitValues(0, 20);
+      // The next leader has built no request before the purge.
+      injectFault(cluster, cluster.waitForLeader(), 1);
+      cluster.commitValues(20, 21);
+
+      cluster.healNetwork();
+
+      cluster.waitForEqualStates(21);
+    }
+  }
+
   @ParameterizedTest(name = "memberCount={0} snapshotIntervalEntries={1} maxLatencyMillis={2}")
   @CsvSource({"3,64,0", "5,64,0", "3,16,30", "5,16,30"})
   void keepsEveryAcknowledgedWriteUnderRandomFaults(
