@@ -44,6 +44,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 | [code-review](code-review.md) | A model's independent review of the server and client code |
 | [independent-check-2](independent-check-2.md) | The second independent check of the promises |
 | [independent-check-3](independent-check-3.md) | A model's check of the promises under dispatchers, exports and the early digest |
+| [regressions-4](regressions-4.md) | The old reproductions on the designs of 4.0.0, and their adaptations |
 | [suspicions](suspicions.md) | A verdict on each suspected bug |
 | [test-review](test-review.md) | A model's review of weakened and changed tests |
 

@@ -1,0 +1,50 @@
+# The old reproductions on the designs of 4.0.0
+
+Release 4.0.0 replaces the mechanisms of coordinator restarts, S3 output, block identity, waiting for input, repeated submissions, `worker://` listings
+and the cap beside stopped workers. Each had been patched for earlier bugs, and many of its tests were deleted with it. A model that wrote none of the designs
+therefore ran the 122 reproduction commands of bugs 1-39 and 55-76 on commit 61024759, as separate processes, 9 at a time on 9 cores. Bug 70 has no script.
+The scripts of the other bugs, which concern security, memory and minor promises, were not run. The cores were overloaded, so no timing is a result.
+
+No script showed a loss or a wrong answer. 115 exited with 0. One of those showed a regression in its output, and three had lost or not reached their trigger.
+
+## The regression
+
+`history/submit_returns_other_job` (bug 37) exited with 0, but 39 of its 7,276 submissions got status 404, against 0 of 16,381 on 3.0.0.
+A repeated submission now compares the inputs before it answers, and then read the job again by its id. If another client had deleted the job meanwhile, as after a failure,
+the answer was `JOB_NOT_FOUND`, which clients do not retry.
+
+| Option | Outcome |
+|---|---|
+| Return the status from before the comparison | Rejected: the comparison is skipped for a deleted job, so this could report a success for a changed input |
+| Submit again in the coordinator | Rejected: the request, with its upload offer, would have to stay on the heap during a listing |
+| Answer 503, as 3.0.0 does after three deletions | Chosen. The client's retry creates a new job |
+
+`ConcurrentDeletionTest` deletes the job while a worker lists its input. It gets 404 without the fix.
+With the fix, the script's 26,794 submissions got no 404, and 307 got 503.
+
+## Scripts that did not exit with 0
+
+Each adapted copy keeps the trigger, and exits with 0.
+
+| Bug | Script | On 3.0.0 | Cause | Adaptation |
+|---|---|---|---|---|
+| 24 | `pre_upgrade_copy_id_reuse` | Exits with 2 | Submissions wait for most listed workers | It removes the stopped workers, as the error suggests, then submits, starts them and recovers |
+| 24 | `resumed_job_wrong_download` | Exits with 2 | Workers that show a loss are rejected | It runs `cluster recover` once the loss is reported |
+| 32 | `concurrent_exports_mix_tables` | Exits with 2 | Job 2 waits for the export lease, so it cannot overtake job 1 | It allows either order, and requires both objects to belong to one job whatever the states |
+| 68 | `client_error_removes_initial_centers` | Passes | The next night waits, because the previous one has consumed the marker | It writes a new export for that night, and requires all three batches to succeed |
+| 69 | `restore_after_drain` | Passes | The backup lists only retired workers, so `cluster check` gets 503 | It removes those workers first, which is now a step of the [restore](../docs/backup.md#restore) |
+
+`listing_disk_deadlock` (bug 56) and `unreadable_shuffle_job_failure` (bug 60) reached a timeout of 90 s before their verdict, at a load average near 90. The first job of the former had loaded 27 of 28
+tasks, and the latter had not yet injected its fault. Both passed unchanged in a second run, as they did on 3.0.0.
+
+## Scripts that passed without their trigger
+
+An exit status of 0 was not enough; the output showed these. Each adapted copy exits with 0.
+
+| Bug | Script | Cause | Adaptation |
+|---|---|---|---|
+| 31 | `s3_batch_reports_other_objects`, both `rerun` variants | It rewrites the input, so `--retry-failed` now replaces the succeeded job | It writes the input once, so the batch attaches to the job and reports `OUTPUT_CHANGED` |
+| 61 | `rolling_restart_fails_job` | Only 11 restarts fitted its 130 s, and the limit is 20 | It continues until the driver's host has restarted 25 times |
+
+`late_offer_ignored` (bug 72) reported that the client found all 30 markers first, but only because the text of the event has changed, so its trigger was unknown.
+Its copy matches the new text and pauses the client, so that the workers find all 30. Every job succeeds.
