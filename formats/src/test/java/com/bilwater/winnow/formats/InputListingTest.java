@@ -233,7 +233,7 @@ class InputListingTest {
     for (String base :
         createFiles("1 1024").stream().filter(name -> !name.startsWith("worker")).toList()) {
       List<InputFile> files = store.listFiles(base + "{1..1024}");
-      long listingBytes = InputPattern.getListingBytes(files);
+      long listingBytes = InputFile.getListingBytes(files);
       assertThat(store.listFiles(base, listingBytes)).hasSize(2).isEqualTo(files);
       MemoryInput.assertRefused(
           () -> store.listFiles(base, listingBytes - 1),

@@ -90,7 +90,7 @@ public record InputObservations(
     if (!markerFound && spec.inputVersion() == null) {
       notes.add(
           "The input has no %s, so its export may be incomplete; 'winnow seal' and --input-version prove it complete"
-              .formatted(SuccessMarker.NAME));
+              .formatted(MarkerIdentity.FILE_NAME));
     }
     if (unterminatedLocation != null && spec.inputVersion() == null) {
       notes.add(

@@ -43,7 +43,6 @@ public final class InputPattern {
   private static final int HEAP_BYTES_PER_LISTING_BYTE = 24;
 
   private static final int SCAN_BYTES_PER_LISTING_BYTE = 6;
-  private static final int LISTING_BYTES_PER_FILE = 16;
 
   private static final int MAX_GLOB_LENGTH = 4096;
 
@@ -229,7 +228,7 @@ public final class InputPattern {
     return directories;
   }
 
-  /** Returns the limit on the {@link #getListingBytes(List)} of an input. */
+  /** Returns the limit on the {@link InputFile#getListingBytes(List)} of an input. */
   public static long getMaxListingBytes(long heapBytes) {
     return Math.clamp(
         heapBytes / HEAP_BYTES_PER_LISTING_BYTE, MIN_LISTING_BYTES, MAX_LISTING_BYTES);
@@ -240,16 +239,6 @@ public final class InputPattern {
     return (int) Math.max(1, heapBytes / HEAP_BYTES_PER_LISTING_BYTE / MAX_LISTING_BYTES);
   }
 
-  /** Returns an upper bound on the encoded size of {@code files}. */
-  public static long getListingBytes(List<InputFile> files) {
-    return files.stream().mapToLong(InputPattern::getListingBytes).sum();
-  }
-
-  private static long getListingBytes(InputFile file) {
-    return (long) (file.location() + file.version()).getBytes(StandardCharsets.UTF_8).length
-        + LISTING_BYTES_PER_FILE;
-  }
-
   /**
    * Records a selected file, and refuses an input whose file count or listing exceeds its limit.
    */
@@ -258,7 +247,7 @@ public final class InputPattern {
       fileListener.accept(file, modificationTime);
       return;
     }
-    listingBytes += getListingBytes(file);
+    listingBytes += file.getListingBytes();
     if (limited && (partsByLocation.size() == MAX_FILE_COUNT || listingBytes > maxListingBytes)) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,

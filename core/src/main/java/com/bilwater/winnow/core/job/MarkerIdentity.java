@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     which is the input's marker only if the path is a file on other workers
  */
 public record MarkerIdentity(String version, @Nullable SealHeader seal, boolean inputAbsent) {
+  /** The name of a marker's file. */
+  public static final String FILE_NAME = "_SUCCESS";
+
   /** Returns a hash of the seal if there is one, so that its file's time has no effect. */
   public long computeFingerprint() {
     return seal == null ? computeFileFingerprint() : hashText(seal.formatLine());

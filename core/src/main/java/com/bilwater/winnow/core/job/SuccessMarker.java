@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * itself, the directory of a single file, or the literal directory in which a glob starts.
  */
 public record SuccessMarker(String location, Instant modificationTime, Duration maxPartDelay) {
-  public static final String NAME = "_SUCCESS";
+  public static final String NAME = MarkerIdentity.FILE_NAME;
 
   /** Matches the characters that make a name a glob, unless that name exists. */
   public static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");

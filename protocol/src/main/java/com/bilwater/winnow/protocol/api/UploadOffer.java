@@ -3,7 +3,6 @@ package com.bilwater.winnow.protocol.api;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.MarkerIdentity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +70,6 @@ public record UploadOffer(
   }
 
   public long getListingBytes() {
-    return InputPattern.getListingBytes(files) + InputPattern.getListingBytes(sideFiles);
+    return InputFile.getListingBytes(files) + InputFile.getListingBytes(sideFiles);
   }
 }

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.SuccessMarker;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ public record InputPolicy(
         .map(
             export ->
                 "a new %s of %s (job %d consumed the present one in another batch; --reuse-input accepts it)"
-                    .formatted(SuccessMarker.NAME, location, export.jobId()))
+                    .formatted(MarkerIdentity.FILE_NAME, location, export.jobId()))
         .orElse(null);
   }
 }

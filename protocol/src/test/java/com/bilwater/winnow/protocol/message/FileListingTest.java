@@ -3,7 +3,6 @@ package com.bilwater.winnow.protocol.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputPattern;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,6 @@ class FileListingTest {
     FileListing listing = FileListing.compressFiles(files, null);
 
     assertThat(listing.decompressFiles()).isEqualTo(files);
-    assertThat(5L * listing.compressedBytes().length)
-        .isLessThan(InputPattern.getListingBytes(files));
+    assertThat(5L * listing.compressedBytes().length).isLessThan(InputFile.getListingBytes(files));
   }
 }

@@ -3,7 +3,6 @@ package com.bilwater.winnow.algorithms.kmeans.search;
 import com.bilwater.winnow.algorithms.kmeans.points.CentralCube;
 import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
-import com.bilwater.winnow.algorithms.kmeans.seeding.PivotBounds;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -70,7 +69,8 @@ public final class CenterCache {
     Arrays.fill(separations, Double.POSITIVE_INFINITY);
     for (int other = 0; other < centers.getCount(); other++) {
       context.checkCancellation();
-      PivotBounds.computeSquaredDistances(columns, count, centers.getPoint(other, point), scratch);
+      ColumnDistances.computeSquaredDistances(
+          columns, count, centers.getPoint(other, point), scratch);
       if (other >= first && other < first + count) {
         scratch[other - first] = Double.POSITIVE_INFINITY;
       }

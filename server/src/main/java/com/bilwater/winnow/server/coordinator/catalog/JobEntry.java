@@ -19,6 +19,7 @@ import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.StoppedWorker;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,12 @@ public record JobEntry(
     @Nullable Outcome outcome,
     List<JobEvent> events,
     @Nullable Export export) {
+  /** The order in which waiting jobs get resources: by priority, and then by age. */
+  public static final Comparator<JobEntry> QUEUE_ORDER =
+      Comparator.comparingInt((JobEntry job) -> job.submission().spec().priority())
+          .reversed()
+          .thenComparingLong(JobEntry::id);
+
   private static final int MAX_EVENT_COUNT = 48;
 
   /**

@@ -99,7 +99,7 @@ final class DiskQueue {
           new CatalogRecord.ApplyDriverRequest(request),
           rejection -> {
             uncommittedGrants.remove(request);
-            onReply.accept(WorkerRequestHandler.createReply(rejection));
+            onReply.accept(RecordAppender.createReply(rejection));
           });
       return;
     }
@@ -136,7 +136,7 @@ final class DiskQueue {
     long competingBytes = resultBytesByJobId.values().stream().mapToLong(Long::longValue).sum();
     for (Map.Entry<Long, Waiter> waiter : waitersByJobId.entrySet()) {
       JobEntry other = catalog.findJob(waiter.getKey());
-      if (other != null && DriverSupervisor.QUEUE_ORDER.compare(other, job) < 0) {
+      if (other != null && JobEntry.QUEUE_ORDER.compare(other, job) < 0) {
         competingBytes += waiter.getValue().resultBytes();
       }
     }
@@ -207,7 +207,7 @@ final class DiskQueue {
       if (!other.isFinished()) {
         bytesByJobId.put(
             other.id(),
-            waiter != null && DriverSupervisor.QUEUE_ORDER.compare(other, job) < 0
+            waiter != null && JobEntry.QUEUE_ORDER.compare(other, job) < 0
                 ? waiter.diskBytes()
                 : other.driver().diskBytes());
       }

@@ -42,10 +42,6 @@ final class DriverSupervisor {
   private static final int MOVE_DELAY_FACTOR = 3;
   private static final int MAX_FAILED_START_COUNT = 3;
   private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
-  static final Comparator<JobEntry> QUEUE_ORDER =
-      Comparator.comparingInt((JobEntry job) -> job.submission().spec().priority())
-          .reversed()
-          .thenComparingLong(JobEntry::id);
 
   /** What this leader has observed of the driver that holds one lease. */
   private static final class DriverState {
@@ -101,7 +97,9 @@ final class DriverSupervisor {
     statesByHost.values().removeIf(Map::isEmpty);
     Map<JobEntry, String> causesByJob =
         new TreeMap<>(
-            Comparator.comparing(placement::getSlotClass).reversed().thenComparing(QUEUE_ORDER));
+            Comparator.comparing(placement::getSlotClass)
+                .reversed()
+                .thenComparing(JobEntry.QUEUE_ORDER));
     activeJobCount = 0;
     for (JobEntry job : catalog.getJobs()) {
       boolean active = !job.isFinished() && !job.isWaitingForInput();

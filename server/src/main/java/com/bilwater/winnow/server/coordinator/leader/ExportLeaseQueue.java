@@ -57,7 +57,7 @@ final class ExportLeaseQueue {
                     .findLease(job.id())
                     .filter(_ -> rejection == null)
                     .<Message>map(CatalogMessage.ExportLeaseGranted::new)
-                    .orElseGet(() -> WorkerRequestHandler.createReply(rejection))));
+                    .orElseGet(() -> RecordAppender.createReply(rejection))));
   }
 
   private Message describeConflict(ExportLease lease) {

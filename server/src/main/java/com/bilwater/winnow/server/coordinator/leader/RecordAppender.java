@@ -1,6 +1,9 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
@@ -44,5 +47,15 @@ final class RecordAppender {
 
   void proposeRecord(CatalogRecord record) {
     proposeRecord(record, record);
+  }
+
+  /** Returns the reply to a node whose request has led to an append with this outcome. */
+  static Message createReply(@Nullable Reason rejection) {
+    if (rejection == null) {
+      return new Message.Ack();
+    }
+    return rejection.code() == ErrorCode.CLUSTER_UNAVAILABLE
+        ? new MembershipMessage.NotLeader(null)
+        : new Message.Failure(rejection);
   }
 }

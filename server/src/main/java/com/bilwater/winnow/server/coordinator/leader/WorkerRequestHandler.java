@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
@@ -16,7 +15,6 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the workers' membership and catalog requests. */
 final class WorkerRequestHandler {
@@ -67,7 +65,9 @@ final class WorkerRequestHandler {
           // The reply makes the worker forget the damage, so the request must commit first.
           appender.appendRecord(
               new CatalogRecord.RequestRepair(heartbeat.damagedJobIds()),
-              rejection -> onReply.accept(rejection == null ? reply : createReply(rejection)));
+              rejection ->
+                  onReply.accept(
+                      rejection == null ? reply : RecordAppender.createReply(rejection)));
         }
       }
       case MembershipMessage.RegisterWorker registration -> {
@@ -77,7 +77,8 @@ final class WorkerRequestHandler {
             registration.worker(),
             () ->
                 registrations.registerWorker(
-                    registration, rejection -> onReply.accept(createReply(rejection))),
+                    registration,
+                    rejection -> onReply.accept(RecordAppender.createReply(rejection))),
             conflict -> onReply.accept(new Message.Failure(conflict)));
       }
       case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);
@@ -89,7 +90,7 @@ final class WorkerRequestHandler {
               rejection ->
                   onReply.accept(
                       rejection != null || budget.hasRoomForManifests()
-                          ? createReply(rejection)
+                          ? RecordAppender.createReply(rejection)
                           : new CatalogMessage.InlineManifestsFull()));
       case CatalogMessage.GetResult(long jobId) -> onReply.accept(createPublishedResult(jobId));
       default ->
@@ -97,15 +98,6 @@ final class WorkerRequestHandler {
               ErrorCode.INVALID_PARAMETER,
               "A coordinator does not handle " + request.getClass().getSimpleName());
     }
-  }
-
-  static Message createReply(@Nullable Reason rejection) {
-    if (rejection == null) {
-      return new Message.Ack();
-    }
-    return rejection.code() == ErrorCode.CLUSTER_UNAVAILABLE
-        ? new MembershipMessage.NotLeader(null)
-        : new Message.Failure(rejection);
   }
 
   private void validateRegistration(MembershipMessage.RegisterWorker registration) {

@@ -95,8 +95,7 @@ public final class SourceLocator {
     access = new SourceAccess(context, workers);
     markers = createMarkers(context);
     reserved = budget.tryReserve(context.lease, purpose);
-    queued =
-        !reserved && InputPattern.getListingBytes(clientFiles) > InputPattern.SMALL_LISTING_BYTES;
+    queued = !reserved && InputFile.getListingBytes(clientFiles) > InputPattern.SMALL_LISTING_BYTES;
     if (!queued) {
       startListing();
     }
@@ -218,7 +217,7 @@ public final class SourceLocator {
 
   private void shrinkReservation(List<InputFile> files) {
     if (purpose == ListingPurpose.LOAD) {
-      budget.shrinkReservation(context.lease, InputPattern.getListingBytes(files));
+      budget.shrinkReservation(context.lease, InputFile.getListingBytes(files));
     }
   }
 

@@ -5,7 +5,6 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -43,7 +42,7 @@ final class WorkerPartTable {
 
   void addFiles(WorkerState worker, List<InputFile> files) {
     cachedSha256 = null;
-    listingBytes += InputPattern.getListingBytes(ChangeTimes.removeFromVersions(files));
+    listingBytes += InputFile.getListingBytes(ChangeTimes.removeFromVersions(files));
     if (listingBytes > maxBytes) {
       refusal =
           new WinnowException(
