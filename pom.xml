@@ -14,6 +14,7 @@
     <module>runtime</module>
     <module>core</module>
     <module>algorithms</module>
+    <module>stores</module>
     <module>formats</module>
     <module>protocol</module>
     <module>server</module>
@@ -22,6 +23,7 @@
     <module>generator</module>
     <module>cli</module>
     <module>bench</module>
+    <module>system-tests</module>
     <module>simulation</module>
   </modules>
 
@@ -49,6 +51,11 @@
       <dependency>
         <groupId>com.bilwater.winnow</groupId>
         <artifactId>winnow-algorithms</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.bilwater.winnow</groupId>
+        <artifactId>winnow-stores</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

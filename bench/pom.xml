@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>winnow-bench</artifactId>
-  <description>Benchmarks, fault injection and multi-process tests</description>
+  <description>Benchmarks</description>
 
   <dependencies>
     <dependency>
@@ -22,34 +22,5 @@
       <groupId>com.bilwater.winnow</groupId>
       <artifactId>winnow-cli</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <!-- The *IT tests run bin/winnow and the archive, so they follow packaging. -->
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
-        <configuration>
-          <!-- Each class runs its own cluster, so one per 8 cores. -->
-          <forkCount>0.125C</forkCount>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -16,17 +16,12 @@
   <dependencies>
     <dependency>
       <groupId>com.bilwater.winnow</groupId>
-      <artifactId>winnow-core</artifactId>
+      <artifactId>winnow-stores</artifactId>
     </dependency>
     <dependency>
       <groupId>ch.randelshofer</groupId>
       <artifactId>fastdoubleparser</artifactId>
       <version>2.0.1</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.davidmoten</groupId>
-      <artifactId>aws-lightweight-client-java</artifactId>
-      <version>0.1.23</version>
     </dependency>
     <dependency>
       <groupId>com.google.code.gson</groupId>

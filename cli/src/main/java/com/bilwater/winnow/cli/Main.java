@@ -1,10 +1,12 @@
 package com.bilwater.winnow.cli;
 
+import com.bilwater.winnow.cli.batch.BatchCommand;
+import com.bilwater.winnow.cli.batch.VerifyBatchCommand;
 import com.bilwater.winnow.cli.cluster.ClusterCommand;
+import com.bilwater.winnow.cli.cluster.CredentialsCommand;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.console.LocalPathConverter;
-import com.bilwater.winnow.cli.job.BatchCommand;
 import com.bilwater.winnow.cli.job.CancelCommand;
 import com.bilwater.winnow.cli.job.InspectCommand;
 import com.bilwater.winnow.cli.job.JobCommands;
@@ -13,9 +15,7 @@ import com.bilwater.winnow.cli.job.PlanCommand;
 import com.bilwater.winnow.cli.job.RunCommand;
 import com.bilwater.winnow.cli.job.SealCommand;
 import com.bilwater.winnow.cli.job.SubmitCommand;
-import com.bilwater.winnow.cli.job.VerifyBatchCommand;
 import com.bilwater.winnow.cli.job.VerifyCommand;
-import com.bilwater.winnow.cli.node.CredentialsCommand;
 import com.bilwater.winnow.cli.node.NodeCommand;
 import com.bilwater.winnow.server.node.ProcessInfo;
 import java.nio.file.Path;

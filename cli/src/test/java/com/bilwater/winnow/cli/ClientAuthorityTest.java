@@ -2,7 +2,8 @@ package com.bilwater.winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.bilwater.winnow.client.HttpTransport;
+import com.bilwater.winnow.cli.options.Algorithms;
+import com.bilwater.winnow.client.http.HttpTransport;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.worker.EmbeddedCluster;

@@ -1,9 +1,18 @@
 package com.bilwater.winnow.client;
 
-import static com.bilwater.winnow.client.ApiPaths.encodeComponent;
-import static com.bilwater.winnow.client.ApiPaths.getJobPath;
+import static com.bilwater.winnow.client.http.ApiPaths.encodeComponent;
+import static com.bilwater.winnow.client.http.ApiPaths.getJobPath;
 
-import com.bilwater.winnow.client.CoordinatorConnection.Request;
+import com.bilwater.winnow.client.download.AtomicFile;
+import com.bilwater.winnow.client.download.DownloadWarmUp;
+import com.bilwater.winnow.client.download.InputMatcher;
+import com.bilwater.winnow.client.download.TableDownloader;
+import com.bilwater.winnow.client.http.CoordinatorConnection;
+import com.bilwater.winnow.client.http.CoordinatorConnection.Request;
+import com.bilwater.winnow.client.http.HttpTransport;
+import com.bilwater.winnow.client.http.RetrySchedule;
+import com.bilwater.winnow.client.upload.ChunkUploader;
+import com.bilwater.winnow.client.upload.OfferLister;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;

@@ -1,13 +1,13 @@
 package com.bilwater.winnow.formats;
 
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
-import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.text.TextLayout;
+import com.bilwater.winnow.stores.source.FileSignature;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

@@ -2,12 +2,12 @@ package com.bilwater.winnow.formats;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.page.PageEncoder;
 import com.bilwater.winnow.core.round.TaskMemory;
-import com.bilwater.winnow.formats.source.ByteRange;
-import com.bilwater.winnow.formats.source.ByteSource;
-import com.bilwater.winnow.formats.source.ByteSourceOpener;
+import com.bilwater.winnow.stores.source.ByteRange;
+import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.ByteSourceOpener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -8,7 +8,7 @@ import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.formats.schema.ValueParser;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

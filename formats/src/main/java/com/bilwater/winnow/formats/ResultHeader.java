@@ -1,14 +1,14 @@
 package com.bilwater.winnow.formats;
 
 import com.bilwater.winnow.core.data.Column;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
-import com.bilwater.winnow.formats.source.FileSignature;
-import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.text.ResultText;
 import com.bilwater.winnow.formats.text.TextFile;
 import com.bilwater.winnow.formats.text.TextLayout;
+import com.bilwater.winnow.stores.source.FileSignature;
+import com.bilwater.winnow.stores.source.OpenFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

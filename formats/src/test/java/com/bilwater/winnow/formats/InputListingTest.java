@@ -3,12 +3,12 @@ package com.bilwater.winnow.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputPattern;
-import com.bilwater.winnow.core.job.InputTree;
-import com.bilwater.winnow.core.job.TableFormats;
-import com.bilwater.winnow.formats.source.InputStore;
-import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.listing.InputPattern;
+import com.bilwater.winnow.stores.listing.InputTree;
+import com.bilwater.winnow.stores.listing.TableFormats;
+import com.bilwater.winnow.stores.source.InputStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

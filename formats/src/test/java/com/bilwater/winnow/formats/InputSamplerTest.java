@@ -3,10 +3,10 @@ package com.bilwater.winnow.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.formats.source.LocalInputStore;
+import com.bilwater.winnow.stores.local.LocalInputStore;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;

@@ -3,11 +3,11 @@ package com.bilwater.winnow.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.OmittedRows;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;

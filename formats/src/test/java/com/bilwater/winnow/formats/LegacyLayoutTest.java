@@ -5,12 +5,12 @@ import static com.bilwater.winnow.formats.MemoryInput.createPoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.schema.InputFormat;
-import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.text.TextDialect;
 import com.bilwater.winnow.formats.text.TextLayout;
+import com.bilwater.winnow.stores.source.FileSignature;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

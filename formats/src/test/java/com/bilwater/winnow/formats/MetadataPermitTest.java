@@ -2,17 +2,17 @@ package com.bilwater.winnow.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.schema.InputRequest;
-import com.bilwater.winnow.formats.source.ByteSource;
-import com.bilwater.winnow.formats.source.FileSignature;
-import com.bilwater.winnow.formats.source.InputStore;
-import com.bilwater.winnow.formats.source.InputStores;
-import com.bilwater.winnow.formats.source.MetadataPermit;
-import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.FileSignature;
+import com.bilwater.winnow.stores.source.InputStore;
+import com.bilwater.winnow.stores.source.MetadataPermit;
+import com.bilwater.winnow.stores.source.OpenFile;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

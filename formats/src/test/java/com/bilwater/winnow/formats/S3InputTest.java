@@ -3,11 +3,11 @@ package com.bilwater.winnow.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.formats.source.InputStore;
-import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.source.InputStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package com.bilwater.winnow.formats;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.formats.source.ByteSource;
-import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.source.ByteSource;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.formats.source.Payload;
-import com.bilwater.winnow.formats.source.S3ObjectWriter;
-import com.bilwater.winnow.formats.source.S3OutputStore;
+import com.bilwater.winnow.stores.s3.Payload;
+import com.bilwater.winnow.stores.s3.S3ObjectWriter;
+import com.bilwater.winnow.stores.s3.S3OutputStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

@@ -3,8 +3,8 @@ package com.bilwater.winnow.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.InputStores;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -4,13 +4,13 @@ import static com.bilwater.winnow.core.error.ErrorCode.INPUT_LIMIT_EXCEEDED;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
-import com.bilwater.winnow.formats.source.LocalInputStore;
+import com.bilwater.winnow.stores.local.LocalInputStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

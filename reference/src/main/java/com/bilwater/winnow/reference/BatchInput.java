@@ -1,7 +1,7 @@
 package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 
 /** A job's input as splits of record batches, from files or straight from a generator. */
 public interface BatchInput {

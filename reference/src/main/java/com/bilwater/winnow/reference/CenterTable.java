@@ -2,8 +2,8 @@ package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.stores.source.InputStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -2,7 +2,7 @@ package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;

@@ -2,15 +2,15 @@ package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.schema.LatencyCheck;
-import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.stores.source.InputStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

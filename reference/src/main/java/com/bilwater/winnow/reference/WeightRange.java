@@ -1,7 +1,7 @@
 package com.bilwater.winnow.reference;
 
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.statistics.InputSchema;
 
 /** The inclusive range of the weights of a job's edges. Other rows only add vertices. */
 record WeightRange(double min, double max) {

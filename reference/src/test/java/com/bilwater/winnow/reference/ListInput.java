@@ -4,7 +4,7 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import java.util.Collections;
 import java.util.List;
 

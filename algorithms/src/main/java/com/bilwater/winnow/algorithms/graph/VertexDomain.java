@@ -1,7 +1,7 @@
 package com.bilwater.winnow.algorithms.graph;
 
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 
 /** The vertices that a task can see: at most {@code maxVertexCount} ids in an inclusive range. */
 public record VertexDomain(long minId, long maxId, long maxVertexCount) {

@@ -2,10 +2,10 @@ package com.bilwater.winnow.algorithms.graph;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.WeightLimits;
 import com.bilwater.winnow.core.round.Parameter;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,6 @@ import com.bilwater.winnow.algorithms.kmeans.points.CenterRuns;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
@@ -16,6 +15,7 @@ import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.List;
 
 /**

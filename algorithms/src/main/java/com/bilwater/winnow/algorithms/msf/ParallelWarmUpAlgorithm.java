@@ -3,12 +3,12 @@ package com.bilwater.winnow.algorithms.msf;
 import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
 import com.bilwater.winnow.algorithms.testing.JobInput;
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import org.junit.jupiter.api.Test;
 
 class InitialCenterScaleTest {

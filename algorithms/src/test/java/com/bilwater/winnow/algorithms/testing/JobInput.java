@@ -2,9 +2,9 @@ package com.bilwater.winnow.algorithms.testing;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.core.job.InputStatistics;
-import com.bilwater.winnow.core.job.OmittedRows;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.core.statistics.OmittedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

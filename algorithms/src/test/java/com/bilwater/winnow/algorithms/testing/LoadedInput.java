@@ -1,13 +1,13 @@
 package com.bilwater.winnow.algorithms.testing;
 
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.job.InputStatistics;
-import com.bilwater.winnow.core.job.InputStatisticsCollector;
-import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.names.LoadWriter;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
+import com.bilwater.winnow.core.statistics.SketchOptions;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;

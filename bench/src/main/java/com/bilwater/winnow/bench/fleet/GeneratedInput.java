@@ -3,7 +3,7 @@ package com.bilwater.winnow.bench.fleet;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.generator.NightJob;
 import com.bilwater.winnow.reference.BatchInput;
 import java.util.List;

@@ -2,13 +2,13 @@ package com.bilwater.winnow.bench.fleet;
 
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.result.DigestSink;
-import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.generator.NightJob;
 import com.bilwater.winnow.generator.NightSpec;
 import com.bilwater.winnow.reference.Checker;
 import com.bilwater.winnow.reference.Evidence;
 import com.bilwater.winnow.reference.InvalidResultException;
 import com.bilwater.winnow.reference.ResultVerifier;
+import com.bilwater.winnow.stores.InputStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

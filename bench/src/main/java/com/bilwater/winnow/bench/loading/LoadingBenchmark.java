@@ -1,22 +1,22 @@
 package com.bilwater.winnow.bench.loading;
 
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.core.job.InputStatisticsCollector;
-import com.bilwater.winnow.core.job.LocalInputFiles;
-import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.names.LoadWriter;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
+import com.bilwater.winnow.core.statistics.SketchOptions;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
-import com.bilwater.winnow.formats.source.LocalInputStore;
+import com.bilwater.winnow.stores.listing.LocalInputFiles;
+import com.bilwater.winnow.stores.local.LocalInputStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package com.bilwater.winnow.cli.cluster;
 
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.node.CoordinatorAddress;
-import com.bilwater.winnow.client.AtomicFile;
+import com.bilwater.winnow.client.download.AtomicFile;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ApiJson;

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.cli.cluster;
 
 import com.bilwater.winnow.cli.console.UsageException;
-import com.bilwater.winnow.server.worker.MemoryBudget;
+import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import java.util.List;
 
 /**

@@ -11,7 +11,7 @@ import com.bilwater.winnow.cli.node.NodeRole;
 import com.bilwater.winnow.cli.node.NodeSettings;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
-import com.bilwater.winnow.server.worker.MemoryBudget;
+import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package com.bilwater.winnow.cli.console;
 
-import com.bilwater.winnow.client.AtomicFile;
+import com.bilwater.winnow.client.download.AtomicFile;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;

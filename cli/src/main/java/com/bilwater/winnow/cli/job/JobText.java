@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The human-readable forms of jobs. */
-final class JobText {
+public final class JobText {
   private static final int MAX_TABLE_COLUMN_COUNT = 5;
 
   private JobText() {}
@@ -125,7 +125,7 @@ final class JobText {
     return text.toString();
   }
 
-  static String formatJobTable(List<JobStatus> jobs) {
+  public static String formatJobTable(List<JobStatus> jobs) {
     TextTable table =
         new TextTable(
             ">ID",
@@ -196,7 +196,7 @@ final class JobText {
   }
 
   /** Returns one line for each distinct note about the inputs of {@code jobs}. */
-  static String formatInputNotes(List<JobStatus> jobs) {
+  public static String formatInputNotes(List<JobStatus> jobs) {
     Map<String, List<String>> namesByNote = new LinkedHashMap<>();
     for (JobStatus job : jobs) {
       List<String> notes = job.input() == null ? List.of() : job.input().notes();
@@ -216,7 +216,7 @@ final class JobText {
     return text.toString();
   }
 
-  static String formatReason(Reason reason) {
+  public static String formatReason(Reason reason) {
     return reason.code() + ": " + TextTable.escapeControlCharacters(reason.message());
   }
 

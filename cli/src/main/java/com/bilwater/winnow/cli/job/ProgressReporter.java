@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 /**
  * Prints to standard error each job that ends and, every two seconds, what the others are doing.
  */
-final class ProgressReporter implements Consumer<JobStatus> {
+public final class ProgressReporter implements Consumer<JobStatus> {
   private static final long INTERVAL_NANOS = 2_000_000_000L;
   private static final int MAX_LISTED_JOBS = 3;
 
@@ -25,7 +25,7 @@ final class ProgressReporter implements Consumer<JobStatus> {
   private long lastReportNanos = startNanos;
   private String lastReport = "";
 
-  ProgressReporter(int jobCount) {
+  public ProgressReporter(int jobCount) {
     this.jobCount = jobCount;
   }
 

@@ -1,14 +1,15 @@
 package com.bilwater.winnow.cli.job;
 
-import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.TextTable;
+import com.bilwater.winnow.cli.options.Algorithms;
+import com.bilwater.winnow.cli.output.ResultFiles;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.formats.source.InputStore;
-import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.reference.InvalidResultException;
 import com.bilwater.winnow.reference.ResultVerifier;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.source.InputStore;
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param error a counterexample, or why a file could not be read; null if the result is valid
  */
-record Verification(String name, @Nullable String error, JsonObject statistics) {
-  static Verification verifyJob(JobSpec job, Path resultFile) {
+public record Verification(String name, @Nullable String error, JsonObject statistics) {
+  public static Verification verifyJob(JobSpec job, Path resultFile) {
     try {
       InputStore store = InputStores.createUnrestricted(System.getenv());
       String resultLocation = resultFile.toAbsolutePath().toString();
@@ -42,11 +43,11 @@ record Verification(String name, @Nullable String error, JsonObject statistics) 
     }
   }
 
-  boolean isValid() {
+  public boolean isValid() {
     return error == null;
   }
 
-  JsonObject toJson() {
+  public JsonObject toJson() {
     JsonObject json = new JsonObject();
     json.addProperty("name", name);
     json.addProperty("valid", isValid());
@@ -55,7 +56,7 @@ record Verification(String name, @Nullable String error, JsonObject statistics) 
     return json;
   }
 
-  String formatText() {
+  public String formatText() {
     if (error != null) {
       return name + ": INVALID. " + TextTable.escapeControlCharacters(error);
     }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.options.JobArguments;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

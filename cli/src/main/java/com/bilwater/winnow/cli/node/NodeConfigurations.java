@@ -2,12 +2,12 @@ package com.bilwater.winnow.cli.node;
 
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
-import com.bilwater.winnow.formats.source.S3Location;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
-import com.bilwater.winnow.server.worker.MemoryBudget;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
+import com.bilwater.winnow.server.worker.memory.MemoryBudget;
+import com.bilwater.winnow.stores.s3.S3Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

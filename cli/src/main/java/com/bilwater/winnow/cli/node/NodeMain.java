@@ -1,9 +1,9 @@
 package com.bilwater.winnow.cli.node;
 
-import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
-import com.bilwater.winnow.cli.job.BatchManifest;
+import com.bilwater.winnow.cli.options.Algorithms;
+import com.bilwater.winnow.cli.options.BatchManifest;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
 import com.bilwater.winnow.server.coordinator.CoordinatorNode;

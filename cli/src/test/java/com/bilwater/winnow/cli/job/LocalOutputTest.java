@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
-import com.bilwater.winnow.client.InputMatcher;
+import com.bilwater.winnow.cli.output.BatchDirectory;
+import com.bilwater.winnow.cli.output.ExportedObjects;
+import com.bilwater.winnow.cli.output.JobOutcome;
+import com.bilwater.winnow.cli.output.OutputManifest;
 import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.client.download.InputMatcher;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobState;

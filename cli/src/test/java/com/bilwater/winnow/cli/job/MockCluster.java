@@ -2,8 +2,8 @@ package com.bilwater.winnow.cli.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.Main;
+import com.bilwater.winnow.cli.options.Algorithms;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;

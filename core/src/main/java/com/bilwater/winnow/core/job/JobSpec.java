@@ -2,6 +2,7 @@ package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sideInput a small second input, such as initial centers, that counts against memory only
  * @param priority higher values run first; 0 by default
  * @param parameters the algorithm's own options by snake-case name, such as {@code k}
- * @param waitForInputSeconds how long to wait for the {@link SuccessMarker} of the input; null to
+ * @param waitForInputSeconds how long to wait for the {@code SuccessMarker} of the input; null to
  *     require none
  * @param output {@code s3://BUCKET/KEY} to which the workers write the result, or null
  * @param inputVersion the token that the input's seal must have; null to require no seal

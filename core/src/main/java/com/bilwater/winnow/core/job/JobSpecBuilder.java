@@ -114,7 +114,7 @@ public final class JobSpecBuilder {
     return this;
   }
 
-  /** Waits this long at most for the {@link SuccessMarker} of the input. Default: none required. */
+  /** Waits this long at most for the {@code SuccessMarker} of the input. Default: none required. */
   public JobSpecBuilder waitForInput(@Nullable Duration waitForInput) {
     waitForInputSeconds = roundUpToSeconds(waitForInput);
     return this;

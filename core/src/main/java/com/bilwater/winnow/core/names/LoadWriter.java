@@ -2,9 +2,9 @@ package com.bilwater.winnow.core.names;
 
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
 import java.util.function.Function;
 
 /**

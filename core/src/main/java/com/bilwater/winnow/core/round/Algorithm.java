@@ -1,12 +1,12 @@
 package com.bilwater.winnow.core.round;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.WeightLimits;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

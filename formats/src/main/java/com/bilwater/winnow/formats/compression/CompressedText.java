@@ -1,10 +1,10 @@
 package com.bilwater.winnow.formats.compression;
 
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.formats.source.FileSignature;
-import com.bilwater.winnow.formats.source.InputErrors;
-import com.bilwater.winnow.formats.source.OpenFile;
-import com.bilwater.winnow.formats.source.SourceInputStream;
+import com.bilwater.winnow.stores.source.FileSignature;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.OpenFile;
+import com.bilwater.winnow.stores.source.SourceInputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.formats.compression;
 
-import com.bilwater.winnow.formats.source.InputErrors;
-import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.OpenFile;
 
 /** Bounds the bytes that one read of a file decompresses, by the size of the file. */
 public final class ExpansionLimit {

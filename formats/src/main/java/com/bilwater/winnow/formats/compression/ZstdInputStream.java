@@ -2,7 +2,7 @@ package com.bilwater.winnow.formats.compression;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import com.bilwater.winnow.formats.source.SourceInputStream;
+import com.bilwater.winnow.stores.source.SourceInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;

@@ -4,12 +4,12 @@ import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.SourceField.Structure;
-import com.bilwater.winnow.formats.source.ByteRange;
-import com.bilwater.winnow.formats.source.ByteSource;
-import com.bilwater.winnow.formats.source.InputErrors;
-import com.bilwater.winnow.formats.source.MetadataPermit;
-import com.bilwater.winnow.formats.source.OpenFile;
-import com.bilwater.winnow.formats.source.SourceInputStream;
+import com.bilwater.winnow.stores.source.ByteRange;
+import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.MetadataPermit;
+import com.bilwater.winnow.stores.source.OpenFile;
+import com.bilwater.winnow.stores.source.SourceInputStream;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

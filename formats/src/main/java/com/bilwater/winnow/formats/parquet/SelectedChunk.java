@@ -4,9 +4,9 @@ import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.SourceField.Structure;
-import com.bilwater.winnow.formats.source.ByteRange;
-import com.bilwater.winnow.formats.source.InputErrors;
-import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.stores.source.ByteRange;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.OpenFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

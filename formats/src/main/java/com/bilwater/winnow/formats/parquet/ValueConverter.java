@@ -2,12 +2,12 @@ package com.bilwater.winnow.formats.parquet;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.schema.DecimalScaling;
 import com.bilwater.winnow.formats.schema.MissingValues;
 import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.schema.ValueRange;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

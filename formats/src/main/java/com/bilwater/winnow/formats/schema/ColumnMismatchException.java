@@ -1,7 +1,7 @@
 package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 
 /** The column names of a part do not match those of the input's first part. */
 public final class ColumnMismatchException extends Exception {

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.formats.schema;
 
-import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

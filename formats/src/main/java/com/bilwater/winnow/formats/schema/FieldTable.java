@@ -1,8 +1,8 @@
 package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

@@ -2,7 +2,7 @@ package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;

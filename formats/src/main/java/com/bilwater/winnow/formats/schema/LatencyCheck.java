@@ -1,9 +1,9 @@
 package com.bilwater.winnow.formats.schema;
 
-import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.math.BigDecimal;
 import java.util.List;
 

@@ -6,8 +6,8 @@ import static com.bilwater.winnow.formats.schema.FieldTable.joinFields;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

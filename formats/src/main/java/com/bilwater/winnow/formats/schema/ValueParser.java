@@ -2,7 +2,7 @@ package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import java.nio.charset.StandardCharsets;
 
 /** Converts text to the type of one column of a schema, and validates it. */

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 
 /** The closed range of the valid values of a FLOAT64 column. */
 public record ValueRange(double min, double max, String description) {

@@ -4,7 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.NumberParser;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.List;
 
 /**
@@ -13,11 +13,12 @@ import java.util.List;
  * @param vertexCount 0 if it is not declared
  * @param recordCount -1 if it is not declared
  */
-record DeclaredCounts(long vertexCount, long recordCount) {
-  static final DeclaredCounts NONE = new DeclaredCounts(0, -1);
+public record DeclaredCounts(long vertexCount, long recordCount) {
+  public static final DeclaredCounts NONE = new DeclaredCounts(0, -1);
 
   /** Parses the concatenated fields of the count lines of {@code format}. */
-  static DeclaredCounts parseFields(String location, InputFormat format, List<String> fields) {
+  public static DeclaredCounts parseFields(
+      String location, InputFormat format, List<String> fields) {
     boolean problemLine =
         format == InputFormat.DIMACS && fields.size() == 4 && fields.getFirst().equals("p");
     List<String> counts = problemLine ? fields.subList(2, 4) : fields;

@@ -10,7 +10,7 @@ import com.bilwater.winnow.formats.schema.MissingValues;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.schema.ValueRange;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.nio.charset.StandardCharsets;
 
 /** Validates and stores the unquoted values of one column. */

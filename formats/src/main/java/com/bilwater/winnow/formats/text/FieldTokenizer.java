@@ -3,7 +3,7 @@ package com.bilwater.winnow.formats.text;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -14,9 +14,9 @@ import java.util.List;
  * Splits a line into fields, without their padding and quotes. A quote is special only at the start
  * of a field, and is escaped inside a quoted field as the dialect defines.
  */
-final class FieldTokenizer {
+public final class FieldTokenizer {
   /** The result of splitting a line. */
-  enum Outcome {
+  public enum Outcome {
     COMPLETE,
     UNCLOSED_QUOTE,
     TEXT_AFTER_QUOTE,
@@ -30,7 +30,7 @@ final class FieldTokenizer {
   private int[] offsets = new int[16];
   private int fieldCount;
 
-  FieldTokenizer(TextDialect dialect) {
+  public FieldTokenizer(TextDialect dialect) {
     this.dialect = dialect;
   }
 
@@ -57,7 +57,7 @@ final class FieldTokenizer {
     }
   }
 
-  static String describeUnclosedQuote(String line, TextDialect dialect) {
+  public static String describeUnclosedQuote(String line, TextDialect dialect) {
     return "a quote is not closed in %s; pass %s--quoting none if quotes are ordinary characters"
         .formatted(
             InputErrors.quoteText(line),
@@ -79,7 +79,7 @@ final class FieldTokenizer {
     return false;
   }
 
-  Outcome splitLine(LineBuffer lines) {
+  public Outcome splitLine(LineBuffer lines) {
     return splitLine(lines.getBytes(), lines.getLineStart(), lines.getLineEnd());
   }
 
@@ -192,7 +192,7 @@ final class FieldTokenizer {
   }
 
   /** Returns the field count without trailing empty fields. */
-  int getUsedFieldCount() {
+  public int getUsedFieldCount() {
     int count = fieldCount;
     while (count > 0 && offsets[count] == offsets[count - 1]) {
       count--;

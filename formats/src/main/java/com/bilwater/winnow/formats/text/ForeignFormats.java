@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes text formats that are not supported, but that might split into valid records. */
-final class ForeignFormats {
+public final class ForeignFormats {
   private record Signature(String name, Pattern firstLine) {
     Signature(String name, String regex) {
       this(name, Pattern.compile("\\s*+(?:" + regex + ")\\s*", Pattern.DOTALL));
@@ -30,7 +30,7 @@ final class ForeignFormats {
   private ForeignFormats() {}
 
   /** Returns the refusal of a file that starts with {@code firstLine}, or null if it is a table. */
-  static @Nullable String findProblem(String firstLine, TextDialect dialect) {
+  public static @Nullable String findProblem(String firstLine, TextDialect dialect) {
     for (Signature signature : SIGNATURES) {
       if (signature.firstLine().matcher(firstLine).matches()
           && !(dialect.hasLegacyRules() && signature.equals(CHECKSUM_LIST))) {

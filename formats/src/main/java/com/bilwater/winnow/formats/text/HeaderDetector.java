@@ -10,9 +10,9 @@ import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.formats.schema.SourceField;
-import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
 import com.bilwater.winnow.formats.text.TextSample.Row;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * Separates the titles and the header of a sample from its records. A row is skipped only if it
  * cannot be a record, so a malformed first record is reported instead of dropped.
  */
-final class HeaderDetector {
+public final class HeaderDetector {
   private static final Pattern VERTEX_NAME = Pattern.compile("(?i).|.*[12ab]");
   private static final Pattern NUMBERED_ID = Pattern.compile("\\p{L}[\\p{L}_ -]*+[0-9]++");
   private static final Pattern LETTERED_ID = Pattern.compile("(.*[_ -])?\\p{L}|.*\\p{Ll}\\p{Lu}");
@@ -42,9 +42,10 @@ final class HeaderDetector {
    *
    * @param names the column names; empty without a header
    */
-  record Table(int titleCount, HeaderStyle headerStyle, List<String> names, List<Row> records) {}
+  public record Table(
+      int titleCount, HeaderStyle headerStyle, List<String> names, List<Row> records) {}
 
-  HeaderDetector(TextFile text, InputRequest request, TextDialect dialect, List<Row> rows) {
+  public HeaderDetector(TextFile text, InputRequest request, TextDialect dialect, List<Row> rows) {
     this.text = text;
     this.request = request;
     this.dialect = dialect;
@@ -69,7 +70,7 @@ final class HeaderDetector {
    * Splits the text after the marker of a comment into column names. If the delimiter follows the
    * marker and one of {@code fieldCount} names is missing, then the marker is an unnamed column.
    */
-  static List<String> splitComment(String comment, TextDialect dialect, int fieldCount) {
+  public static List<String> splitComment(String comment, TextDialect dialect, int fieldCount) {
     String text = COMMENT_MARKER.matcher(comment).replaceFirst("");
     List<String> names = splitNames(text.stripLeading(), dialect);
     return names.size() == fieldCount - 1
@@ -90,7 +91,7 @@ final class HeaderDetector {
   }
 
   /** Describes the columns of a header, of which an unnamed first one is a row index. */
-  static List<SourceField> describeNames(List<String> names) {
+  public static List<SourceField> describeNames(List<String> names) {
     boolean hasRowIndex = names.size() > 1 && names.lastIndexOf("") == 0;
     return names.stream()
         .map(
@@ -108,14 +109,14 @@ final class HeaderDetector {
   }
 
   /** Returns whether {@code fields} are 0, 1, 2 and so on, as pandas names columns by default. */
-  static boolean isIndexSequence(List<String> fields) {
+  public static boolean isIndexSequence(List<String> fields) {
     return !fields.isEmpty()
         && IntStream.range(0, fields.size())
             .allMatch(field -> fields.get(field).equals(Integer.toString(field)));
   }
 
   /** Returns the fields of the {@code comments} that have a name for each column. */
-  List<List<String>> listCommentNames(List<String> comments) {
+  public List<List<String>> listCommentNames(List<String> comments) {
     return comments.stream()
         .map(comment -> splitComment(comment, dialect, commonWidth))
         .filter(names -> rows.isEmpty() || names.size() == commonWidth)
@@ -124,7 +125,7 @@ final class HeaderDetector {
   }
 
   /** Detects the table below the leading {@code comments}. */
-  Table detectTable(List<String> comments) {
+  public Table detectTable(List<String> comments) {
     Boolean headerOption = request.options().header();
     boolean headerAllowed = headerOption == null || headerOption;
     if (headerAllowed && hasRowNames()) {
@@ -412,7 +413,8 @@ final class HeaderDetector {
   }
 
   /** Returns whether the first row names the columns that the partition keys of the path lack. */
-  static boolean startsWithPartitionedHeader(TextFile text, InputRequest request, List<Row> rows) {
+  public static boolean startsWithPartitionedHeader(
+      TextFile text, InputRequest request, List<Row> rows) {
     if (rows.isEmpty()) {
       return false;
     }

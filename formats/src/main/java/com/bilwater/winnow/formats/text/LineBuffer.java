@@ -1,7 +1,7 @@
 package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +11,7 @@ import java.util.Arrays;
  * Buffers a text stream and finds its lines, which end with LF, CRLF or CR. The array has {@link
  * #PADDING_BYTES} unused bytes at both ends, so parsers may load whole words around any field.
  */
-final class LineBuffer {
+public final class LineBuffer {
   static final int MAX_LINE_BYTES = 256 * 1024;
   static final int PADDING_BYTES = 64;
 
@@ -95,7 +95,7 @@ final class LineBuffer {
     return lineEnd;
   }
 
-  long getLineOffset() {
+  public long getLineOffset() {
     return arrayOffset + lineStart;
   }
 
@@ -119,7 +119,7 @@ final class LineBuffer {
   }
 
   /** Consumes the next line, without a byte order mark; returns false at the end of the stream. */
-  boolean readLine() throws IOException {
+  public boolean readLine() throws IOException {
     requestBytes(BYTE_ORDER_MARK.length);
     if (hasByteOrderMark(bytes, position, limit)
         && (getOffset() == 0 || !keepsInnerByteOrderMarks)) {

@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
 /** What the first characters of a line show about it. */
-enum LineKind {
+public enum LineKind {
   BLANK,
   COMMENT,
   /** A comment marker directly followed by text, such as {@code #name}, which may also be an id. */
@@ -22,7 +22,7 @@ enum LineKind {
     return value == '#' || value == '%' || value == '`' || value == '/';
   }
 
-  static LineKind classifyLine(LineBuffer lines, InputFormat format) {
+  public static LineKind classifyLine(LineBuffer lines, InputFormat format) {
     byte[] bytes = lines.getBytes();
     int start = lines.getLineStart();
     int end = lines.getLineEnd();

@@ -5,12 +5,12 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.MissingValues;
-import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one line of any form that the dialect allows, and explains every defect. */
-final class RowParser {
+public final class RowParser {
   /** What a line below the header is. */
   enum RowKind {
     /** A comment, or a line without values that has fewer fields than a record. */
@@ -92,7 +92,7 @@ final class RowParser {
     }
   }
 
-  static String describeAmbiguousComment(String line) {
+  public static String describeAmbiguousComment(String line) {
     return "%s may be a comment or a record; start each comment with \"# \" and pass --format text, or pass --format rfc4180 to read every line as a record"
         .formatted(InputErrors.quoteText(line));
   }

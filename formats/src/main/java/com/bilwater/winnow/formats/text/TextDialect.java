@@ -33,11 +33,11 @@ public record TextDialect(
     this(format, delimiter, Quoting.DOUBLED, false, false, RULE_VERSION);
   }
 
-  TextDialect withQuoting(Quoting newQuoting, boolean hasLineBreaks) {
+  public TextDialect withQuoting(Quoting newQuoting, boolean hasLineBreaks) {
     return new TextDialect(format, delimiter, newQuoting, decimalComma, hasLineBreaks, ruleVersion);
   }
 
-  TextDialect withDecimalComma(boolean hasDecimalComma) {
+  public TextDialect withDecimalComma(boolean hasDecimalComma) {
     return new TextDialect(format, delimiter, quoting, hasDecimalComma, multiline, ruleVersion);
   }
 

@@ -2,8 +2,8 @@ package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.compression.CompressedText;
-import com.bilwater.winnow.formats.source.FileSignature;
-import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.stores.source.FileSignature;
+import com.bilwater.winnow.stores.source.OpenFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
@@ -19,16 +19,16 @@ public record TextFile(OpenFile file, Supplier<MemorySegment> zstdMemory) {
 
   /** Consumes lines, and throws {@link LineException} for a defect of the current line. */
   @FunctionalInterface
-  interface LineConsumer<T> {
+  public interface LineConsumer<T> {
     T consumeLines(LineBuffer lines) throws IOException;
   }
 
-  boolean isCompressed() {
+  public boolean isCompressed() {
     return file.signature() != FileSignature.PLAIN;
   }
 
   /** Passes the text from {@code startByte}, which is 0 for a compressed file, to the consumer. */
-  <T> T readLines(long startByte, long expectedBytes, LineConsumer<T> consumer) {
+  public <T> T readLines(long startByte, long expectedBytes, LineConsumer<T> consumer) {
     long errorOffset;
     LineException error;
     try (InputStream input = openStream(startByte)) {
@@ -47,7 +47,7 @@ public record TextFile(OpenFile file, Supplier<MemorySegment> zstdMemory) {
   }
 
   /** Names the file and the 1-based line that contains {@code offset} of the text. */
-  String describeLine(long offset) {
+  public String describeLine(long offset) {
     long lineNumber = 1;
     byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, offset)];
     byte previous = 0;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param possibleRecord the last comment that may also be a record with several fields
  * @param complete whether the sample covers the whole file
  */
-record TextSample(
+public record TextSample(
     List<Line> lines, List<String> comments, @Nullable Line possibleRecord, boolean complete) {
   private static final int MAX_LINE_COUNT = RoleChecks.MAX_SAMPLED_ROWS;
   private static final int MIN_LINE_COUNT = 4;
@@ -31,34 +31,34 @@ record TextSample(
   private static final Pattern DELIMITERS = Pattern.compile(",++|;++|\\|++|\\x01++");
 
   /** A line and its offset in the text. */
-  record Line(long offset, byte[] bytes) {
-    String getText() {
+  public record Line(long offset, byte[] bytes) {
+    public String getText() {
       return new String(bytes, StandardCharsets.UTF_8);
     }
   }
 
   /** A line's stripped fields without trailing empty ones, which {@code fieldCount} includes. */
-  record Row(long offset, List<String> fields, int fieldCount, boolean startsWithQuote) {
-    int getWidth() {
+  public record Row(long offset, List<String> fields, int fieldCount, boolean startsWithQuote) {
+    public int getWidth() {
       return fields.size();
     }
 
     /** Returns the value of {@code field}; empty if the row is too short. */
-    String getField(int field) {
+    public String getField(int field) {
       return field < fields.size() ? fields.get(field) : "";
     }
 
-    int countNumbers() {
+    public int countNumbers() {
       return (int) fields.stream().filter(DigitGrouping::isNumeric).count();
     }
 
-    boolean hasOnlyCounts() {
+    public boolean hasOnlyCounts() {
       return fields.stream().allMatch(NumberParser::isCount);
     }
   }
 
   /** Reads a sample; with a multiline {@code dialect}, each of its lines is a whole record. */
-  static TextSample readSample(TextFile text, TextDialect dialect) {
+  public static TextSample readSample(TextFile text, TextDialect dialect) {
     return text.readLines(0, MAX_BYTES, buffer -> collectLines(buffer, dialect));
   }
 
@@ -99,7 +99,7 @@ record TextSample(
   }
 
   /** Returns the first leading comment, or the empty string. */
-  String getFirstComment() {
+  public String getFirstComment() {
     return comments.isEmpty() ? "" : comments.getFirst();
   }
 
@@ -117,7 +117,7 @@ record TextSample(
   }
 
   /** Splits the lines that have a field. A line with a syntax error counts as one field. */
-  List<Row> splitRows(TextDialect dialect) {
+  public List<Row> splitRows(TextDialect dialect) {
     FieldTokenizer tokenizer = new FieldTokenizer(dialect);
     List<Row> rows = new ArrayList<>();
     for (Line line : lines) {
@@ -136,7 +136,7 @@ record TextSample(
   }
 
   /** Returns the lines that {@code dialect} splits with {@code outcome}. */
-  List<Line> filterLines(TextDialect dialect, FieldTokenizer.Outcome outcome) {
+  public List<Line> filterLines(TextDialect dialect, FieldTokenizer.Outcome outcome) {
     FieldTokenizer tokenizer = new FieldTokenizer(dialect);
     return lines.stream()
         .filter(line -> tokenizer.splitLine(line.bytes(), 0, line.bytes().length) == outcome)
@@ -144,7 +144,7 @@ record TextSample(
   }
 
   /** Returns the most frequent field count; ties go to the count that reaches it last. */
-  static int findCommonWidth(List<Row> rows) {
+  public static int findCommonWidth(List<Row> rows) {
     Map<Integer, Integer> frequencies = new HashMap<>();
     int commonWidth = 0;
     for (Row row : rows) {

@@ -1,6 +1,6 @@
 package com.bilwater.winnow.protocol.api;
 
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import org.jspecify.annotations.Nullable;
 
 /**

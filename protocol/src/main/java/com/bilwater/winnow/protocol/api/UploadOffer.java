@@ -1,9 +1,9 @@
 package com.bilwater.winnow.protocol.api;
 
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.job.ChangeTimes;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.MarkerIdentity;
+import com.bilwater.winnow.core.input.ChangeTimes;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

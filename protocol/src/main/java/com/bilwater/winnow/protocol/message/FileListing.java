@@ -1,8 +1,8 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.MarkerIdentity;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

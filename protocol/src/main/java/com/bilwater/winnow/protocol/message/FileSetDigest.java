@@ -1,8 +1,8 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.hash.Hashing;
-import com.bilwater.winnow.core.job.ChangeTimes;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.ChangeTimes;
+import com.bilwater.winnow.core.input.InputFile;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
-import com.bilwater.winnow.core.job.MarkerIdentity;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

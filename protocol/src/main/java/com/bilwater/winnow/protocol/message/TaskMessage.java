@@ -1,8 +1,8 @@
 package com.bilwater.winnow.protocol.message;
 
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.MarkerRequirement;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.MarkerRequirement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

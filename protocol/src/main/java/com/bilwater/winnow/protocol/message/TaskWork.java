@@ -1,16 +1,15 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.data.Column;
-import com.bilwater.winnow.core.job.ExportLister;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputObservations;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.InputObservations;
+import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.InputOptions;
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.core.job.MarkerRequirement;
-import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.SketchOptions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ public sealed interface TaskWork {
    * Lists the files at a path or object URI. The summary is a {@link FileListing}. One of more than
    * {@code maxListingBytes} fails the task with {@code INPUT_LIMIT_EXCEEDED}.
    *
-   * @param requirement null to ignore the marker; see {@link ExportLister}
+   * @param requirement null to ignore the marker; see {@code ExportLister}
    * @param changeTimeSum that of the client's files; other files fail with {@code INPUT_NOT_FOUND}
    * @param reload whether an accepted job lists its input again
    */

@@ -2,7 +2,7 @@ package com.bilwater.winnow.protocol.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

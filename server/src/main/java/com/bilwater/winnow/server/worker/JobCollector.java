@@ -4,6 +4,7 @@ import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.driverhost.EpochFences;
 import com.bilwater.winnow.server.worker.membership.HeldJobSelector;
 import java.io.IOException;
 import java.time.Duration;

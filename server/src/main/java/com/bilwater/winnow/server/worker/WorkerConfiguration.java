@@ -1,7 +1,8 @@
 package com.bilwater.winnow.server.worker;
 
-import com.bilwater.winnow.formats.source.InputStores;
-import com.bilwater.winnow.formats.source.S3Location;
+import com.bilwater.winnow.server.worker.memory.MemoryBudget;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.s3.S3Location;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

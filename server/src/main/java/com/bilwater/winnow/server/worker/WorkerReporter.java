@@ -9,6 +9,7 @@ import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.http.MetricsPage;
 import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.driverhost.DriverHost;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
 import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.driver;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
-import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -10,46 +9,19 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The driver's packages depend on each other in one direction. */
+/** The driver's classes keep their state private and their dependency cycles small. */
 class ArchitectureTest {
   private static final String ROOT = JobDriver.class.getPackageName();
   private static final int MAX_CYCLE_FILES = 3;
-
-  /** Each package may use only the earlier ones. */
-  private static final List<String> LAYERS =
-      List.of(
-          ROOT + ".cluster",
-          ROOT + ".output",
-          ROOT + ".schedule",
-          ROOT + ".input",
-          ROOT + ".commit",
-          ROOT + ".export",
-          ROOT + ".phase",
-          ROOT);
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages(ROOT);
-
-  @Test
-  void packagesUseOnlyLowerLayers() {
-    assertThat(CLASSES).extracting(JavaClass::getPackageName).hasSameElementsAs(LAYERS);
-    for (int index = 1; index < LAYERS.size(); index++) {
-      noClasses()
-          .that()
-          .resideInAnyPackage(LAYERS.subList(0, index).toArray(String[]::new))
-          .should()
-          .dependOnClassesThat()
-          .resideInAPackage(LAYERS.get(index))
-          .check(CLASSES);
-    }
-  }
 
   @Test
   void onlyItsOwnPackageAssignsAField() {

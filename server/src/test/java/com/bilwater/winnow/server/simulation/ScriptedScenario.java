@@ -12,7 +12,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
-import com.bilwater.winnow.server.coordinator.leader.ReplicaAudit;
+import com.bilwater.winnow.server.coordinator.repair.ReplicaAudit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -3,8 +3,8 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.SealHeader;
+import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import java.util.List;

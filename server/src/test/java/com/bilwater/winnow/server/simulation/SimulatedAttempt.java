@@ -14,7 +14,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.storage.output.AttemptQuotas;
+import com.bilwater.winnow.server.storage.replication.AttemptQuotas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,13 +2,13 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.MarkerRequirement;
-import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -7,7 +7,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
-import com.bilwater.winnow.server.storage.BlockRequestOrder;
+import com.bilwater.winnow.server.storage.store.BlockRequestOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

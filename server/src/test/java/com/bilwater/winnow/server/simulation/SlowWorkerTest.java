@@ -8,7 +8,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.storage.output.StoreLatency;
+import com.bilwater.winnow.server.storage.replication.StoreLatency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.server.GoldenFiles;
+import com.bilwater.winnow.server.storage.read.ReadSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

@@ -30,6 +30,8 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.storage.read.ReadSession;
+import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -48,23 +50,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Storage nodes on loopback, a driver that only grants quotas, and verifiable records. */
-abstract class StorageFixture {
-  static final JobLease LEASE = new JobLease(7, 1);
-  static final List<ColumnType> TYPES = List.of(ColumnType.INT64, ColumnType.INT64);
+public abstract class StorageFixture {
+  public static final JobLease LEASE = new JobLease(7, 1);
+  public static final List<ColumnType> TYPES = List.of(ColumnType.INT64, ColumnType.INT64);
 
   private static final long BLOCK_ID_ORIGIN = 1L << 32;
   private static final TransportOptions OPTIONS = TransportOptions.createDefault(false);
 
   @TempDir Path directory;
 
-  final List<DriverMessage.RequestQuota> quotaRequests = new CopyOnWriteArrayList<>();
+  public final List<DriverMessage.RequestQuota> quotaRequests = new CopyOnWriteArrayList<>();
 
   /** Sent in place of the next allocations. */
-  final LinkedBlockingQueue<Message> driverReplies = new LinkedBlockingQueue<>();
+  public final LinkedBlockingQueue<Message> driverReplies = new LinkedBlockingQueue<>();
 
-  volatile long maxBlockRecords = Long.MAX_VALUE;
-  volatile long writeBufferRecords = Long.MAX_VALUE;
-  volatile int maxPageRecords = Integer.MAX_VALUE;
+  public volatile long maxBlockRecords = Long.MAX_VALUE;
+  public volatile long writeBufferRecords = Long.MAX_VALUE;
+  public volatile int maxPageRecords = Integer.MAX_VALUE;
 
   private final ClusterCredentials credentials = ClusterCredentials.generateInMemory();
   final RpcClient<Message> client = RpcClient.create(Message.class, credentials, OPTIONS);
@@ -110,17 +112,17 @@ abstract class StorageFixture {
     client.close();
   }
 
-  void stopDriver() {
+  public void stopDriver() {
     driver.close();
   }
 
-  TestNode startNode() throws IOException {
+  public TestNode startNode() throws IOException {
     nodes.add(new TestNode(directory.resolve("node" + nodes.size()), bindServer(), client));
     return nodes.getLast();
   }
 
   /** Each reply of the driver allocates one block on each of {@code targets}. */
-  TaskOutputWriter openOutput(TestNode writer, TestNode... targets) {
+  public TaskOutputWriter openOutput(TestNode writer, TestNode... targets) {
     targetAddresses = getAddresses(targets);
     return writer
         .getStorage()
@@ -128,7 +130,7 @@ abstract class StorageFixture {
   }
 
   /** Writes records 0 to {@code recordCount} on {@code node}. */
-  List<BlockInfo> writeBlocks(TestNode node, int recordCount) {
+  public List<BlockInfo> writeBlocks(TestNode node, int recordCount) {
     return writeOutput(node, 0, recordCount).streams().getFirst().blocks();
   }
 
@@ -153,7 +155,8 @@ abstract class StorageFixture {
     }
   }
 
-  static void writeRecords(RecordWriter writer, long offset, int recordCount, int batchSize) {
+  public static void writeRecords(
+      RecordWriter writer, long offset, int recordCount, int batchSize) {
     RecordBatch batch = new RecordBatch(TYPES, batchSize);
     for (int start = 0; start < recordCount; start += batchSize) {
       batch.setRowCount(Math.min(batchSize, recordCount - start));
@@ -165,19 +168,19 @@ abstract class StorageFixture {
     }
   }
 
-  static StoreOutcome storeBlock(TestNode target, BlockInfo block, TestNode... sources) {
+  public static StoreOutcome storeBlock(TestNode target, BlockInfo block, TestNode... sources) {
     return (StoreOutcome) target.sendRequest(createStoreRequest(block, sources));
   }
 
-  static StoreBlock createStoreRequest(BlockInfo block, TestNode... sources) {
+  public static StoreBlock createStoreRequest(BlockInfo block, TestNode... sources) {
     return new StoreBlock(LEASE, block.blockId(), getAddresses(sources), true, 0, block.checksum());
   }
 
-  static List<String> getAddresses(TestNode... holders) {
+  public static List<String> getAddresses(TestNode... holders) {
     return Stream.of(holders).map(TestNode::getAddress).toList();
   }
 
-  static LocatedRun locateRun(
+  public static LocatedRun locateRun(
       List<BlockInfo> blocks, long offset, long count, TestNode... holders) {
     List<BlockSlice> slices = new ArrayList<>();
     long blockOffset = 0;
@@ -198,20 +201,20 @@ abstract class StorageFixture {
     return new LocatedRun(new Run(1, 0, OutputKind.ROUND_STATE, offset, count, 0, 0), slices);
   }
 
-  static LocatedRun locateStream(List<BlockInfo> blocks, TestNode... holders) {
+  public static LocatedRun locateStream(List<BlockInfo> blocks, TestNode... holders) {
     return locateRun(blocks, 0, blocks.stream().mapToLong(BlockInfo::recordCount).sum(), holders);
   }
 
-  static ReadSession openSession(TestNode node) {
+  public static ReadSession openSession(TestNode node) {
     return node.getStorage().openReadSession(LEASE.jobId(), () -> {});
   }
 
-  static MemorySegment allocateBuffer(int byteCount) {
+  public static MemorySegment allocateBuffer(int byteCount) {
     return Arena.ofAuto().allocate(byteCount);
   }
 
   /** Reads and checks {@code run} on {@code node}, and returns the replica failures. */
-  static List<ReplicaFailure> readRun(TestNode node, LocatedRun run) {
+  public static List<ReplicaFailure> readRun(TestNode node, LocatedRun run) {
     try (ReadSession session = openSession(node)) {
       MemorySegment buffer = allocateBuffer(TaskContext.MIN_READ_BUFFER_BYTES);
       assertRecords(session.openRuns(List.of(run), buffer, Long.MAX_VALUE), List.of(run), 4096);
@@ -219,7 +222,7 @@ abstract class StorageFixture {
     }
   }
 
-  static void assertRecords(RecordReader reader, List<LocatedRun> runs, int batchSize) {
+  public static void assertRecords(RecordReader reader, List<LocatedRun> runs, int batchSize) {
     RecordBatch batch = new RecordBatch(TYPES, batchSize);
     for (LocatedRun run : runs) {
       long offset = run.run().offset();
@@ -233,7 +236,7 @@ abstract class StorageFixture {
   }
 
   /** Reads a batch, checks that it has the records from {@code offset} on, and returns its size. */
-  static int assertNextBatch(RecordReader reader, RecordBatch batch, long offset) {
+  public static int assertNextBatch(RecordReader reader, RecordBatch batch, long offset) {
     assertThat(reader.readBatch(batch)).isTrue();
     assertThat(reader.getBatchOffset()).isEqualTo(offset);
     int count = batch.getRowCount();
@@ -244,13 +247,13 @@ abstract class StorageFixture {
     return count;
   }
 
-  static void assertFailure(Message reply, ErrorCode code) {
+  public static void assertFailure(Message reply, ErrorCode code) {
     assertThat(reply)
         .isInstanceOfSatisfying(
             Failure.class, failure -> assertThat(failure.reason().code()).isEqualTo(code));
   }
 
-  static void assertThrowsCode(ErrorCode code, ThrowingCallable action) {
+  public static void assertThrowsCode(ErrorCode code, ThrowingCallable action) {
     assertThatThrownBy(action)
         .isInstanceOfSatisfying(
             WinnowException.class, e -> assertThat(e.getCode()).isEqualTo(code));

@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
 import com.bilwater.winnow.protocol.message.TaskWork.TableDigest;
+import com.bilwater.winnow.server.storage.read.ReadSession;
 import com.bilwater.winnow.server.worker.result.DigestCheckpoints;
 import com.bilwater.winnow.server.worker.result.TableDigester;
 import java.io.IOException;

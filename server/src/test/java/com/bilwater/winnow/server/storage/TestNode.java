@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.server.storage.store.StorageEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,12 +31,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A storage service behind a loopback server, with injectable faults. */
-final class TestNode implements StorageEnvironment, AutoCloseable {
-  final Path directory;
-  final Set<String> suspectAddresses = ConcurrentHashMap.newKeySet();
+public final class TestNode implements StorageEnvironment, AutoCloseable {
+  public final Path directory;
+  public final Set<String> suspectAddresses = ConcurrentHashMap.newKeySet();
 
   /** Replaces or delays replies. */
-  volatile ReplyFilter replyFilter = (_, reply) -> reply;
+  public volatile ReplyFilter replyFilter = (_, reply) -> reply;
 
   private final List<Message> requests = Collections.synchronizedList(new ArrayList<>());
   private final Map<Long, Integer> epochs = new ConcurrentHashMap<>();
@@ -46,7 +47,8 @@ final class TestNode implements StorageEnvironment, AutoCloseable {
   private volatile boolean paused;
   private volatile StorageService storage;
 
-  interface ReplyFilter {
+  /** Replaces or delays the replies of this node. */
+  public interface ReplyFilter {
     Reply<Message> filterReply(Message request, Reply<Message> reply) throws IOException;
   }
 
@@ -68,46 +70,46 @@ final class TestNode implements StorageEnvironment, AutoCloseable {
         });
   }
 
-  StorageService getStorage() {
+  public StorageService getStorage() {
     return storage;
   }
 
-  void restartStorage(long maxDiskBytes) throws IOException {
+  public void restartStorage(long maxDiskBytes) throws IOException {
     storage.close();
     storage = new StorageService(directory, maxDiskBytes, 1, this, client);
   }
 
-  void pauseRequests() {
+  public void pauseRequests() {
     receivedRequests.drainPermits();
     paused = true;
   }
 
-  void awaitPausedRequest() throws InterruptedException {
+  public void awaitPausedRequest() throws InterruptedException {
     assertThat(receivedRequests.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
   }
 
-  void resumeRequests() {
+  public void resumeRequests() {
     resumed.countDown();
   }
 
-  <T> List<T> getRequests(Class<T> type) {
+  public <T> List<T> getRequests(Class<T> type) {
     return List.copyOf(requests).stream().filter(type::isInstance).map(type::cast).toList();
   }
 
-  Message sendRequest(Message request) {
+  public Message sendRequest(Message request) {
     return sendAsync(request).join();
   }
 
-  CompletableFuture<Message> sendAsync(Message request) {
+  public CompletableFuture<Message> sendAsync(Message request) {
     return client.callAsync(getAddress(), request, Duration.ofMinutes(1));
   }
 
   /** Lists the replicas, and asks for the checksums that the listing omits. */
-  List<BlockInfo> listBlocks() {
+  public List<BlockInfo> listBlocks() {
     return getListing().blocks().stream().map(this::addChecksum).toList();
   }
 
-  BlockList getListing() {
+  public BlockList getListing() {
     return (BlockList) sendRequest(new ListBlocks(StorageFixture.LEASE));
   }
 
@@ -120,7 +122,7 @@ final class TestNode implements StorageEnvironment, AutoCloseable {
         : block;
   }
 
-  List<Path> listFiles() throws IOException {
+  public List<Path> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.sorted().toList();
     }

@@ -3,7 +3,7 @@ package com.bilwater.winnow.server.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.Attempt;

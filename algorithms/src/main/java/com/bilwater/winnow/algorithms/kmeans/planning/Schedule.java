@@ -9,8 +9,8 @@ import com.bilwater.winnow.algorithms.kmeans.totals.BinnedSums;
 import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.List;
 
 /**

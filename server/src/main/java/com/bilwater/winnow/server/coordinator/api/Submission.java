@@ -4,10 +4,10 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.SealHeader;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.MarkerIdentity;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.server.driver.cluster;
 
-import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.stores.listing.InputPattern;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

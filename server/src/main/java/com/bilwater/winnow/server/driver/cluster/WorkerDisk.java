@@ -1,7 +1,7 @@
 package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.protocol.message.BlockQuota;
-import com.bilwater.winnow.server.storage.output.StoreLatency;
+import com.bilwater.winnow.server.storage.replication.StoreLatency;
 
 /** What one job stores on one worker's disk, and whether more would fit. */
 public final class WorkerDisk {

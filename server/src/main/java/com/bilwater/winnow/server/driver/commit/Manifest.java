@@ -4,7 +4,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.server.driver.input.LoadedSource;
 import com.bilwater.winnow.server.driver.schedule.TaskRecord;
 import java.util.Arrays;

@@ -2,12 +2,12 @@ package com.bilwater.winnow.server.driver.export;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.message.ExportDescriptor;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.stores.listing.InputSelection;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.server.driver.export;
 
-import com.bilwater.winnow.formats.source.S3ObjectWriter;
 import com.bilwater.winnow.server.driver.output.BlockRange;
+import com.bilwater.winnow.stores.s3.S3ObjectWriter;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,13 +2,13 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.SealHeader;
-import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.InputPolicy;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.statistics.SketchOptions;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;

@@ -12,7 +12,7 @@ import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import com.bilwater.winnow.server.storage.output.StoreLatency;
+import com.bilwater.winnow.server.storage.replication.StoreLatency;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashSet;

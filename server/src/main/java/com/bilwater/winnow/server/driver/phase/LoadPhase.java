@@ -2,10 +2,10 @@ package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
+import com.bilwater.winnow.core.statistics.SketchOptions;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ParameterChecks;
-import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.ResultTable;
@@ -10,6 +9,7 @@ import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.server.driver.export.LeaseRequest;
 import com.bilwater.winnow.server.driver.export.OutputCheck;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.stores.listing.InputSelection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;

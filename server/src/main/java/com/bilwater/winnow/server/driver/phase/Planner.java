@@ -1,11 +1,11 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

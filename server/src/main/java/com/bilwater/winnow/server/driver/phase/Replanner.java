@@ -2,8 +2,8 @@ package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.WorkerInfo;

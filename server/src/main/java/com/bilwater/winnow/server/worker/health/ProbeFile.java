@@ -3,7 +3,7 @@ package com.bilwater.winnow.server.worker.health;
 import com.bilwater.winnow.core.io.DirectIo;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.runtime.NodeRuntime;
-import com.bilwater.winnow.server.storage.BlockDirectory;
+import com.bilwater.winnow.server.storage.store.BlockDirectory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;

@@ -11,13 +11,13 @@ import java.util.Collections;
 import java.util.List;
 
 /** The rows of a result table, as the block slices that hold them in order. */
-final class TableRows {
+public final class TableRows {
   private final List<BlockSlice> slices;
 
   /** The index of each slice's first row, and then the row count. */
   private final long[] firstRows;
 
-  TableRows(List<BlockSlice> slices) {
+  public TableRows(List<BlockSlice> slices) {
     this.slices = slices;
     firstRows = new long[this.slices.size() + 1];
     for (int index = 0; index < this.slices.size(); index++) {
@@ -25,7 +25,7 @@ final class TableRows {
     }
   }
 
-  long getRowCount() {
+  public long getRowCount() {
     return firstRows[slices.size()];
   }
 
@@ -34,7 +34,7 @@ final class TableRows {
    *
    * @param holderIndex selects the holder of each slice that is asked first, modulo their number
    */
-  List<TaskWork.LocatedRun> selectRows(long firstRow, long rowCount, int holderIndex) {
+  public List<TaskWork.LocatedRun> selectRows(long firstRow, long rowCount, int holderIndex) {
     long endRow = firstRow + rowCount;
     int firstIndex = findSliceIndex(firstRow);
     List<BlockSlice> selected =

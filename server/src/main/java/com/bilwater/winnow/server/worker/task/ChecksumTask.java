@@ -2,13 +2,13 @@ package com.bilwater.winnow.server.worker.task;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.memory.MemoryReservation;
-import com.bilwater.winnow.formats.source.ByteSource;
-import com.bilwater.winnow.formats.source.ByteSourceOpener;
-import com.bilwater.winnow.formats.source.InputErrors;
-import com.bilwater.winnow.formats.source.SourceInputStream;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.ByteSourceOpener;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.SourceInputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.zip.CRC32C;

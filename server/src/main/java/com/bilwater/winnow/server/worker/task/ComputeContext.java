@@ -7,8 +7,8 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.storage.ReadSession;
-import com.bilwater.winnow.server.storage.TaskOutputWriter;
+import com.bilwater.winnow.server.storage.read.ReadSession;
+import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
 import java.util.List;
 import java.util.function.IntConsumer;
 

@@ -2,10 +2,10 @@ package com.bilwater.winnow.server.worker.task;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.FileLookup;
-import com.bilwater.winnow.formats.source.LocalInputStore;
-import com.bilwater.winnow.formats.source.S3Location;
+import com.bilwater.winnow.core.input.FileLookup;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.stores.local.LocalInputStore;
+import com.bilwater.winnow.stores.s3.S3Location;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,12 @@
 package com.bilwater.winnow.server.worker.task;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
-import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.text.TextLayout;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.stores.source.FileSignature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.formats.source.ByteSource;
-import com.bilwater.winnow.formats.source.ByteSourceOpener;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.ByteSourceOpener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

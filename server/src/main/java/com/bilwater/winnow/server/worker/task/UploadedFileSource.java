@@ -1,9 +1,9 @@
 package com.bilwater.winnow.server.worker.task;
 
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.storage.ReadSession;
+import com.bilwater.winnow.server.storage.read.ReadSession;
+import com.bilwater.winnow.stores.source.ByteSource;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -3,7 +3,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;

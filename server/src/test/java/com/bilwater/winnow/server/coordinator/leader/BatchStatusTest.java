@@ -17,6 +17,7 @@ import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.BatchEntry;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.jobs.JobExpiry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -26,6 +26,8 @@ import com.bilwater.winnow.server.coordinator.catalog.ExportLeaseTable;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.jobs.SubmissionChecks;
+import com.bilwater.winnow.server.coordinator.repair.RepairSupervisor;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

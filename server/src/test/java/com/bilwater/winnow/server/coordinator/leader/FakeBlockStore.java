@@ -17,16 +17,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The replicas of one worker, which has at most the one block of each job's result. */
-final class FakeBlockStore {
-  final Map<Long, BlockInfo> blocksByJobId = new TreeMap<>();
-  final Set<Long> corruptJobIds = new HashSet<>();
+public final class FakeBlockStore {
+  public final Map<Long, BlockInfo> blocksByJobId = new TreeMap<>();
+  public final Set<Long> corruptJobIds = new HashSet<>();
 
   /** The jobs whose next read fails, which moves their block to {@link #unreadableByJobId}. */
-  final Set<Long> failingJobIds = new HashSet<>();
+  public final Set<Long> failingJobIds = new HashSet<>();
 
   final Map<Long, BlockInfo> unreadableByJobId = new TreeMap<>();
 
-  final Map<Long, BlockInfo> quarantinedByJobId = new TreeMap<>();
+  public final Map<Long, BlockInfo> quarantinedByJobId = new TreeMap<>();
 
   Message handleRequest(BlockMessage request, Function<String, FakeBlockStore> storesByAddress) {
     return switch (request) {
@@ -70,14 +70,14 @@ final class FakeBlockStore {
     };
   }
 
-  boolean hasIntactReplica(long jobId) {
+  public boolean hasIntactReplica(long jobId) {
     return blocksByJobId.containsKey(jobId)
         && blocksByJobId.get(jobId).checksum() == CoordinatorFixtures.CHECKSUM
         && !corruptJobIds.contains(jobId);
   }
 
   /** Replaces the replica with a file of another catalog that has equal ids and an equal size. */
-  void storeForeignFile(long jobId) {
+  public void storeForeignFile(long jobId) {
     blocksByJobId.compute(
         jobId, (_, block) -> block.withChecksum(CoordinatorFixtures.CHECKSUM + 1));
   }
@@ -91,7 +91,7 @@ final class FakeBlockStore {
         : new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, "absent"));
   }
 
-  void restoreUnreadableBlocks() {
+  public void restoreUnreadableBlocks() {
     blocksByJobId.putAll(unreadableByJobId);
     unreadableByJobId.clear();
   }

@@ -6,9 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -31,7 +30,9 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.node.ProcessInfo;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -54,34 +55,35 @@ import java.util.stream.Collectors;
  * A real {@link Leader} and {@link Catalog} with a manual clock, an immediate log and scripted
  * workers.
  */
-final class LeaderHarness implements LeaderEnvironment {
-  static final LeaderSettings SETTINGS =
+public final class LeaderHarness implements LeaderEnvironment {
+  public static final LeaderSettings SETTINGS =
       new LeaderSettings(
           ProcessInfo.getVersion(),
           new ReplicatedSettings(0.5, 600_000, 3, 10_000),
           LeaderSettings.getMaxCatalogBytes(94 << 20));
 
-  enum ProcessState {
+  /** How a fake worker process responds to the leader. */
+  public enum ProcessState {
     RUNNING,
     PAUSED,
     KILLED
   }
 
   /** A worker that starts and reports drivers, which do nothing. */
-  static final class FakeWorker {
-    final WorkerInfo info;
-    final FakeBlockStore store;
-    final Set<JobLease> leases = new LinkedHashSet<>();
-    ProcessState state = ProcessState.RUNNING;
+  public static final class FakeWorker {
+    public final WorkerInfo info;
+    public final FakeBlockStore store;
+    public final Set<JobLease> leases = new LinkedHashSet<>();
+    public ProcessState state = ProcessState.RUNNING;
     boolean rejectingDrivers;
-    boolean unreachable;
-    long markerDelayMillis;
+    public boolean unreachable;
+    public long markerDelayMillis;
 
     /** The failure of a marker check, or null if the worker sees the marker. */
-    Reason markerFailure = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
+    public Reason markerFailure = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
 
-    MarkerIdentity marker = new MarkerIdentity("0:1", null, false);
-    List<InputFile> listedFiles = List.of();
+    public MarkerIdentity marker = new MarkerIdentity("0:1", null, false);
+    public List<InputFile> listedFiles = List.of();
 
     FakeWorker(WorkerInfo info, FakeBlockStore store) {
       this.store = store;
@@ -89,8 +91,8 @@ final class LeaderHarness implements LeaderEnvironment {
     }
   }
 
-  final Map<String, FakeWorker> workers = new TreeMap<>();
-  final List<JobAssignment> assignments = new ArrayList<>();
+  public final Map<String, FakeWorker> workers = new TreeMap<>();
+  public final List<JobAssignment> assignments = new ArrayList<>();
   final List<TaskMessage.CleanUpExport> cleanupRequests = new ArrayList<>();
   Message cleanupReply = new Message.Ack();
   final List<CatalogRecord> records = new ArrayList<>();
@@ -98,26 +100,26 @@ final class LeaderHarness implements LeaderEnvironment {
   /** If set, answers the block requests to each worker id in place of its store. */
   BiFunction<String, BlockMessage, Message> blockHandler;
 
-  Catalog catalog = new Catalog();
-  Leader leader = new Leader(catalog, SETTINGS, CoordinatorFixtures.ALGORITHMS, this);
+  public Catalog catalog = new Catalog();
+  public Leader leader = new Leader(catalog, SETTINGS, CoordinatorFixtures.ALGORITHMS, this);
   long timeMillis;
   long wallClockOffsetMillis;
   boolean logUnavailable;
 
   /** Receives each record before it is applied. */
-  Consumer<CatalogRecord> appendListener = _ -> {};
+  public Consumer<CatalogRecord> appendListener = _ -> {};
 
   private final Deque<Runnable> events = new ArrayDeque<>();
   private final PriorityQueue<Map.Entry<Long, Runnable>> delayedReplies =
       new PriorityQueue<>(Map.Entry.comparingByKey());
   private long lastIncarnation;
 
-  LeaderHarness(String... workerIds) {
+  public LeaderHarness(String... workerIds) {
     Arrays.stream(workerIds).forEach(this::startWorker);
     advanceTime(100);
   }
 
-  void startWorker(String workerId) {
+  public void startWorker(String workerId) {
     startWorker(workerId, workerId + ":1");
   }
 
@@ -132,7 +134,7 @@ final class LeaderHarness implements LeaderEnvironment {
   }
 
   /** Replaces the leader with one whose catalog is restored from a snapshot. */
-  void failOver() throws IOException {
+  public void failOver() throws IOException {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     CatalogFormat.writeSnapshot(catalog, snapshot);
     catalog = new Catalog();
@@ -140,7 +142,7 @@ final class LeaderHarness implements LeaderEnvironment {
     leader = new Leader(catalog, SETTINGS, CoordinatorFixtures.ALGORITHMS, this);
   }
 
-  void advanceTime(long millis) {
+  public void advanceTime(long millis) {
     for (long endMillis = timeMillis + millis; timeMillis < endMillis; ) {
       timeMillis += Leader.CHECK_INTERVAL_MILLIS;
       leader.runChecks();
@@ -169,7 +171,7 @@ final class LeaderHarness implements LeaderEnvironment {
         .toList();
   }
 
-  Message sendRequest(Message request) {
+  public Message sendRequest(Message request) {
     if (request instanceof CatalogMessage.PublishResult publish) {
       ResultManifest.Replicas replicas = publish.manifest().blocks().getFirst();
       replicas
@@ -188,15 +190,15 @@ final class LeaderHarness implements LeaderEnvironment {
     return replies.getFirst();
   }
 
-  void sendAcknowledged(Message request) {
+  public void sendAcknowledged(Message request) {
     assertEquals(new Message.Ack(), sendRequest(request));
   }
 
-  ErrorCode sendRejected(Message request) {
+  public ErrorCode sendRejected(Message request) {
     return assertInstanceOf(Message.Failure.class, sendRequest(request)).reason().code();
   }
 
-  long submitJob(String members) {
+  public long submitJob(String members) {
     String requestId = "request-" + catalog.getLastJobId();
     leader.submitJob(
         ApiJson.GSON.fromJson(
@@ -206,35 +208,35 @@ final class LeaderHarness implements LeaderEnvironment {
     return catalog.findJobByRequestId(requestId).id();
   }
 
-  long runJob(String... holderIds) {
+  public long runJob(String... holderIds) {
     JobLease lease = getLease(submitJob(""));
     sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
     sendAcknowledged(CoordinatorFixtures.createPublication(lease, holderIds));
     return lease.jobId();
   }
 
-  void commitRecord(CatalogRecord record) {
+  public void commitRecord(CatalogRecord record) {
     leader.appendRecord(record, reason -> assertNull(reason));
     runEvents();
   }
 
-  JobLease getLease(long jobId) {
+  public JobLease getLease(long jobId) {
     return catalog.getJob(jobId).getLease();
   }
 
-  MembershipMessage.RetiredJob findRetirement(long jobId) {
+  public MembershipMessage.RetiredJob findRetirement(long jobId) {
     return catalog.findRetirement(new MembershipMessage.HeldJob(jobId, -1, 0));
   }
 
-  JobStatus getStatus(long jobId) {
+  public JobStatus getStatus(long jobId) {
     return leader.getJobStatus(catalog.getJob(jobId));
   }
 
-  FakeWorker getDriverHost(long jobId) {
+  public FakeWorker getDriverHost(long jobId) {
     return workers.get(catalog.getJob(jobId).driver().host().workerId());
   }
 
-  List<String> getWorkerStates() {
+  public List<String> getWorkerStates() {
     return leader.getFleet().listWorkers().stream().map(ClusterStatus.Node::state).toList();
   }
 
@@ -292,7 +294,7 @@ final class LeaderHarness implements LeaderEnvironment {
   }
 
   /** As {@link #advanceTime}, and delivers the replies that {@code markerDelayMillis} delays. */
-  void advanceTimeWithReplies(long millis) {
+  public void advanceTimeWithReplies(long millis) {
     for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 200) {
       while (!delayedReplies.isEmpty() && delayedReplies.element().getKey() <= getTimeMillis()) {
         events.add(delayedReplies.remove().getValue());

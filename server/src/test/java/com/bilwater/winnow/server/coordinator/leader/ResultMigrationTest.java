@@ -15,6 +15,8 @@ import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.repair.RepairSupervisor;
+import com.bilwater.winnow.server.coordinator.repair.ReplicaAudit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

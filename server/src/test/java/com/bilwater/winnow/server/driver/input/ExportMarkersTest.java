@@ -2,9 +2,9 @@ package com.bilwater.winnow.server.driver.input;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.MarkerIdentity;
-import com.bilwater.winnow.core.job.SealHeader;
 import com.bilwater.winnow.protocol.message.InputPolicy;
 import java.util.Arrays;
 import java.util.List;

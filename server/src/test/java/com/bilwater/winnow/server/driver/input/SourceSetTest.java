@@ -2,7 +2,7 @@ package com.bilwater.winnow.server.driver.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.WorkerFixtures;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;

@@ -3,8 +3,8 @@ package com.bilwater.winnow.server.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.bilwater.winnow.core.job.FileLookup;
-import com.bilwater.winnow.formats.source.LocalInputStore;
+import com.bilwater.winnow.core.input.FileLookup;
+import com.bilwater.winnow.stores.local.LocalInputStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

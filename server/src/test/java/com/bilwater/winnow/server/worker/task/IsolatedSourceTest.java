@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.source.ByteSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -1,0 +1,83 @@
+package com.bilwater.winnow.cli.batch;
+
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.job.Verification;
+import com.bilwater.winnow.cli.options.BatchManifest;
+import com.bilwater.winnow.cli.output.BatchOutput;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code winnow verify-batch}. */
+@Command(name = "verify-batch", description = "Check every result of a batch, without a cluster.")
+public final class VerifyBatchCommand implements Callable<Integer> {
+  /** One check uses the cores that the serial phases of the other leave idle. */
+  private static final int CONCURRENT_JOB_COUNT = 2;
+
+  private record Report(boolean valid, List<JsonObject> jobs) {}
+
+  @Parameters(paramLabel = "MANIFEST", description = "The manifest of the batch.")
+  private Path manifestFile;
+
+  @Option(
+      names = "--results",
+      paramLabel = "DIRECTORY",
+      required = true,
+      description = "The output directory of the batch.")
+  private Path resultDirectory;
+
+  @Option(
+      names = "--output-format",
+      paramLabel = "FORMAT",
+      description = "As given to batch. Default: csv.")
+  private ResultFormat outputFormat = ResultFormat.CSV;
+
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    List<Verification> verifications = new ArrayList<>();
+    ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_JOB_COUNT);
+    try {
+      List<CompletableFuture<Verification>> futures =
+          BatchManifest.readJobs(manifestFile).stream()
+              .map(
+                  job ->
+                      CompletableFuture.supplyAsync(
+                          () ->
+                              Verification.verifyJob(
+                                  job,
+                                  resultDirectory.resolve(
+                                      BatchOutput.formatFileName(job, outputFormat))),
+                          executor))
+              .toList();
+      for (CompletableFuture<Verification> future : futures) {
+        verifications.add(future.join());
+        System.err.println(verifications.getLast().formatText());
+      }
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException failure ? failure : e;
+    } finally {
+      executor.shutdownNow();
+    }
+    long validCount = verifications.stream().filter(Verification::isValid).count();
+    boolean valid = validCount == verifications.size();
+    output.printResult(
+        new Report(valid, verifications.stream().map(Verification::toJson).toList()),
+        () -> validCount + " of " + verifications.size() + " results are valid");
+    return valid ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+  }
+}

@@ -1,0 +1,161 @@
+package com.bilwater.winnow.cli.output;
+
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.cli.options.ObjectOutputOption;
+import com.bilwater.winnow.client.download.InputMatcher;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which output locations the jobs of one command read, or would read once they exist. */
+public final class JobInputs {
+  private static final int MAX_CONCURRENT_LISTINGS = 8;
+
+  private final List<Reader> readers = new CopyOnWriteArrayList<>();
+  private final BiPredicate<InputMatcher, Set<String>> selector;
+
+  private record Reader(JobSpec job, boolean sideInput, InputMatcher matcher) {}
+
+  /** An input that {@code matcherFactory} leaves unresolved is compared by its name alone. */
+  public JobInputs(List<JobSpec> jobs, Function<String, InputMatcher> matcherFactory) {
+    this(jobs, matcherFactory, InputMatcher::matchesAliases);
+  }
+
+  private JobInputs(
+      List<JobSpec> jobs,
+      Function<String, InputMatcher> matcherFactory,
+      BiPredicate<InputMatcher, Set<String>> selector) {
+    this.selector = selector;
+    Map<String, InputMatcher> matchersByLocation =
+        jobs.stream()
+            .flatMap(
+                job -> Stream.concat(Stream.of(job.input()), Stream.ofNullable(job.sideInput())))
+            .distinct()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_LISTINGS,
+                    location -> Map.entry(location, matcherFactory.apply(location))))
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    for (JobSpec job : jobs) {
+      readers.add(
+          new Reader(job, false, Objects.requireNonNull(matchersByLocation.get(job.input()))));
+      if (job.sideInput() != null) {
+        readers.add(
+            new Reader(job, true, Objects.requireNonNull(matchersByLocation.get(job.sideInput()))));
+      }
+    }
+  }
+
+  /** Returns the input of a submitted job. A cluster before release 3.0.0 does not report it. */
+  public static JobInputs createForStatus(JobStatus job) {
+    String location = job.inputLocation();
+    return new JobInputs(
+        location == null
+            ? List.of()
+            : List.of(
+                JobSpec.builder(job.type(), location)
+                    .name(job.name())
+                    .sideInput(job.sideInputLocation())
+                    .build()),
+        InputMatcher::createWithTimeout,
+        InputMatcher::canSelect);
+  }
+
+  boolean isResolved(JobSpec job) {
+    return readers.stream()
+        .allMatch(reader -> reader.matcher().isResolved() || !reader.job().equals(job));
+  }
+
+  /** Adds the links that a later listing has found. Thread-safe. */
+  void addInputs(JobInputs resolvedInputs) {
+    readers.addAll(resolvedInputs.readers);
+  }
+
+  private List<Reader> listReaders(String location) {
+    Set<String> aliases = InputMatcher.listAliases(location);
+    return readers.stream().filter(reader -> selector.test(reader.matcher(), aliases)).toList();
+  }
+
+  boolean containsLocation(String location) {
+    return !listReaders(location).isEmpty();
+  }
+
+  /** Returns whether a job reads {@code location}, except as the side input of {@code jobName}. */
+  boolean hasOtherReader(String location, @Nullable String jobName) {
+    return listReaders(location).stream()
+        .anyMatch(reader -> !reader.sideInput() || !reader.job().name().equals(jobName));
+  }
+
+  /** Such a side input may be the job's own earlier result. */
+  boolean hasUnresolvedSideInput(JobSpec job) {
+    return readers.stream()
+        .anyMatch(
+            reader ->
+                reader.sideInput() && !reader.matcher().isResolved() && reader.job().equals(job));
+  }
+
+  /** Returns {@code files} without the existing ones that a job reads. */
+  List<Path> excludeInputs(Collection<Path> files) {
+    return files.stream()
+        .filter(file -> Files.notExists(file) || !containsLocation(file.toString()))
+        .toList();
+  }
+
+  /**
+   * Throws if a table of {@code writer} would replace or join an input. A job may start from its
+   * own earlier result, because it has read that before it writes.
+   */
+  public void requireSeparateOutput(JobSpec writer, String primaryLocation) {
+    for (String tableName : ResultFiles.listTableNames(writer)) {
+      String location = ResultTable.formatLocation(primaryLocation, tableName);
+      requireUnread(location, location.equals(primaryLocation) ? writer : null);
+    }
+    if (ObjectOutputOption.isObjectLocation(primaryLocation)) {
+      // An export deletes the obsolete tables of its key, and knows only its own job's inputs.
+      for (String location : ResultFiles.listLocationsOfAllTypes(primaryLocation)) {
+        if (listReaders(location).stream().noneMatch(reader -> reader.job().equals(writer))) {
+          requireUnread(location, null);
+        }
+      }
+    }
+  }
+
+  /** As {@link #requireSeparateOutput}, for the job of {@link #createForStatus}. */
+  public void requireSeparateTables(JobStatus.Result result, String primaryLocation) {
+    JobSpec writer = readers.isEmpty() ? null : readers.getFirst().job();
+    for (JobStatus.Table table : result.tables()) {
+      String location = ResultTable.formatLocation(primaryLocation, table.name());
+      requireUnread(location, location.equals(primaryLocation) ? writer : null);
+    }
+  }
+
+  /** Throws if a job reads {@code location}, except as the side input of {@code allowedReader}. */
+  void requireUnread(String location, @Nullable JobSpec allowedReader) {
+    for (Reader reader : listReaders(location)) {
+      if (!reader.sideInput()) {
+        throw new UsageException(
+            "Output %s is an input of job '%s', which reads %s; choose another --output"
+                .formatted(location, reader.job().name(), reader.job().input()));
+      }
+      if (!reader.job().equals(allowedReader)) {
+        throw new UsageException(
+            "Output %s may be replaced before job '%s' has read it as its initial centers; give that job a copy, or choose another --output"
+                .formatted(location, reader.job().name()));
+      }
+    }
+  }
+}

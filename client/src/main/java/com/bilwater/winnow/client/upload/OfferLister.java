@@ -1,0 +1,186 @@
+package com.bilwater.winnow.client.upload;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.ChangeTimes;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerRequirement;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.stores.listing.ExportLister;
+import com.bilwater.winnow.stores.listing.ExportStore;
+import com.bilwater.winnow.stores.listing.LocalInputFiles;
+import com.bilwater.winnow.stores.listing.MarkerFile;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the local files that a job's client offers to upload. */
+public final class OfferLister {
+  /** The local file system, with the user's own permissions. */
+  private static final class ClientStore implements ExportStore {
+    @Override
+    public List<InputFile> listFiles(String location, long maxListingBytes) {
+      return LocalInputFiles.listFiles(location);
+    }
+
+    @Override
+    public MarkerFile requireMarker(String location, boolean partsCompared) {
+      return LocalInputFiles.requireMarker(location, partsCompared, _ -> {});
+    }
+
+    @Override
+    public InputStream openMarker(InputFile file) throws IOException {
+      return Files.newInputStream(Path.of(file.location()));
+    }
+  }
+
+  private static final ExportLister.Export NO_EXPORT = new ExportLister.Export(List.of(), null);
+
+  private final JobSpec spec;
+  private final boolean forced;
+  private final Map<String, InputFile> offeredFiles = new HashMap<>();
+
+  public OfferLister(JobSpec spec, boolean forced) {
+    this.spec = spec;
+    this.forced = forced;
+  }
+
+  /**
+   * Returns the offer, or null if there is nothing to offer. Until a required marker exists, it has
+   * only side files, and if it is forced, it keeps the job waiting for this client.
+   */
+  public @Nullable UploadOffer findOffer() {
+    boolean waiting = spec.waitForInputSeconds() != null;
+    offeredFiles.clear();
+    try {
+      ExportLister.Export export = listExport();
+      List<InputFile> files = export.files();
+      List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
+      // Only the workers can read more files, and changeTimeSum shows whether they see these.
+      boolean offered = forced || files.size() + sideFiles.size() <= UploadOffer.MAX_FILE_COUNT;
+      return files.isEmpty()
+              && sideFiles.isEmpty()
+              && !(forced && isLocal(spec.input()))
+              && !(waiting && spec.sideInput() != null && isLocal(spec.sideInput()))
+          ? null
+          : new UploadOffer(
+              offered ? files : List.of(),
+              sideFiles,
+              forced,
+              null,
+              recordChangeTimes(files),
+              recordChangeTimes(sideFiles),
+              export.marker());
+    } catch (WinnowException failure) {
+      // Without an offer, the workers would read whatever they have at that path.
+      return UploadOffer.EMPTY.withFailure(failure.getReason());
+    }
+  }
+
+  /**
+   * Returns the offer that follows a failed upload. If only change times differ, it starts the
+   * upload again; otherwise it refuses the job.
+   */
+  public UploadOffer renewOffer(UploadOffer previous, Reason failure) {
+    UploadOffer current = findOffer();
+    return current != null && current.hasSameFiles(previous) && !current.equals(previous)
+        ? current
+        : previous.withFailure(failure);
+  }
+
+  /** Returns the files of the last offer by location, with change times in their versions. */
+  public Map<String, InputFile> getOfferedFiles() {
+    return offeredFiles;
+  }
+
+  private @Nullable Long recordChangeTimes(List<InputFile> files) {
+    List<InputFile> timedFiles = files.stream().map(ChangeTimes::addToVersion).toList();
+    timedFiles.forEach(file -> offeredFiles.put(file.location(), file));
+    return ChangeTimes.computeSum(timedFiles);
+  }
+
+  /** Returns no files for an export that is still awaited, or that only the workers can see. */
+  private ExportLister.Export listExport() {
+    if (!isLocal(spec.input())) {
+      return NO_EXPORT;
+    }
+    MarkerRequirement requirement = MarkerRequirement.fromSpec(spec);
+    try {
+      return ExportLister.listExport(new ClientStore(), spec.input(), Long.MAX_VALUE, requirement);
+    } catch (WinnowException failure) {
+      boolean notReady = failure.getCode() == ErrorCode.INPUT_NOT_READY;
+      // A lookup of the marker may fail until the export's file system is mounted.
+      if (requirement.waiting() && (notReady || !hasMarker())) {
+        return NO_EXPORT;
+      }
+      if (!forced
+          && (isDenied(Path.of(spec.input()).toAbsolutePath())
+              || (!hasMarker() && listFiles(spec.input()).isEmpty()))) {
+        return NO_EXPORT;
+      }
+      throw notReady
+          ? new WinnowException(SuccessMarker.createRefusal(spec, failure.getReason().message()))
+          : failure;
+    }
+  }
+
+  /** While the job waits for its main input, the side input may not have been written either. */
+  private List<InputFile> listSideFiles(boolean waiting) {
+    try {
+      return spec.sideInput() == null ? List.of() : listFiles(spec.sideInput());
+    } catch (WinnowException failure) {
+      if (waiting
+          && (failure.getCode() == ErrorCode.INPUT_NOT_FOUND
+              || failure.getCode() == ErrorCode.INPUT_INCOMPLETE)) {
+        return List.of();
+      }
+      throw failure;
+    }
+  }
+
+  /** Returns no files for a location that only the workers can see. */
+  private List<InputFile> listFiles(String location) {
+    try {
+      return isLocal(location) ? LocalInputFiles.listFiles(location) : List.of();
+    } catch (WinnowException failure) {
+      boolean invisible =
+          failure.getCode() == ErrorCode.INPUT_NOT_FOUND
+              || (failure.getCause() instanceof AccessDeniedException
+                  && isDenied(Path.of(location).toAbsolutePath()));
+      if (forced || !invisible) {
+        throw failure;
+      }
+      return List.of();
+    }
+  }
+
+  /** Returns whether this user may not list the nearest visible directory of {@code path}. */
+  private static boolean isDenied(Path path) {
+    Path parent = path.getParent();
+    return (parent != null && !Files.isDirectory(path))
+        ? isDenied(parent)
+        : !(Files.isReadable(path) && Files.isExecutable(path));
+  }
+
+  private static boolean isLocal(String location) {
+    return !location.contains("://");
+  }
+
+  private boolean hasMarker() {
+    try {
+      var _ = LocalInputFiles.requireMarker(spec.input(), false, _ -> {});
+      return true;
+    } catch (WinnowException _) {
+      return false;
+    }
+  }
+}

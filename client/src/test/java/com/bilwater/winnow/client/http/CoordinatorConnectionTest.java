@@ -1,0 +1,104 @@
+package com.bilwater.winnow.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.client.http.CoordinatorConnection.Request;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.security.ClientCredentials;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sends requests to coordinators that reject the token. */
+@Timeout(120)
+class CoordinatorConnectionTest {
+  private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
+
+  @TempDir Path directory;
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<Integer> sentStatuses = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void skipsACoordinatorThatMissedARotation() throws Exception {
+    sendRequest(createConnection(LONG_TIMEOUT, startServer(401), startServer(200)));
+    assertThat(sentStatuses).containsExactly(401, 200);
+  }
+
+  @Test
+  void retriesATokenThatWasAcceptedBefore() throws Exception {
+    CoordinatorConnection connection =
+        createConnection(LONG_TIMEOUT, startServer(200, 401, 401, 200));
+    sendRequest(connection);
+    sendRequest(connection);
+    assertThat(sentStatuses).containsExactly(200, 401, 401, 200);
+  }
+
+  @Test
+  void reportsARevokedTokenAfterTheRetryTimeout() throws Exception {
+    CoordinatorConnection connection = createConnection(Duration.ZERO, startServer(200, 401));
+    sendRequest(connection);
+    assertThatThrownBy(() -> sendRequest(connection))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void reportsAWrongTokenOnceEveryCoordinatorWasTried() throws Exception {
+    URI stoppedUrl = startServer(200);
+    CoordinatorConnection connection =
+        createConnection(LONG_TIMEOUT, startServer(401), startServer(401), stoppedUrl);
+    servers.getFirst().stop(0);
+    assertThatThrownBy(() -> sendRequest(connection))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+    assertThat(sentStatuses).containsExactly(401, 401);
+  }
+
+  private static void sendRequest(CoordinatorConnection connection) throws InterruptedException {
+    connection.sendRequest(
+        new Request("GET", "/v1/jobs"), body -> new String(body.readAllBytes(), UTF_8));
+  }
+
+  private CoordinatorConnection createConnection(Duration retryTimeout, URI... urls)
+      throws IOException {
+    ClusterCredentials.generate(directory);
+    return new CoordinatorConnection(
+        List.of(urls), new HttpTransport(ClientCredentials.load(directory), false), retryTimeout);
+  }
+
+  /** The server sends {@code statuses} in order, and repeats the last. */
+  private URI startServer(int... statuses) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress("127.0.0.1", 0),
+            0,
+            "/",
+            exchange -> {
+              int status = statuses[Math.min(requestCount.getAndIncrement(), statuses.length - 1)];
+              sentStatuses.add(status);
+              exchange.sendResponseHeaders(status, -1);
+              exchange.close();
+            });
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+}

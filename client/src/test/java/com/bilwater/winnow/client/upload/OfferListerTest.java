@@ -1,0 +1,150 @@
+package com.bilwater.winnow.client.upload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.input.SealHeader;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.JobSpecBuilder;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OfferListerTest {
+  @TempDir Path directory;
+
+  @Test
+  void offersEachLocalInputBesideARemoteOne() throws IOException {
+    String path = Files.writeString(directory.resolve("a.csv"), "1,2\n").toString();
+
+    assertThat(findOffer(JobSpec.builder("kmeans", path).sideInput("s3://bucket/a"), true).files())
+        .hasSize(1);
+    assertThat(
+            findOffer(JobSpec.builder("kmeans", "worker:///a").sideInput(path), false).sideFiles())
+        .hasSize(1);
+  }
+
+  @Test
+  void offersOnlyTheChangeTimesOfTooManyFiles() throws IOException {
+    for (int index = 0; index < 50_000; index++) {
+      Files.createFile(directory.resolve(index + ".csv"));
+    }
+    JobSpecBuilder job = JobSpec.builder("kmeans", directory.toString());
+    UploadOffer fullOffer = findOffer(job, false);
+    assertThat(fullOffer.files().size()).isEqualTo(50_000);
+
+    UploadOffer offer = findOffer(job.sideInput(directory + "/0.csv"), false);
+
+    assertThat(offer.files().size()).isZero();
+    assertThat(offer.sideFiles()).hasSize(1);
+    assertThat(offer.changeTimeSum()).isNotZero().isEqualTo(fullOffer.changeTimeSum());
+  }
+
+  @Test
+  void offersTheSideInputBeforeTheMarkerExists() throws IOException {
+    String path = Files.writeString(directory.resolve("a.csv"), "1,2\n").toString();
+
+    UploadOffer offer =
+        findOffer(
+            JobSpec.builder("kmeans", path).sideInput(path).waitForInput(Duration.ofHours(1)),
+            false);
+
+    assertThat(offer.files()).isEmpty();
+    assertThat(offer.sideFiles()).hasSize(1);
+  }
+
+  @Test
+  void offersNoFilesBesideAStaleMarker() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "1,2\n");
+    Path marker = Files.createFile(directory.resolve("_SUCCESS"));
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory.toString()).waitForInput(Duration.ofHours(1));
+    assertThat(findOffer(job, false).files()).hasSize(1);
+
+    Files.setLastModifiedTime(marker, FileTime.fromMillis(0));
+    assertThat(findOffer(job, false)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.csv", "edges.csv", "unmounted/export", "loop/export"})
+  void leavesAnAwaitedInputThatItLacksToTheWorkers(String input) throws IOException {
+    Files.writeString(directory.resolve("night.json"), "{}");
+    Files.createSymbolicLink(directory.resolve("unmounted"), Path.of("absent"));
+    Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory + "/" + input).waitForInput(Duration.ofHours(1));
+    assertThat(findOffer(job, false)).isNull();
+  }
+
+  @Test
+  void offersOnlyTheFilesThatEqualTheirSeal() throws IOException {
+    Path part = Files.writeString(directory.resolve("a.csv"), "1,2\n");
+    JobSpecBuilder job = JobSpec.builder("msf", directory.toString()).inputVersion("9");
+    assertThat(findOffer(job, false).failure().message()).contains("_SUCCESS");
+
+    Files.writeString(
+        directory.resolve("_SUCCESS"), "winnow-seal-1 parts=1 bytes=4 input-version=9\n4 a.csv\n");
+    assertThat(findOffer(job, false).files()).hasSize(1);
+    assertThat(findOffer(job, false).marker().seal()).isEqualTo(new SealHeader("9", 0, 0, 1, 4));
+
+    Files.delete(part);
+    assertThat(findOffer(job, false).failure().code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
+    assertThat(findOffer(job.waitForInput(Duration.ofHours(1)), true).failure()).isNull();
+  }
+
+  @Test
+  void refusesACompleteExportWithoutParts() throws IOException {
+    Path marker = Files.createFile(directory.resolve("_SUCCESS"));
+    Files.createFile(directory.resolve("manifest"));
+    JobSpecBuilder job = JobSpec.builder("msf", directory + "/*.csv");
+    assertThat(findOffer(job, false))
+        .isNotNull()
+        .extracting(offer -> offer.failure().code())
+        .isEqualTo(ErrorCode.INPUT_NOT_FOUND);
+
+    Files.delete(marker);
+    assertThat(findOffer(job, false)).isNull();
+  }
+
+  @Test
+  void waitsForThePartsOfAGlobBesideAMarker() throws IOException {
+    Files.createFile(directory.resolve("_SUCCESS"));
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory + "/day9-*.csv").waitForInput(Duration.ofHours(1));
+    assertThat(findOffer(job, true).failure()).isNull();
+
+    Files.writeString(directory.resolve("day9-0.csv"), "1,2\n");
+    assertThat(findOffer(job, true).files()).hasSize(1);
+  }
+
+  @Test
+  void announcesASideInputThatDoesNotExistYet() {
+    JobSpecBuilder job =
+        JobSpec.builder("kmeans", "worker:///a")
+            .sideInput(directory + "/centers.csv")
+            .waitForInput(Duration.ofHours(1));
+
+    assertThat(findOffer(job, false).sideChangeTimeSum()).isZero();
+  }
+
+  @Test
+  void leavesOnlyAnAbsentInputToTheWorkers() throws IOException {
+    JobSpecBuilder job = JobSpec.builder("msf", directory.toString());
+    assertThat(findOffer(job, false)).isNull();
+    assertThat(findOffer(job, true).failure().code()).isEqualTo(ErrorCode.INPUT_NOT_FOUND);
+
+    Files.createDirectory(directory.resolve("_temporary"));
+    assertThat(findOffer(job, false).failure().code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
+  }
+
+  private static UploadOffer findOffer(JobSpecBuilder job, boolean forced) {
+    return new OfferLister(job.build(), forced).findOffer();
+  }
+}

@@ -1,4 +1,0 @@
-package com.bilwater.winnow.formats.source;
-
-/** The bytes [startByte, endByte) of a file. */
-public record ByteRange(long startByte, long endByte) {}

@@ -1,0 +1,222 @@
+package com.bilwater.winnow.server.coordinator.admission;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
+import com.bilwater.winnow.server.coordinator.term.RecordAppender;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Grants disk reservations by priority and age, while they fit beside the retained results.
+ *
+ * <p>Reservations are logged; the queue is soft state that waiting drivers refresh. The space for
+ * results is soft state too. A job that has to queue, or does not fit at all, loses what it had
+ * reserved, so no job holds space while it waits, and jobs cannot deadlock.
+ */
+public final class DiskQueue {
+  private static final long WAITER_TIMEOUT_MILLIS = 2000;
+
+  private record Waiter(long diskBytes, long resultBytes, long requestMillis) {}
+
+  private final Catalog catalog;
+  private final RecordAppender appender;
+  private final FailureDetector detector;
+  private final ResultSpace resultSpace;
+  private final Map<Long, Long> resultBytesByJobId = new HashMap<>();
+  private final Map<Long, Waiter> waitersByJobId = new HashMap<>();
+  private final List<CatalogMessage.ReserveDisk> uncommittedGrants = new ArrayList<>();
+
+  public DiskQueue(Catalog catalog, RecordAppender appender, FailureDetector detector) {
+    this.detector = detector;
+    this.catalog = catalog;
+    this.appender = appender;
+    resultSpace = new ResultSpace(catalog, detector);
+  }
+
+  public void reserveDisk(CatalogMessage.ReserveDisk request, Consumer<Message> onReply) {
+    if (catalog.isRevoked(request.lease())) {
+      throw new WinnowException(ErrorCode.STALE_EPOCH, request.lease() + " has ended");
+    }
+    JobEntry job = catalog.getJob(request.lease().jobId());
+    long nowMillis = appender.getClusterMillis();
+    waitersByJobId.remove(job.id());
+    waitersByJobId
+        .values()
+        .removeIf(waiter -> nowMillis - waiter.requestMillis() > WAITER_TIMEOUT_MILLIS);
+    if (request.diskBytes() == 0 && request.requiredBytes() == 0) {
+      releaseReservation(job);
+      onReply.accept(
+          reserveResultSpace(job, request.resultBytes())
+              ? new Message.Ack()
+              : enqueueJob(job, 0, request.resultBytes()));
+      return;
+    }
+    ReservableSpace space = new ReservableSpace(catalog.getWorkers().getEntries(), detector);
+    long totalBytes =
+        catalog.getWorkers().getEntries().stream()
+            .mapToLong(worker -> space.getBytes(worker.getInfo()))
+            .sum();
+
+    long capacityBytes = getCapacityBytes(space);
+    if (request.requiredBytes() > capacityBytes) {
+      releaseReservation(job);
+      if (request.requiredBytes() > totalBytes) {
+        onReply.accept(new CatalogMessage.DiskExceeded(totalBytes));
+        return;
+      }
+      throw new WinnowException(
+          ErrorCode.INSUFFICIENT_DISK,
+          "the workers that are up have %d bytes for replicas on distinct machines beside retained results; delete finished jobs or add workers"
+              .formatted(capacityBytes));
+    }
+    long diskBytes = Math.min(request.diskBytes(), capacityBytes);
+    if (!reserveResultSpace(job, request.resultBytes())) {
+      onReply.accept(enqueueJob(job, diskBytes, request.resultBytes()));
+      return;
+    }
+    if (request.diskBytes() <= job.driver().diskBytes()) {
+      // The log already covers this much, so the job need not wait for an fsync.
+      appender.proposeRecord(new CatalogRecord.ApplyDriverRequest(request));
+      onReply.accept(new Message.Ack());
+      return;
+    }
+    if (diskBytes <= capacityBytes - getCompetingBytes(job)) {
+      uncommittedGrants.add(request);
+      appender.appendRecord(
+          new CatalogRecord.ApplyDriverRequest(request),
+          rejection -> {
+            uncommittedGrants.remove(request);
+            onReply.accept(RecordAppender.createReply(rejection));
+          });
+      return;
+    }
+    onReply.accept(enqueueJob(job, diskBytes, request.resultBytes()));
+  }
+
+  private Message enqueueJob(JobEntry job, long diskBytes, long resultBytes) {
+    waitersByJobId.put(job.id(), new Waiter(diskBytes, resultBytes, appender.getClusterMillis()));
+    releaseReservation(job);
+    return new CatalogMessage.DiskQueued();
+  }
+
+  /**
+   * Returns false if the space is reserved by other jobs, or awaited ahead of {@code job}.
+   *
+   * @throws WinnowException if {@code resultBytes} would not fit without those jobs either
+   */
+  private boolean reserveResultSpace(JobEntry job, long resultBytes) {
+    resultBytesByJobId
+        .keySet()
+        .removeIf(
+            jobId -> {
+              JobEntry other = catalog.findJob(jobId);
+              return jobId == job.id()
+                  || other == null
+                  || other.isFinished()
+                  || other.export() != null;
+            });
+    if (resultBytes == 0) {
+      return true;
+    }
+    ResultManifestLimit.checkResultSize(
+        resultBytes, catalog.getWorkers().getEntries().stream().map(WorkerEntry::getId).toList());
+    long competingBytes = resultBytesByJobId.values().stream().mapToLong(Long::longValue).sum();
+    for (Map.Entry<Long, Waiter> waiter : waitersByJobId.entrySet()) {
+      JobEntry other = catalog.findJob(waiter.getKey());
+      if (other != null && JobEntry.QUEUE_ORDER.compare(other, job) < 0) {
+        competingBytes += waiter.getValue().resultBytes();
+      }
+    }
+    if (resultSpace.canStore(resultBytes + competingBytes)) {
+      resultBytesByJobId.put(job.id(), resultBytes);
+      return true;
+    }
+    if (competingBytes > 0 && resultSpace.canStore(resultBytes)) {
+      return false;
+    }
+    releaseReservation(job);
+    throw new WinnowException(
+        ErrorCode.INSUFFICIENT_DISK,
+        "the workers that are up cannot store a result of up to %d bytes on 3 machines; delete finished jobs, add disk space or workers, or drain the full workers"
+            .formatted(resultBytes));
+  }
+
+  /** Takes the reservation from a LOADING job, whose driver discards what it has stored. */
+  public void releaseReservation(JobEntry job) {
+    if (job.getState() != JobState.LOADING) {
+      return;
+    }
+    resultBytesByJobId.remove(job.id());
+    if (job.driver().diskBytes() > 0) {
+      appender.proposeRecord(
+          new CatalogRecord.ApplyDriverRequest(
+              new CatalogMessage.ReserveDisk(job.getLease(), 0, 0, 0)));
+    }
+  }
+
+  /** Returns the space beside retained results in which every block can be on two machines. */
+  private long getCapacityBytes(ReservableSpace space) {
+    Map<String, Long> bytesByMachineId = new HashMap<>();
+    Map<String, String> machineIdsByWorkerId = new HashMap<>();
+    long capacityBytes = 0;
+    for (WorkerEntry worker : catalog.getWorkers().getEntries()) {
+      WorkerInfo info = worker.getInfo();
+      if (info.state() == WorkerInfo.State.UP) {
+        machineIdsByWorkerId.put(info.id(), info.machineId());
+        bytesByMachineId.merge(info.machineId(), space.getBytes(info), Long::sum);
+        capacityBytes += space.getBytes(info);
+      }
+    }
+    List<StoredResult> results =
+        catalog.getJobs().stream().map(JobEntry::getResult).filter(Objects::nonNull).toList();
+    capacityBytes -= results.stream().mapToLong(StoredResult::diskBytes).sum();
+    if (capacityBytes <= 0 || Collections.max(bytesByMachineId.values()) <= capacityBytes / 2) {
+      return Math.max(0, capacityBytes);
+    }
+    for (StoredResult result : results) {
+      result.visitHolders(
+          (holderId, byteCount) -> {
+            String machineId = machineIdsByWorkerId.get(holderId);
+            if (machineId != null) {
+              bytesByMachineId.merge(machineId, -byteCount, Long::sum);
+            }
+          });
+    }
+    long otherBytes = capacityBytes - Collections.max(bytesByMachineId.values());
+    return Math.clamp(2 * otherBytes, 0, capacityBytes);
+  }
+
+  /** Returns the bytes that other jobs have reserved, or wait for ahead of {@code job}. */
+  private long getCompetingBytes(JobEntry job) {
+    Map<Long, Long> bytesByJobId = new HashMap<>();
+    for (JobEntry other : catalog.getJobs()) {
+      Waiter waiter = waitersByJobId.get(other.id());
+      if (!other.isFinished()) {
+        bytesByJobId.put(
+            other.id(),
+            waiter != null && JobEntry.QUEUE_ORDER.compare(other, job) < 0
+                ? waiter.diskBytes()
+                : other.driver().diskBytes());
+      }
+    }
+    uncommittedGrants.forEach(
+        grant -> bytesByJobId.merge(grant.lease().jobId(), grant.diskBytes(), Math::max));
+    bytesByJobId.remove(job.id());
+    return bytesByJobId.values().stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,383 @@
+package com.bilwater.winnow.server.coordinator.fleet;
+
+import com.bilwater.winnow.protocol.message.DiskView;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import com.bilwater.winnow.server.coordinator.health.FleetHealth;
+import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
+import com.bilwater.winnow.server.coordinator.term.RecordAppender;
+import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The liveness of the workers, which only the leader tracks.
+ *
+ * <p>A worker with a late heartbeat is suspect, and is probed. A refused connection declares it
+ * down at once, a probe timeout marks it unresponsive so that its drivers move, and silence for the
+ * whole worker timeout declares it down. A new leader starts every timer afresh, and a leader that
+ * was itself paused does not count the pause, so neither declares a live worker down.
+ *
+ * <p>A worker that accepts no requests may still send heartbeats, and its drivers would then hold
+ * their leases without progress. So the hosts of drivers are probed even while they are punctual.
+ */
+public final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+  private static final int MIN_INTERVAL_MILLIS = 100;
+  private static final int MAX_HEARTBEATS_PER_SECOND = 1_000;
+
+  /** Beyond this base interval the heartbeat rate falls, to half at twice as many workers. */
+  private static final int FULL_RATE_INTERVAL_MILLIS = 1_000;
+
+  private static final long LATENESS_MARGIN_MILLIS = 300;
+  private static final long FAILOVER_GRACE_MILLIS = 1_000;
+  private static final long LEADER_PAUSE_MILLIS = 250;
+  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final int SCANS_PER_INTERVAL = 8;
+  private static final int JOIN_TIMEOUT_FACTOR = 6;
+  private static final double MAX_LATE_SHARE = 0.1;
+  private static final long MIN_MISSED_HEARTBEATS = 8;
+  private static final int MAX_FAILED_HOST_PROBES = 2;
+  private static final int MAX_CONCURRENT_PROBES = 32;
+  private static final int MAX_REPORTED_SUSPECTS = ClusterView.MAX_SUSPECT_COUNT;
+  private static final int MAX_IDLE_IDS = 32;
+  private static final int MAX_CHANGES_PER_EVENT = 3;
+
+  /** What this leader has observed of one worker process. */
+  private static final class Liveness {
+    long heartbeatMillis;
+
+    /** Unlike {@link #heartbeatMillis}, only a heartbeat advances it. */
+    long reportMillis = Long.MIN_VALUE;
+
+    long nextProbeMillis = Long.MIN_VALUE;
+    long nextHostProbeMillis = Long.MIN_VALUE;
+    int failedHostProbeCount;
+    boolean hostProbeAnswered;
+    boolean probing;
+    boolean unresponsive;
+    boolean declaringDown;
+    MembershipMessage.@Nullable Heartbeat heartbeat;
+  }
+
+  private final WorkerTable workers;
+  private final FleetHealth health;
+  private final DiskFaultTable diskFaults;
+  private final LeaderEnvironment environment;
+  private final RecordAppender appender;
+  private final LongSupplier workerTimeoutMillis;
+  private final long startMillis;
+  private final Map<WorkerProcess, Liveness> livenessByProcess = new HashMap<>();
+  private List<String> suspectIds = List.of();
+  private List<String> suspectAddresses = List.of();
+  private List<String> idleIds = List.of();
+  private int nextIdleIndex;
+  private int probeCount;
+  private long lateCount;
+  private long checkMillis;
+  private long nextScanMillis = Long.MIN_VALUE;
+  private long scannedVersion;
+  private long lastJoinMillis;
+
+  public FailureDetector(
+      WorkerTable workers,
+      LeaderEnvironment environment,
+      RecordAppender appender,
+      LongSupplier workerTimeoutMillis) {
+    this.workers = workers;
+    health = new FleetHealth(workers);
+    diskFaults = new DiskFaultTable(workers);
+    this.environment = environment;
+    this.appender = appender;
+    this.workerTimeoutMillis = workerTimeoutMillis;
+    startMillis = environment.getTimeMillis();
+    checkMillis = startMillis;
+    lastJoinMillis = startMillis;
+  }
+
+  public void recordHeartbeat(WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
+    Liveness liveness = getLiveness(worker);
+    liveness.heartbeatMillis = environment.getTimeMillis();
+    if (liveness.heartbeat == null) {
+      lastJoinMillis = liveness.heartbeatMillis;
+    }
+    liveness.heartbeat = heartbeat;
+    health.recordReport(
+        worker.getInfo(), heartbeat.health(), heartbeat.slow(), liveness.heartbeatMillis);
+    liveness.unresponsive = false;
+    liveness.reportMillis = liveness.heartbeatMillis;
+    diskFaults.recordFault(
+        worker.getProcess(),
+        new DiskView.Fault(
+            heartbeat.usage().damageCount(), health.hasFailingDisk(worker.getInfo())));
+  }
+
+  public DiskView getDiskView() {
+    return diskFaults.getView();
+  }
+
+  /** Returns the latest time since which every worker that is not down has sent a heartbeat. */
+  public long getOldestHeartbeatMillis() {
+    return workers.getEntries().stream()
+        .filter(worker -> !worker.down())
+        .mapToLong(worker -> getLiveness(worker).reportMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  public FleetHealth getHealth() {
+    return health;
+  }
+
+  /** Updates the view of health, and records its changes in the events of the unfinished jobs. */
+  public void checkHealth(boolean jobsActive) {
+    List<String> changes = health.assessWorkers(environment.getTimeMillis(), this::isStalled);
+    if (jobsActive && !changes.isEmpty()) {
+      String message =
+          String.join("; ", changes.subList(0, Math.min(MAX_CHANGES_PER_EVENT, changes.size())));
+      int omittedCount = changes.size() - MAX_CHANGES_PER_EVENT;
+      appender.proposeRecord(
+          new CatalogRecord.AnnounceHealthChange(
+              omittedCount > 0 ? message + "; and " + omittedCount + " more changes" : message));
+    }
+  }
+
+  private boolean isStalled(WorkerEntry worker) {
+    Liveness liveness = getLiveness(worker);
+    return liveness.heartbeat == null
+        || liveness.heartbeat.slow()
+        || getSilenceMillis(worker) > getIntervalMillis(liveness.heartbeat) + PROBE_TIMEOUT_MILLIS;
+  }
+
+  /** Probes late workers, hosts of drivers without limit, and declares silent ones down. */
+  public void checkWorkers(Predicate<WorkerProcess> isDriverHost) {
+    long nowMillis = environment.getTimeMillis();
+    long pauseMillis = nowMillis - checkMillis > LEADER_PAUSE_MILLIS ? nowMillis - checkMillis : 0;
+    checkMillis = nowMillis;
+    if (scannedVersion != workers.getVersion()) {
+      scannedVersion = workers.getVersion();
+      livenessByProcess.keySet().removeIf(process -> workers.findLiveWorker(process) == null);
+    } else if (pauseMillis == 0 && nowMillis < nextScanMillis) {
+      return;
+    }
+    // The interval grows with the fleet, so the scans' cost per second does not.
+    nextScanMillis = nowMillis + getBaseIntervalMillis() / SCANS_PER_INTERVAL;
+    scanWorkers(nowMillis, pauseMillis, isDriverHost);
+  }
+
+  private void scanWorkers(
+      long nowMillis, long pauseMillis, Predicate<WorkerProcess> isDriverHost) {
+    lateCount = livenessByProcess.values().stream().filter(this::isLate).count();
+    List<String> newSuspectIds = new ArrayList<>();
+    List<String> newSuspectAddresses = new ArrayList<>();
+    List<String> newIdleIds = new ArrayList<>();
+    for (WorkerEntry worker : workers.getEntries()) {
+      if (worker.down()) {
+        continue;
+      }
+      Liveness liveness = getLiveness(worker);
+      liveness.heartbeatMillis = Math.min(nowMillis, liveness.heartbeatMillis + pauseMillis);
+      long silenceMillis = nowMillis - liveness.heartbeatMillis;
+      if (silenceMillis > getTimeoutMillis(liveness)) {
+        declareDown(worker, liveness, "no heartbeat for " + silenceMillis + " ms");
+      } else if (isLate(liveness)
+          && !liveness.probing
+          && nowMillis >= liveness.nextProbeMillis
+          && (probeCount < MAX_CONCURRENT_PROBES || isDriverHost.test(worker.getProcess()))) {
+        probeWorker(worker, liveness);
+      }
+      if (nowMillis >= liveness.nextHostProbeMillis
+          && (liveness.failedHostProbeCount > 0 || isDriverHost.test(worker.getProcess()))) {
+        probeHost(worker, liveness);
+      }
+      if (isSuspect(liveness)) {
+        newSuspectIds.add(worker.getId());
+        newSuspectAddresses.add(worker.getInfo().address());
+      } else if (liveness.heartbeat != null
+          && liveness.heartbeat.idle()
+          && !health.isDegraded(worker.getInfo())
+          && worker.getState() == WorkerInfo.State.UP) {
+        newIdleIds.add(worker.getId());
+      }
+    }
+    suspectIds = newSuspectIds.stream().limit(MAX_REPORTED_SUSPECTS).toList();
+    newSuspectAddresses.addAll(workers.getDownAddresses());
+    suspectAddresses = newSuspectAddresses.stream().limit(MAX_REPORTED_SUSPECTS).toList();
+    idleIds = newIdleIds;
+  }
+
+  /**
+   * Grows with the fleet, because a worker may reconnect behind all the others, as it must after a
+   * failover. That does not explain a few workers that answer no probe either.
+   */
+  private long getTimeoutMillis(Liveness liveness) {
+    if (liveness.heartbeat == null
+        && liveness.unresponsive
+        && lateCount <= livenessByProcess.size() * MAX_LATE_SHARE) {
+      return Math.max(
+          workerTimeoutMillis.getAsLong(), MIN_MISSED_HEARTBEATS * getIntervalMillis(null));
+    }
+
+    // While workers are joining, the size of the fleet and of the connection backlog is unknown.
+    boolean joining = checkMillis - lastJoinMillis <= workerTimeoutMillis.getAsLong();
+    return Math.max(
+        (joining ? JOIN_TIMEOUT_FACTOR : 1) * workerTimeoutMillis.getAsLong(),
+        (liveness.heartbeat == null ? 30L : 15L) * getBaseIntervalMillis());
+  }
+
+  private void probeWorker(WorkerEntry worker, Liveness liveness) {
+    liveness.probing = true;
+    liveness.nextProbeMillis = checkMillis + PROBE_TIMEOUT_MILLIS;
+    probeCount++;
+    environment.callWorker(
+        worker.getInfo(),
+        new Message.Ack(),
+        PROBE_TIMEOUT_MILLIS,
+        reply -> {
+          liveness.probing = false;
+          probeCount--;
+          liveness.unresponsive = reply instanceof Message.Unreachable && isLate(liveness);
+          if (liveness.unresponsive && reply.equals(new Message.Unreachable(false))) {
+            declareDown(worker, liveness, "its port refused a connection");
+          }
+        });
+  }
+
+  private void probeHost(WorkerEntry worker, Liveness liveness) {
+    liveness.nextHostProbeMillis = Long.MAX_VALUE;
+    long nextProbeMillis = checkMillis + PROBE_TIMEOUT_MILLIS;
+    environment.callWorker(
+        worker.getInfo(),
+        new Message.Ack(),
+        Math.max(PROBE_TIMEOUT_MILLIS, workerTimeoutMillis.getAsLong() / MAX_FAILED_HOST_PROBES),
+        reply -> {
+          liveness.nextHostProbeMillis = nextProbeMillis;
+          liveness.hostProbeAnswered = !(reply instanceof Message.Unreachable);
+          liveness.failedHostProbeCount =
+              liveness.hostProbeAnswered ? 0 : liveness.failedHostProbeCount + 1;
+        });
+  }
+
+  /**
+   * Returns whether a live worker has answered this leader's last probe of it as a driver's host.
+   */
+  public boolean hasReachableHost() {
+    return livenessByProcess.values().stream().anyMatch(liveness -> liveness.hostProbeAnswered);
+  }
+
+  /** Returns whether a live worker has answered no probe for about the worker timeout. */
+  public boolean isUnreachable(WorkerEntry worker) {
+    return isUnreachable(getLiveness(worker));
+  }
+
+  private static boolean isUnreachable(Liveness liveness) {
+    return liveness.failedHostProbeCount >= MAX_FAILED_HOST_PROBES;
+  }
+
+  private void declareDown(WorkerEntry worker, Liveness liveness, String cause) {
+    if (!liveness.declaringDown) {
+      liveness.declaringDown = true;
+      LOG.warn("worker={} is down: {}", worker.getId(), cause);
+      appender.appendRecord(
+          new CatalogRecord.MarkWorkerDown(worker.getProcess()),
+          _ -> livenessByProcess.remove(worker.getProcess(), liveness));
+    }
+  }
+
+  private Liveness getLiveness(WorkerEntry worker) {
+    return livenessByProcess.computeIfAbsent(
+        worker.getProcess(),
+        _ -> {
+          Liveness liveness = new Liveness();
+          liveness.heartbeatMillis = environment.getTimeMillis();
+          return liveness;
+        });
+  }
+
+  private boolean isLate(Liveness liveness) {
+    long sinceMillis =
+        liveness.heartbeat == null
+            ? Math.max(liveness.heartbeatMillis, startMillis + FAILOVER_GRACE_MILLIS)
+            : liveness.heartbeatMillis;
+    long marginMillis =
+        Math.min(getBaseIntervalMillis(), FULL_RATE_INTERVAL_MILLIS) + LATENESS_MARGIN_MILLIS;
+    return checkMillis - sinceMillis > getIntervalMillis(liveness.heartbeat) + marginMillis;
+  }
+
+  public boolean isLate(WorkerEntry worker) {
+    return isLate(getLiveness(worker));
+  }
+
+  private boolean isSuspect(Liveness liveness) {
+    return isLate(liveness)
+        || isUnreachable(liveness)
+        || (liveness.heartbeat != null && liveness.heartbeat.slow());
+  }
+
+  /** Returns whether a live worker is late or reports that it is slow. */
+  public boolean isSuspect(WorkerEntry worker) {
+    return isSuspect(getLiveness(worker));
+  }
+
+  /** Returns whether a live worker neither sends heartbeats nor answers probes. */
+  public boolean isUnresponsive(WorkerEntry worker) {
+    return getLiveness(worker).unresponsive;
+  }
+
+  /** Returns the time since a live worker's last heartbeat, or since this leader first saw it. */
+  public long getSilenceMillis(WorkerEntry worker) {
+    return Math.max(0, environment.getTimeMillis() - getLiveness(worker).heartbeatMillis);
+  }
+
+  public MembershipMessage.@Nullable Heartbeat findHeartbeat(WorkerEntry worker) {
+    return worker.down() ? null : getLiveness(worker).heartbeat;
+  }
+
+  /** Returns the time from {@code heartbeat} to the next. Hosts of drivers keep the full rate. */
+  public int getIntervalMillis(MembershipMessage.@Nullable Heartbeat heartbeat) {
+    int baseMillis = getBaseIntervalMillis();
+    return heartbeat != null && !heartbeat.drivers().isEmpty()
+        ? baseMillis
+        : baseMillis + Math.clamp(2L * (baseMillis - FULL_RATE_INTERVAL_MILLIS), 0, baseMillis);
+  }
+
+  private int getBaseIntervalMillis() {
+    return Math.max(
+        MIN_INTERVAL_MILLIS, livenessByProcess.size() * 1_000 / MAX_HEARTBEATS_PER_SECOND);
+  }
+
+  public List<String> getSuspectIds() {
+    return suspectIds;
+  }
+
+  /** Returns the addresses of suspect workers, followed by those of workers that are down. */
+  public List<String> getSuspectAddresses() {
+    return suspectAddresses;
+  }
+
+  public List<String> listUnreachableAddresses(WorkerInfo worker) {
+    return health.listUnreachableAddresses(worker).limit(MAX_REPORTED_SUSPECTS).toList();
+  }
+
+  /** Returns some idle workers; consecutive calls return different ones in a large fleet. */
+  public List<String> sampleIdleIds() {
+    List<String> sample = new ArrayList<>();
+    while (sample.size() < Math.min(MAX_IDLE_IDS, idleIds.size())) {
+      nextIdleIndex = (nextIdleIndex + 1) % idleIds.size();
+      sample.add(idleIds.get(nextIdleIndex));
+    }
+    return sample;
+  }
+}

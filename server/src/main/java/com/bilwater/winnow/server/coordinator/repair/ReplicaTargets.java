@@ -1,0 +1,222 @@
+package com.bilwater.winnow.server.coordinator.repair;
+
+import com.bilwater.winnow.protocol.message.BrokenPath;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
+import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The workers that can keep replicas of results, and the order in which repairs try them. */
+final class ReplicaTargets {
+  /** After this time, the replicas of a degraded worker are moved to others. */
+  static final long DEGRADED_RETENTION_MILLIS = 60_000;
+
+  private final WorkerTable workers;
+  private final LeaderEnvironment environment;
+  private final FailureDetector detector;
+  private final Map<String, List<WorkerInfo>> workersByMachineId = new HashMap<>();
+  private List<WorkerInfo> ring = List.of();
+  private long ringVersion = -1;
+
+  ReplicaTargets(WorkerTable workers, FailureDetector detector, LeaderEnvironment environment) {
+    this.environment = environment;
+    this.workers = workers;
+    this.detector = detector;
+  }
+
+  /** Returns a worker unless it is down, or neither sends heartbeats nor answers probes. */
+  @Nullable WorkerInfo findAnsweringWorker(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker == null || worker.down() || detector.isUnresponsive(worker)
+        ? null
+        : worker.getInfo();
+  }
+
+  boolean isLive(WorkerInfo worker) {
+    return workers.findLiveWorker(new WorkerProcess(worker.id(), worker.incarnation())) != null;
+  }
+
+  boolean isMember(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker != null && worker.mode() != WorkerEntry.Mode.REMOVED;
+  }
+
+  boolean isDraining(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker != null && worker.mode() == WorkerEntry.Mode.DRAINING;
+  }
+
+  List<WorkerInfo> listUpWorkers() {
+    return getRing().stream().filter(worker -> worker.state() == WorkerInfo.State.UP).toList();
+  }
+
+  Set<WorkerProcess> listDrainingProcesses() {
+    return getRing().stream()
+        .filter(worker -> worker.state() == WorkerInfo.State.DRAINING)
+        .map(worker -> new WorkerProcess(worker.id(), worker.incarnation()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether the worker is up and its disk works, although it may be degraded. */
+  boolean canStore(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker != null
+        && worker.getState() == WorkerInfo.State.UP
+        && !detector.getHealth().hasFailingDisk(worker.getInfo());
+  }
+
+  /** Returns whether a degraded worker can store replicas. */
+  boolean hasFallbackTarget() {
+    return detector.getHealth().getDegradedWorkers().stream()
+        .anyMatch(worker -> canStore(worker.id()));
+  }
+
+  /** Returns the replicas per block that the workers allow now, including degraded ones. */
+  int getFallbackReplicaCount() {
+    return countMachines(worker -> canStore(worker.id()));
+  }
+
+  /** Returns whether the worker's replicas count toward a block's replication. */
+  boolean isRetaining(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker != null
+        && canStore(workerId)
+        && !detector
+            .getHealth()
+            .isDegradedSince(
+                worker.getInfo(), environment.getTimeMillis() - DEGRADED_RETENTION_MILLIS);
+  }
+
+  /** Returns the replicas per block that the workers allow now. */
+  int getReachableReplicaCount() {
+    return countMachines(worker -> isRetaining(worker.id()));
+  }
+
+  /** Returns the replicas per block that the workers allow when all are up. */
+  int getFullReplicaCount() {
+    return countMachines(_ -> true);
+  }
+
+  /** Returns whether workers of several racks retain replicas. */
+  boolean canSpanRacks() {
+    return getRing().stream()
+            .filter(worker -> !worker.rack().isEmpty() && isRetaining(worker.id()))
+            .map(WorkerInfo::rack)
+            .distinct()
+            .limit(2)
+            .count()
+        == 2;
+  }
+
+  /** Returns whether a worker of another rack retains replicas and can copy from this one. */
+  boolean canReachAnotherRack(String workerId) {
+    WorkerInfo source = findAnsweringWorker(workerId);
+    return source != null
+        && getRing().stream()
+            .filter(worker -> !worker.rack().equals(source.rack()))
+            .anyMatch(worker -> isReachable(source, worker) && isRetaining(worker.id()));
+  }
+
+  /** Returns whether the workers reach each other, directly or through a relay. */
+  boolean isReachable(WorkerInfo worker, WorkerInfo other) {
+    return BrokenPath.isReachable(detector.getHealth().getUnusablePaths(), worker, other);
+  }
+
+  /** Returns whether all of {@code workerIds} are in one named rack. */
+  boolean isInOneRack(List<String> workerIds) {
+    List<String> racks =
+        workerIds.stream()
+            .map(workers::findWorker)
+            .map(worker -> worker == null ? "" : worker.getInfo().rack())
+            .distinct()
+            .toList();
+    return racks.size() == 1 && !racks.getFirst().isEmpty();
+  }
+
+  private int countMachines(Predicate<WorkerInfo> filter) {
+    return (int)
+        getRing().stream()
+            .filter(filter)
+            .map(WorkerInfo::machineId)
+            .distinct()
+            .limit(StoredResult.TARGET_REPLICA_COUNT)
+            .count();
+  }
+
+  List<WorkerInfo> listWorkersOfMachine(WorkerInfo worker) {
+    var _ = getRing();
+    return workersByMachineId.getOrDefault(worker.machineId(), List.of());
+  }
+
+  /**
+   * Returns the first successor of {@code origin} on the drivers' ring that passes {@code filter}
+   * and has space. One that leaves all replicas in one rack, or is suspect, is the last choice.
+   *
+   * @param degraded whether to select among the degraded workers instead of the healthy ones
+   */
+  @Nullable WorkerInfo selectTarget(
+      WorkerInfo origin,
+      List<WorkerInfo> holders,
+      long byteCount,
+      boolean degraded,
+      Predicate<WorkerInfo> filter) {
+    List<WorkerInfo> members = getRing();
+    int position = Collections.binarySearch(members, origin, WorkerInfo.RING_ORDER);
+    int startIndex = Math.abs(position + 1);
+    WorkerInfo fallback = null;
+    for (int step = 0; step < members.size(); step++) {
+      WorkerInfo info = members.get((startIndex + step) % members.size());
+      WorkerEntry worker = Objects.requireNonNull(workers.findWorker(info.id()));
+      if (!canStore(info.id())
+          || detector.isUnresponsive(worker)
+          || detector.getHealth().isDegraded(info) != degraded) {
+        continue;
+      }
+      MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
+      boolean preferred =
+          !detector.isSuspect(worker)
+              && isReachable(origin, info)
+              && (info.rack().isEmpty()
+                  || holders.stream().anyMatch(holder -> !holder.rack().equals(info.rack())));
+      if ((preferred || fallback == null)
+          && (heartbeat == null || heartbeat.usage().freeDiskBytes() >= byteCount)
+          && filter.test(info)) {
+        if (preferred) {
+          return info;
+        }
+        fallback = info;
+      }
+    }
+    return fallback;
+  }
+
+  /** Returns the workers that have not been removed. */
+  private List<WorkerInfo> getRing() {
+    if (ringVersion != workers.getVersion()) {
+      ringVersion = workers.getVersion();
+      ring =
+          workers.getEntries().stream()
+              .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+              .map(WorkerEntry::getInfo)
+              .sorted(WorkerInfo.RING_ORDER)
+              .toList();
+      workersByMachineId.clear();
+      workersByMachineId.putAll(
+          ring.stream().collect(Collectors.groupingBy(WorkerInfo::machineId)));
+    }
+    return ring;
+  }
+}

@@ -1,0 +1,673 @@
+package com.bilwater.winnow.server.coordinator.repair;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.ResultManifest.Replicas;
+import com.bilwater.winnow.protocol.message.StoppedWorker;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.repair.ReplicaInventory.Holder;
+import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One check and repair of a published result, under a lease that fences all earlier ones.
+ *
+ * <p>The possible holders list their replicas first. A block whose holders differ from the manifest
+ * or are too few then has its replicas read and verified, the missing ones copied, and only after
+ * that the surplus ones deleted. A worker that fails a request takes no further part.
+ *
+ * <p>A file is a replica only if it has the catalog's checksum. A block that the migration has not
+ * given one is unavailable, and its files are neither copied nor deleted.
+ */
+final class ResultRepair {
+  private static final int MAX_CONCURRENT_BLOCKS = 8;
+  private static final int MAX_TARGETS_PER_BLOCK = 8;
+
+  /** Bounds the time for which the unchanged blocks of a large result hold up the leader. */
+  private static final int MAX_BLOCKS_PER_STEP = 4096;
+
+  static final int MIN_REPLICA_COUNT = 2;
+  private static final long LIST_TIMEOUT_MILLIS = 5_000;
+  private static final long BLOCK_TIMEOUT_MILLIS = 30_000;
+  private static final long FALLBACK_BLOCK_TIMEOUT_MILLIS = 60_000;
+
+  /** The extent of a repair. */
+  enum Mode {
+    ORDINARY,
+    /** Reads the replicas of unchanged blocks too. */
+    AUDIT,
+    /**
+     * Copies to a degraded worker what no healthy one takes. It deletes nothing, so it can be
+     * stopped at any time.
+     */
+    FALLBACK
+  }
+
+  /**
+   * What a repair has found.
+   *
+   * @param changedBlocks the blocks whose holders differ from the manifest's: those that confirmed
+   *     the block or, if it is unavailable, the former holders that may still have it
+   * @param unavailableBlock a block that no worker confirmed, if possible one without any holder.
+   *     Its holders include those that cannot read it
+   * @param damagedReplicaCount the replicas of the previous manifest that were absent or corrupt
+   * @param drainingProcesses the draining workers that answered every request, and have no file of
+   *     an unavailable block
+   */
+  record Outcome(
+      List<Replicas> changedBlocks,
+      @Nullable Replicas unavailableBlock,
+      long verifiedReplicaCount,
+      long damagedReplicaCount,
+      Set<WorkerProcess> drainingProcesses) {}
+
+  private final JobLease lease;
+  private final ResultManifest manifest;
+  private final Mode mode;
+  private final List<StoppedWorker> stoppedWorkers;
+  private final boolean racksAvailable;
+  private final LeaderEnvironment environment;
+  private final ReplicaTargets targets;
+  private final Executor laterSteps;
+  private final Consumer<Outcome> onOutcome;
+  private final Map<String, Holder> holdersById = new LinkedHashMap<>();
+  private final List<Replicas> blocks;
+  private final ReplicaInventory inventory;
+  private final List<Replicas> changedBlocks = new ArrayList<>();
+  private @Nullable Replicas unavailableBlock;
+
+  private int nextBlockIndex;
+  private int activeBlockCount;
+  private long activeByteCount;
+  private boolean startingBlocks;
+  private boolean finished;
+
+  /** False if a listed replica is missing, because slow copies must not delay its replacement. */
+  private boolean copyingToDegraded;
+
+  private long lastSequence;
+  private long verifiedReplicaCount;
+  private long damagedReplicaCount;
+
+  /**
+   * Prepares a repair.
+   *
+   * @param stoppedWorkers the record counts of the workers that stopped before the job ended
+   * @param laterSteps runs an action on the leader, after the requests that are waiting
+   */
+  ResultRepair(
+      JobLease lease,
+      ResultManifest manifest,
+      Mode mode,
+      List<StoppedWorker> stoppedWorkers,
+      LeaderEnvironment environment,
+      ReplicaTargets targets,
+      Executor laterSteps,
+      Consumer<Outcome> onOutcome) {
+    this.lease = lease;
+    this.manifest = manifest;
+    this.mode = mode;
+    this.stoppedWorkers = stoppedWorkers;
+    this.environment = environment;
+    this.targets = targets;
+    this.laterSteps = laterSteps;
+    this.onOutcome = onOutcome;
+    racksAvailable = mode != Mode.FALLBACK && targets.canSpanRacks();
+    blocks = manifest.blocks();
+    inventory = new ReplicaInventory(manifest);
+    lastSequence = (long) lease.epoch() << Integer.SIZE;
+  }
+
+  /** Starts with the replicas of {@code workerIds}. */
+  void startRepair(Collection<String> workerIds) {
+    listReplicas(
+        workerIds.stream().map(targets::findAnsweringWorker).filter(Objects::nonNull).toList(),
+        () -> {
+          copyingToDegraded =
+              mode == Mode.FALLBACK
+                  && IntStream.range(0, blocks.size()).allMatch(this::hasAllFiles);
+          startBlocks();
+        });
+  }
+
+  private boolean hasAllFiles(int blockIndex) {
+    return inventory
+        .streamAllHolders(blockIndex)
+        .map(holder -> holder.info.id())
+        .toList()
+        .containsAll(blocks.get(blockIndex).workerIds());
+  }
+
+  /** Ends a fallback repair with the blocks that it has finished, and ignores later replies. */
+  void stopRepair() {
+    finishRepair(Set.of());
+  }
+
+  private void finishRepair(Set<WorkerProcess> drainingProcesses) {
+    if (!finished) {
+      finished = true;
+      onOutcome.accept(
+          new Outcome(
+              changedBlocks,
+              unavailableBlock,
+              verifiedReplicaCount,
+              damagedReplicaCount,
+              drainingProcesses));
+    }
+  }
+
+  private void callWorker(
+      WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    environment.callWorker(
+        worker,
+        request,
+        timeoutMillis,
+        reply -> {
+          if (!finished) {
+            onReply.accept(reply);
+          }
+        });
+  }
+
+  private void listReplicas(List<WorkerInfo> workers, Runnable onListed) {
+    int[] pendingCount = {workers.size() + 1};
+    Runnable countDown =
+        () -> {
+          if (--pendingCount[0] == 0) {
+            onListed.run();
+          }
+        };
+    for (WorkerInfo worker : workers) {
+      Holder holder =
+          holdersById.computeIfAbsent(worker.id(), _ -> new Holder(worker, holdersById.size()));
+      if (holder.listed) {
+        countDown.run();
+      } else if (holder.listingCallbacks.add(countDown) && holder.listingCallbacks.size() == 1) {
+        callWorker(
+            worker,
+            new BlockMessage.ListBlocks(lease),
+            LIST_TIMEOUT_MILLIS,
+            reply -> applyListing(holder, reply));
+      }
+    }
+    countDown.run();
+  }
+
+  private void applyListing(Holder holder, Message reply) {
+    holder.listed = true;
+    if (reply instanceof BlockMessage.BlockList listing) {
+      inventory.addListing(holder, listing);
+    } else {
+      holder.failed = true;
+    }
+    holder.listingCallbacks.forEach(Runnable::run);
+  }
+
+  private void startBlocks() {
+    startingBlocks = true;
+    int indexLimit = nextBlockIndex + MAX_BLOCKS_PER_STEP;
+    while (!finished && nextBlockIndex < blocks.size() && canStartBlock()) {
+      if (nextBlockIndex == indexLimit) {
+        // startingBlocks stays set until the next step, so that no reply starts blocks meanwhile.
+        laterSteps.execute(this::startBlocks);
+        return;
+      }
+      activeBlockCount++;
+      activeByteCount += blocks.get(nextBlockIndex).block().byteCount();
+      new BlockRepair(nextBlockIndex++).startRepair();
+    }
+    startingBlocks = false;
+    if (activeBlockCount == 0) {
+      finishRepair(
+          holdersById.values().stream()
+              .filter(holder -> isAnswering(holder) && targets.isDraining(holder.info.id()))
+              .filter(holder -> !holder.awaited)
+              .map(holder -> new WorkerProcess(holder.info.id(), holder.info.incarnation()))
+              .collect(Collectors.toSet()));
+    }
+  }
+
+  /** Concurrent large copies over the slow link of a degraded worker would all time out. */
+  private boolean canStartBlock() {
+    long byteCount = activeByteCount + blocks.get(nextBlockIndex).block().byteCount();
+    return activeBlockCount < MAX_CONCURRENT_BLOCKS
+        && (mode != Mode.FALLBACK || activeBlockCount == 0 || byteCount <= BlockQuota.BLOCK_BYTES);
+  }
+
+  private boolean isListed(WorkerInfo worker) {
+    Holder holder = holdersById.get(worker.id());
+    return holder != null && holder.listed;
+  }
+
+  /** Returns whether the process that listed its replicas is still registered and answers. */
+  private boolean isAnswering(Holder holder) {
+    return holder.listed && !holder.failed && targets.isLive(holder.info);
+  }
+
+  private boolean isRetaining(Holder holder) {
+    return isAnswering(holder)
+        && (mode == Mode.FALLBACK
+            ? targets.canStore(holder.info.id())
+            : targets.isRetaining(holder.info.id()));
+  }
+
+  /** Returns whether the machine of {@code worker} can take {@code block} within the job's cap. */
+  private boolean fitsCap(WorkerInfo worker, BlockInfo block) {
+    if (!block.capped() || manifest.maxStoredRecords() >= RecordCap.UNLIMITED.storedRecords()) {
+      return true;
+    }
+    long recordCount = block.recordCount();
+    for (WorkerInfo neighbor : targets.listWorkersOfMachine(worker)) {
+      Holder holder = holdersById.get(neighbor.id());
+      boolean listed = holder != null && isAnswering(holder);
+      boolean silent =
+          !listed && (isListed(neighbor) || targets.findAnsweringWorker(neighbor.id()) == null);
+      OptionalLong loggedCount = StoppedWorker.findRecordCount(stoppedWorkers, neighbor);
+      if (silent && loggedCount.isEmpty()) {
+        // It may have stopped before it collected the job's other blocks.
+        return false;
+      }
+      if (holder != null && listed) {
+        recordCount += inventory.countListedRecords(holder);
+      } else if (silent) {
+        // Earlier repairs have removed a silent worker from the manifest, but not its files.
+        recordCount += Math.max(inventory.countManifestRecords(), loggedCount.orElseThrow());
+      } else {
+        recordCount += inventory.countManifestRecords(neighbor.id());
+      }
+    }
+    return recordCount <= manifest.maxStoredRecords();
+  }
+
+  /** The steps for one block, with one request at a time. */
+  private final class BlockRepair {
+    private final int blockIndex;
+    private final BlockInfo block;
+    private final List<String> previousIds;
+    private final Set<Holder> verifiedHolders = new HashSet<>();
+
+    private final Set<Holder> suspectHolders = new HashSet<>();
+    private final List<Holder> keptHolders = new ArrayList<>();
+    private final List<Holder> deletedHolders = new ArrayList<>();
+    private final Set<String> triedTargetIds = new HashSet<>();
+
+    /** Their verification has failed, and only a new listing shows whether they keep the file. */
+    private final List<Holder> damagedHolders = new ArrayList<>();
+
+    /** Whether the last replica must be outside the rack of the others, until no target remains. */
+    private boolean secondRackRequired = racksAvailable;
+
+    /** Whether the replicas have been compared with the manifest. */
+    private boolean compared;
+
+    BlockRepair(int blockIndex) {
+      this.blockIndex = blockIndex;
+      block = blocks.get(blockIndex).block();
+      previousIds = blocks.get(blockIndex).workerIds();
+    }
+
+    void startRepair() {
+      if (block.hasChecksum()) {
+        advanceRepair();
+        return;
+      }
+      List<Holder> holders =
+          inventory.streamAllHolders(blockIndex).filter(ResultRepair.this::isAnswering).toList();
+      List<String> workerIds = listSilentIds(holders);
+      workerIds.removeIf(workerId -> !targets.isMember(workerId));
+      recordUnavailableBlock(workerIds, holders);
+      holders.stream().filter(this::wasDurable).forEach(holder -> workerIds.add(holder.info.id()));
+      finishBlock(workerIds);
+    }
+
+    private boolean matchesManifest(List<Holder> sources) {
+      sources.stream().filter(this::wasDurable).forEach(this::keepReplica);
+      boolean matching =
+          keptHolders.size() == sources.size()
+              && sources.size() == previousIds.size()
+              && hasEnoughReplicas();
+      keptHolders.clear();
+      return matching;
+    }
+
+    /** Returns the workers that have the block, the preferred ones first. */
+    private List<Holder> listSources() {
+      return inventory.getHolders(blockIndex).stream()
+          .filter(ResultRepair.this::isAnswering)
+          .sorted(
+              Comparator.comparing((Holder holder) -> !isRetaining(holder))
+                  .thenComparing(holder -> !targets.isRetaining(holder.info.id()))
+                  .thenComparing(holder -> !wasDurable(holder))
+                  .thenComparingInt(holder -> holder.rank))
+          .toList();
+    }
+
+    private boolean wasDurable(Holder holder) {
+      return previousIds.contains(holder.info.id());
+    }
+
+    private boolean canKeep(WorkerInfo worker) {
+      return keptHolders.size() < StoredResult.TARGET_REPLICA_COUNT
+          && keptHolders.stream()
+              .noneMatch(kept -> kept.info.machineId().equals(worker.machineId()))
+          && !(secondRackRequired && completesOneRack(worker));
+    }
+
+    /** Returns whether a replica on {@code worker} would be the last one, in the others' rack. */
+    private boolean completesOneRack(WorkerInfo worker) {
+      return keptHolders.size() == StoredResult.TARGET_REPLICA_COUNT - 1
+          && !worker.rack().isEmpty()
+          && keptHolders.stream().allMatch(kept -> kept.info.rack().equals(worker.rack()));
+    }
+
+    private void keepReplica(Holder holder) {
+      if (isRetaining(holder) && canKeep(holder.info)) {
+        keptHolders.add(holder);
+      }
+    }
+
+    private boolean hasEnoughReplicas() {
+      int replicaCount =
+          mode == Mode.FALLBACK
+              ? targets.getFallbackReplicaCount()
+              : targets.getReachableReplicaCount();
+      return keptHolders.size() >= Math.max(MIN_REPLICA_COUNT, replicaCount);
+    }
+
+    private void advanceRepair() {
+      for (Holder holder : inventory.getUncheckedHolders(blockIndex)) {
+        if (isAnswering(holder)) {
+          checkReplica(
+              holder,
+              new BlockMessage.CheckBlock(lease.jobId(), block.blockId(), block.checksum()));
+          return;
+        }
+      }
+      List<Holder> sources = listSources();
+      if (!compared && mode != Mode.AUDIT && matchesManifest(sources)) {
+        finishBlock(previousIds);
+        return;
+      }
+      compared = true;
+      keptHolders.removeIf(holder -> !sources.contains(holder));
+      if (!damagedHolders.isEmpty()) {
+        listUnreadableBlocks(damagedHolders.removeLast());
+        return;
+      }
+      for (Holder holder : sources) {
+        if (!verifiedHolders.contains(holder) && requiresVerification(holder)) {
+          verifiedHolders.add(holder);
+          checkReplica(
+              holder,
+              new BlockMessage.VerifyBlock(lease.jobId(), block.blockId(), block.checksum()));
+          return;
+        }
+      }
+      for (Holder holder : sources) {
+        if (isRetaining(holder) && canKeep(holder.info)) {
+          if (wasDurable(holder)) {
+            keptHolders.add(holder);
+          } else if (triedTargetIds.add(holder.info.id())) {
+            storeReplica(holder, sources);
+            return;
+          }
+        }
+      }
+      WorkerInfo target =
+          sources.isEmpty() || hasEnoughReplicas() || triedTargetIds.size() >= MAX_TARGETS_PER_BLOCK
+              ? null
+              : selectTarget(sources);
+      if (target != null) {
+        copyReplica(target, sources);
+        return;
+      }
+      if (secondRackRequired) {
+        secondRackRequired = false;
+        advanceRepair();
+        return;
+      }
+      for (Holder holder : sources) {
+        if (mode != Mode.FALLBACK
+            && hasEnoughReplicas()
+            && isRetaining(holder)
+            && !keptHolders.contains(holder)) {
+          deleteReplica(holder);
+          return;
+        }
+      }
+      finishBlock(listFinalHolderIds(sources));
+    }
+
+    /** The other holders may be slow, and a copy from one verifies its pages and its checksum. */
+    private boolean requiresVerification(Holder holder) {
+      return mode == Mode.AUDIT || isRetaining(holder) || suspectHolders.contains(holder);
+    }
+
+    private void checkReplica(Holder holder, BlockMessage request) {
+      callHolder(
+          holder,
+          request,
+          reply -> {
+            if (reply instanceof BlockMessage.BlockVerified) {
+              inventory.addReplica(holder, blockIndex);
+              verifiedReplicaCount += request instanceof BlockMessage.VerifyBlock ? 1 : 0;
+            } else if (reply instanceof Message.Failure(Reason reason)
+                && reason.code() == ErrorCode.BLOCK_UNAVAILABLE) {
+              inventory.removeReplica(holder, blockIndex);
+              // The file counts against the cap until the next listing shows otherwise.
+              holder.unusableRecordsByBlockId.putIfAbsent(block.blockId(), 0L);
+              damagedHolders.add(holder);
+            } else {
+              holder.failed = true;
+            }
+          });
+    }
+
+    private void listUnreadableBlocks(Holder holder) {
+      callHolder(
+          holder,
+          new BlockMessage.ListBlocks(lease),
+          reply -> {
+            if (!(reply instanceof BlockMessage.BlockList listing)) {
+              holder.failed = true;
+              return;
+            }
+            holder.unusableRecordsByBlockId.compute(
+                block.blockId(), (id, _) -> listing.unusableRecordsByBlockId().get(id));
+            if (listing.unreadableIds().contains(block.blockId())
+                || listing.blocks().stream().anyMatch(file -> file.blockId() == block.blockId())) {
+              holder.unreadableIds.add(block.blockId());
+            }
+          });
+    }
+
+    private @Nullable WorkerInfo selectTarget(List<Holder> sources) {
+      WorkerInfo target = selectTarget(sources, false);
+      return target == null && copyingToDegraded ? selectTarget(sources, true) : target;
+    }
+
+    private @Nullable WorkerInfo selectTarget(List<Holder> sources, boolean degraded) {
+      return targets.selectTarget(
+          sources.getFirst().info,
+          keptHolders.stream().map(holder -> holder.info).toList(),
+          block.byteCount(),
+          degraded,
+          worker -> {
+            Holder holder = holdersById.get(worker.id());
+            return canKeep(worker)
+                && (!secondRackRequired
+                    || sources.stream()
+                        .anyMatch(source -> targets.isReachable(source.info, worker)))
+                && !triedTargetIds.contains(worker.id())
+                && (holder == null
+                    || !holder.listed
+                    || (isAnswering(holder) && !holder.rejectingCopies))
+                && fitsCap(worker, block);
+          });
+    }
+
+    /** Lists the target's machine first, which may hold this block or others under the cap. */
+    private void copyReplica(WorkerInfo target, List<Holder> sources) {
+      List<WorkerInfo> unlistedWorkers =
+          targets.listWorkersOfMachine(target).stream()
+              .filter(worker -> targets.findAnsweringWorker(worker.id()) != null)
+              .filter(worker -> !isListed(worker))
+              .toList();
+      if (unlistedWorkers.isEmpty()) {
+        triedTargetIds.add(target.id());
+        storeReplica(Objects.requireNonNull(holdersById.get(target.id())), sources);
+      } else {
+        listReplicas(unlistedWorkers, this::advanceRepair);
+      }
+    }
+
+    private void storeReplica(Holder holder, List<Holder> sources) {
+      List<String> addresses = sources.stream().map(source -> source.info.address()).toList();
+      // The replica counts against the cap from now on.
+      boolean copying = inventory.addReplica(holder, blockIndex);
+      callHolder(
+          holder,
+          new BlockMessage.StoreBlock(
+              lease, block.blockId(), addresses, true, ++lastSequence, block.checksum()),
+          reply -> {
+            if (reply instanceof BlockMessage.StoreOutcome outcome) {
+              applyStoreOutcome(holder, sources, outcome);
+            } else if (reply instanceof Message.Failure) {
+              holder.rejectingCopies = true;
+              if (copying) {
+                inventory.removeReplica(holder, blockIndex);
+              }
+            } else {
+              holder.failed = true;
+            }
+          });
+    }
+
+    private void applyStoreOutcome(
+        Holder holder, List<Holder> sources, BlockMessage.StoreOutcome outcome) {
+      // Another process may have answered at the address, so the source itself is asked.
+      for (ReplicaFailure failure : outcome.replicaFailures()) {
+        for (Holder source : sources) {
+          if (failure.missing() && source.info.address().equals(failure.address())) {
+            verifiedHolders.remove(source);
+            suspectHolders.add(source);
+          }
+        }
+      }
+      if (outcome.stored()) {
+        inventory.addReplica(holder, blockIndex);
+        verifiedHolders.add(holder);
+        keepReplica(holder);
+      } else {
+        inventory.removeReplica(holder, blockIndex);
+      }
+    }
+
+    private void deleteReplica(Holder holder) {
+      deletedHolders.add(holder);
+      callHolder(
+          holder,
+          new BlockMessage.DeleteBlocks(lease, List.of(block.blockId()), List.of(), ++lastSequence),
+          reply -> {
+            if (reply instanceof Message.Ack) {
+              inventory.removeReplica(holder, blockIndex);
+            } else if (reply instanceof BlockMessage.BlockList remainingFiles) {
+              inventory.removeReplica(holder, blockIndex);
+              holder.unusableRecordsByBlockId.putAll(remainingFiles.unusableRecordsByBlockId());
+            } else {
+              holder.failed = true;
+            }
+          });
+    }
+
+    private void callHolder(Holder holder, Message request, Consumer<Message> onReply) {
+      callWorker(
+          holder.info,
+          request,
+          mode == Mode.FALLBACK ? FALLBACK_BLOCK_TIMEOUT_MILLIS : BLOCK_TIMEOUT_MILLIS,
+          onReply.andThen(_ -> advanceRepair()));
+    }
+
+    /** Returns the former holders that do not answer, and counts those that lack the block. */
+    private List<String> listSilentIds(List<Holder> sources) {
+      List<String> silentIds = new ArrayList<>();
+      for (String workerId : previousIds) {
+        Holder holder = holdersById.get(workerId);
+        if (holder == null || !isAnswering(holder)) {
+          silentIds.add(workerId);
+        } else if (!sources.contains(holder) && !deletedHolders.contains(holder)) {
+          damagedReplicaCount++;
+        }
+      }
+      return silentIds;
+    }
+
+    /** A draining worker stays in the manifest, and so is not drained, until others suffice. */
+    private List<String> listFinalHolderIds(List<Holder> sources) {
+      List<String> silentIds = listSilentIds(sources);
+      if (sources.isEmpty()) {
+        silentIds.removeIf(workerId -> !targets.isMember(workerId));
+        recordUnavailableBlock(silentIds, List.of());
+        return silentIds;
+      }
+      boolean sufficient = hasEnoughReplicas();
+      for (Holder holder : sources) {
+        if (canKeep(holder.info)
+            && (keptHolders.isEmpty()
+                || (wasDurable(holder) && !(sufficient && targets.isDraining(holder.info.id()))))) {
+          keptHolders.add(holder);
+        }
+      }
+      return keptHolders.stream().map(holder -> holder.info.id()).sorted().toList();
+    }
+
+    private void recordUnavailableBlock(List<String> silentIds, List<Holder> uncheckedHolders) {
+      List<String> awaitedIds = new ArrayList<>(silentIds);
+      for (Holder holder : holdersById.values()) {
+        if ((holder.unreadableIds.contains(block.blockId()) || uncheckedHolders.contains(holder))
+            && isAnswering(holder)) {
+          holder.awaited = true;
+          awaitedIds.add(holder.info.id());
+        }
+      }
+      if (unavailableBlock == null || awaitedIds.isEmpty()) {
+        unavailableBlock = new Replicas(block, awaitedIds);
+      }
+    }
+
+    private void finishBlock(List<String> workerIds) {
+      if (!Set.copyOf(workerIds).equals(Set.copyOf(previousIds))) {
+        changedBlocks.add(new Replicas(block, workerIds));
+      }
+      activeBlockCount--;
+      activeByteCount -= block.byteCount();
+      if (!startingBlocks) {
+        startBlocks();
+      }
+    }
+  }
+}

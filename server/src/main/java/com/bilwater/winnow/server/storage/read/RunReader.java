@@ -1,0 +1,70 @@
+package com.bilwater.winnow.server.storage.read;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.page.PageDecoder;
+import com.bilwater.winnow.core.page.PageFormat;
+import java.lang.foreign.MemorySegment;
+
+/** Decodes the pages that a {@link PagePrefetcher} delivers. */
+final class RunReader implements RecordReader {
+  private final ReadSession session;
+  private final PagePrefetcher prefetcher;
+  private final PageDecoder decoder = new PageDecoder();
+  private MemorySegment unopenedPages = MemorySegment.NULL;
+  private long unopenedRecords;
+  private long batchOffset;
+  private long nextOffset;
+
+  RunReader(ReadSession session, PagePrefetcher prefetcher) {
+    this.session = session;
+    this.prefetcher = prefetcher;
+  }
+
+  @Override
+  public boolean readBatch(RecordBatch batch) {
+    if (!decoder.hasRemainingRows() && !openNextPage()) {
+      batch.setRowCount(0);
+      return false;
+    }
+    decoder.decodeRows(batch);
+    batchOffset = nextOffset;
+    nextOffset += batch.getRowCount();
+    if (unopenedRecords == 0 && !decoder.hasRemainingRows()) {
+      // A merge reads its other runs before this one again, which hides the next fetch.
+      prefetcher.releaseOnlySlot();
+    }
+    return true;
+  }
+
+  @Override
+  public long getBatchOffset() {
+    return batchOffset;
+  }
+
+  @Override
+  public void close() {
+    session.closePrefetcher(prefetcher);
+  }
+
+  private boolean openNextPage() {
+    session.checkCancellation();
+    int firstRow = 0;
+    if (unopenedRecords == 0) {
+      PagePrefetcher.Chunk chunk = prefetcher.takeChunk();
+      if (chunk == null) {
+        return false;
+      }
+      unopenedPages = chunk.pages();
+      unopenedRecords = chunk.recordCount();
+      nextOffset = chunk.streamOffset();
+      firstRow = chunk.skippedRecords();
+    }
+    int rowCount =
+        (int) Math.min(PageFormat.getRowCount(unopenedPages, 0) - firstRow, unopenedRecords);
+    decoder.openPage(unopenedPages, firstRow, rowCount);
+    unopenedPages = unopenedPages.asSlice(PageFormat.getByteCount(unopenedPages, 0));
+    unopenedRecords -= rowCount;
+    return true;
+  }
+}

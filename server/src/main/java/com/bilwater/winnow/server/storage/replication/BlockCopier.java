@@ -1,0 +1,92 @@
+package com.bilwater.winnow.server.storage.replication;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
+import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.server.storage.store.BlockKey;
+import com.bilwater.winnow.server.storage.store.BlockStore;
+import com.bilwater.winnow.server.storage.store.BlockWriter;
+import com.bilwater.winnow.server.storage.store.BufferPool;
+import com.bilwater.winnow.server.storage.store.FairExecutor;
+import com.bilwater.winnow.server.storage.store.PageStreams;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Copies blocks from other workers, with a fixed number of threads and one buffer each. Every page
+ * is verified, a copy resumes on the next source where the last one failed, and concurrent requests
+ * for a block share one copy.
+ */
+public final class BlockCopier implements AutoCloseable {
+  private static final int BUFFER_BYTES = 2 * PageFormat.MAX_PAGE_BYTES;
+
+  private final BlockStore store;
+  private final Supplier<ReplicaClient> clientFactory;
+  private final FairExecutor replicaThreads;
+
+  /** Tasks wait for broadcast blocks, so those do not queue behind replication. */
+  private final FairExecutor cacheThreads;
+
+  private final BufferPool buffers;
+
+  public BlockCopier(BlockStore store, Supplier<ReplicaClient> clientFactory, int threadCount) {
+    this.store = store;
+    this.clientFactory = clientFactory;
+    replicaThreads = new FairExecutor("block-copy", threadCount);
+    cacheThreads = new FairExecutor("block-cache", threadCount / 2);
+    buffers = new BufferPool(BUFFER_BYTES, threadCount + threadCount / 2);
+  }
+
+  /** Copies a block unless the store has it. The future fails only if the local disk does. */
+  public CompletableFuture<StoreOutcome> copyBlock(
+      JobLease lease, long blockId, int checksum, List<String> sourceAddresses, boolean cacheOnly) {
+    BlockWriter writer = store.getOrCreateWriter(lease, blockId, cacheOnly);
+    if (writer == null) {
+      return CompletableFuture.completedFuture(new StoreOutcome(true, List.of()));
+    }
+    Executor executor = (cacheOnly ? cacheThreads : replicaThreads).getExecutor(lease.jobId());
+    return writer.getOrStartCopy(
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> runCopy(writer, checksum, sourceAddresses), executor));
+  }
+
+  @Override
+  public void close() {
+    replicaThreads.close();
+    cacheThreads.close();
+  }
+
+  private StoreOutcome runCopy(BlockWriter writer, int checksum, List<String> sourceAddresses) {
+    BlockKey key = writer.getKey();
+    ReplicaClient client = clientFactory.get();
+    try (writer;
+        BufferPool.Buffer buffer = buffers.acquireBuffer()) {
+      BlockKind kind =
+          client.callReplicas(
+              key,
+              sourceAddresses,
+              () -> key.createReadRequest(writer.getNextRecord(), checksum),
+              Body.EMPTY,
+              response -> {
+                PageRange range = (PageRange) response.getMessage();
+                PageStreams.transferPages(
+                    key, range.firstRecord(), response, buffer.segment(), writer::appendPages);
+                return range.kind();
+              });
+      writer.finishBlock(kind);
+    } catch (WinnowException e) {
+      if (e.getCode() != ErrorCode.BLOCK_UNAVAILABLE) {
+        throw e;
+      }
+    }
+    return new StoreOutcome(store.findBlock(key) != null, client.getFailures());
+  }
+}

@@ -1,0 +1,151 @@
+package com.bilwater.winnow.server.storage.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.page.PageEncoder;
+import com.bilwater.winnow.core.page.RecordDigest;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.storage.replication.AttemptQuotas;
+import com.bilwater.winnow.server.storage.store.BufferPool;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** The output streams of one attempt. Not thread-safe, except for {@link #getReplicaFailures}. */
+public final class TaskOutputWriter implements AutoCloseable {
+  private final AttemptQuotas quotas;
+  private final QuotaClient quotaClient;
+  private final BlockSinks sinks;
+  private final BufferPool buffers;
+  private final Runnable cancellationCheck;
+  private final PageEncoder encoder = new PageEncoder();
+  private final Map<OutputKind, RunWriter> currentRuns = new EnumMap<>(OutputKind.class);
+  private List<TaskWork.StreamRange> skippedRanges = List.of();
+  private long recordDigest;
+
+  public TaskOutputWriter(
+      AttemptQuotas quotas,
+      QuotaClient quotaClient,
+      BlockSinks sinks,
+      BufferPool buffers,
+      Runnable cancellationCheck) {
+
+    this.quotas = quotas;
+    this.quotaClient = quotaClient;
+    this.sinks = sinks;
+    this.buffers = buffers;
+    this.cancellationCheck = cancellationCheck;
+  }
+
+  /** Omits {@code ranges} from the blocks of new streams, but not from their runs or the digest. */
+  public void setSkippedRanges(List<TaskWork.StreamRange> ranges) {
+    skippedRanges = ranges;
+  }
+
+  /** Starts a run, and ends the previous run of the same {@code kind}. */
+  public RecordWriter startRun(OutputKind kind, int partition) {
+    RunWriter previous = currentRuns.get(kind);
+    StreamWriter stream =
+        previous == null
+            ? new StreamWriter(this, kind, skippedRanges, buffers.acquireBuffer())
+            : previous.endRun();
+    RunWriter run = new RunWriter(stream, kind, partition);
+    currentRuns.put(kind, run);
+    return run;
+  }
+
+  /** Completes all blocks. */
+  public TaskOutput finishOutput(byte[] summary) {
+    List<TaskOutput.Stream> streams =
+        currentRuns.values().stream().map(run -> run.endRun().finishStream()).toList();
+    quotas.finishOutput();
+    return new TaskOutput(
+        streams.stream().filter(stream -> !stream.blocks().isEmpty()).toList(),
+        summary,
+        finishDigest(recordDigest, streams));
+  }
+
+  /** Returns {@link TaskOutput#digest}, given the {@link RecordDigest} of all {@code streams}. */
+  public static long finishDigest(long recordDigest, List<TaskOutput.Stream> streams) {
+    long digest = recordDigest;
+    for (TaskOutput.Stream stream : streams) {
+      for (int index = 0; index < stream.runPartitions().length; index++) {
+        digest = Hashing.hashLong(digest, stream.runPartitions()[index]);
+        digest = Hashing.hashLong(digest, stream.runRecordCounts()[index]);
+      }
+    }
+    return digest;
+  }
+
+  /** Returns the remote targets that could not be written. */
+  public List<ReplicaFailure> getReplicaFailures() {
+    return sinks.getFailures();
+  }
+
+  /** Releases the buffers and deletes unfinished local blocks. */
+  @Override
+  public void close() {
+    for (RunWriter run : currentRuns.values()) {
+      run.ended = true;
+      run.stream.close();
+    }
+    currentRuns.clear();
+    quotas.abortOutput();
+  }
+
+  AttemptQuotas getQuotas() {
+    return quotas;
+  }
+
+  AttemptQuotas.Allocation allocateBlock(OutputKind kind) {
+    AttemptQuotas.Allocation allocation = quotas.openBlock(kind);
+    if (allocation != null) {
+      return allocation;
+    }
+    DriverMessage.QuotaGrant grant = quotaClient.requestQuota(quotas.createRequest(kind));
+    quotas.addGrant(kind, grant);
+    sinks.openConnections(grant.quotas());
+    return requireNonNull(quotas.openBlock(kind));
+  }
+
+  BlockSinks getSinks() {
+    return sinks;
+  }
+
+  private final class RunWriter implements RecordWriter {
+    final StreamWriter stream;
+    final OutputKind kind;
+    final int partition;
+    boolean ended;
+
+    RunWriter(StreamWriter stream, OutputKind kind, int partition) {
+      this.stream = stream;
+      this.kind = kind;
+      this.partition = partition;
+    }
+
+    @Override
+    public void writeBatch(RecordBatch batch) {
+      if (ended) {
+        throw new IllegalStateException(
+            "The %s run of partition %d has already ended".formatted(kind, partition));
+      }
+      cancellationCheck.run();
+      recordDigest += RecordDigest.hashBatch(batch, kind.ordinal(), stream.getRecordCount());
+      stream.writeBatch(batch, encoder);
+    }
+
+    StreamWriter endRun() {
+      ended = true;
+      stream.endRun(partition);
+      return stream;
+    }
+  }
+}

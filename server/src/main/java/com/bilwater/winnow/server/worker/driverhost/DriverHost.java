@@ -1,0 +1,336 @@
+package com.bilwater.winnow.server.worker.driverhost;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.runtime.NodeCounter;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.driver.JobDriver;
+import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
+import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
+import com.bilwater.winnow.server.driver.cluster.DriverSettings;
+import com.bilwater.winnow.server.driver.cluster.ListingBudget;
+import com.bilwater.winnow.server.node.CallFailures;
+import com.bilwater.winnow.server.node.MonotonicClock;
+import com.bilwater.winnow.server.node.WorkThreadName;
+import com.bilwater.winnow.server.worker.dispatch.DispatchService;
+import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
+import com.bilwater.winnow.server.worker.membership.MembershipAgent;
+import com.bilwater.winnow.stores.listing.InputPattern;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the job drivers that the coordinators assign to this worker, on one event loop thread. */
+public final class DriverHost implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DriverHost.class);
+  private static final long SHUTDOWN_TIMEOUT_MILLIS = 1000;
+
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
+  private final WorkerInfo host;
+  private final AlgorithmRegistry algorithms;
+  private final DriverSettings settings;
+  private final DispatchService dispatch;
+  private final CoordinatorClient coordinators;
+  private final MembershipAgent membership;
+  private final EpochFences fences;
+  private final Map<JobLease, HostedDriver> drivers = new ConcurrentHashMap<>();
+  private final ListingBudget listingBudget =
+      new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
+  private final ColumnBudget columnBudget = new ColumnBudget(Runtime.getRuntime().maxMemory() / 5);
+  private final ScheduledExecutorService eventLoop = runtime.startEventLoop("driver");
+  private final NotificationQueue notifications =
+      new NotificationQueue(eventLoop, Runtime.getRuntime().maxMemory());
+
+  public DriverHost(
+      WorkerInfo host,
+      AlgorithmRegistry algorithms,
+      DriverSettings settings,
+      DispatchService dispatch,
+      CoordinatorClient coordinators,
+      MembershipAgent membership,
+      EpochFences fences) {
+    this.host = host;
+    this.algorithms = algorithms;
+    this.settings = settings;
+    this.dispatch = dispatch;
+    this.coordinators = coordinators;
+    this.membership = membership;
+    this.fences = fences;
+  }
+
+  /** Starts a driver unless its lease has already started one. */
+  public Message startDriver(DriverMessage.StartDriver request) {
+    JobLease lease = request.assignment().lease();
+    if (request.workerIncarnation() != host.incarnation()) {
+      throw new WinnowException(
+          ErrorCode.STALE_EPOCH, lease + " was given to another incarnation of " + host.id());
+    }
+    fences.checkLease(lease);
+    if (fences.claimDriverEpoch(lease)) {
+      HostedDriver driver =
+          new HostedDriver(request.assignment().withoutUpload(), request.catalogId());
+      drivers.put(lease, driver);
+      NodeCounter.DRIVER_STARTS.addCount(1);
+      membership.runWithFreshView(
+          () -> driver.postEvent(() -> driver.createDriver(request.assignment())));
+    }
+    return new Message.Ack();
+  }
+
+  /** Passes {@code request} to its driver, and returns the reply. */
+  public Future<Message> submitRequest(DriverMessage.Request request) {
+    HostedDriver hosted = drivers.get(request.lease());
+    if (hosted != null && request instanceof DriverMessage.AttemptFinished notification) {
+      long attemptId = notification.status().attemptId();
+      return notifications.postNotification(
+          notification,
+          () -> dispatchRequest(request),
+          () -> hosted.runEvent(() -> hosted.pollAttempt(attemptId)));
+    }
+    Future<Message> reply = eventLoop.submit(() -> dispatchRequest(request));
+    return hosted != null && request instanceof DriverMessage.QuotaReplicated
+        ? CompletableFuture.completedFuture(new Message.Ack())
+        : reply;
+  }
+
+  /** Stops the job's drivers with an epoch below {@code minEpoch}. */
+  public void stopStaleDrivers(long jobId, int minEpoch) {
+    drivers.forEach(
+        (lease, driver) -> {
+          if (lease.jobId() == jobId && lease.epoch() < minEpoch) {
+            driver.postEvent(driver::stopDriver);
+          }
+        });
+  }
+
+  public List<DriverProgress> getProgress() {
+    List<DriverProgress> progress = new ArrayList<>();
+    for (HostedDriver driver : drivers.values()) {
+      progress.add(driver.progress);
+    }
+    return progress;
+  }
+
+  /**
+   * Tells the leader that the drivers are about to be stopped on purpose, if it answers in time.
+   */
+  public void announceShutdown() {
+    List<JobLease> leases = List.copyOf(drivers.keySet());
+    CountDownLatch replies = new CountDownLatch(leases.size());
+    List<Thread> threads =
+        leases.stream()
+            .map(
+                lease ->
+                    runtime.startVirtualThread(
+                        () -> {
+                          try {
+                            var _ =
+                                coordinators.callLeader(new CatalogMessage.ResetAttempts(lease));
+                          } finally {
+                            replies.countDown();
+                          }
+                        }))
+            .toList();
+    try {
+      var _ = runtime.awaitLatch(replies, Duration.ofMillis(SHUTDOWN_TIMEOUT_MILLIS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    threads.forEach(Thread::interrupt);
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownNow();
+  }
+
+  private Message dispatchRequest(DriverMessage.Request request) {
+    HostedDriver hosted = drivers.get(request.lease());
+    if (hosted == null || hosted.driver == null) {
+      return new Message.Failure(
+          new Reason(ErrorCode.STALE_EPOCH, host.id() + " runs no driver with " + request.lease()));
+    }
+    try {
+      return hosted.driver.handleRequest(request);
+    } catch (WinnowException e) {
+      return new Message.Failure(e.getReason());
+    } catch (RuntimeException | Error e) {
+      hosted.abortDriver(e);
+      return new Message.Failure(new Reason(ErrorCode.DRIVER_FAILED, e.toString()));
+    }
+  }
+
+  /** One driver's environment. Apart from {@code progress}, only the event loop uses its state. */
+  private final class HostedDriver implements DriverEnvironment {
+    private final JobAssignment assignment;
+    private final long catalogId;
+    private final Map<Object, Future<?>> timers = new HashMap<>();
+    private volatile DriverProgress progress;
+    private @Nullable JobDriver driver;
+    private boolean stopped;
+
+    HostedDriver(JobAssignment assignment, long catalogId) {
+      this.catalogId = catalogId;
+      this.assignment = assignment;
+      progress =
+          new DriverProgress(
+              assignment.lease(),
+              "starting",
+              0,
+              0,
+              null,
+              false,
+              0,
+              assignment.counters(),
+              0,
+              null,
+              null);
+    }
+
+    @Override
+    public long getTimeMillis() {
+      return MonotonicClock.getTimeMillis();
+    }
+
+    @Override
+    public void scheduleAction(long delayMillis, Runnable action) {
+      Object timerKey = new Object();
+      Runnable event =
+          () -> {
+            timers.remove(timerKey);
+            runEvent(action);
+          };
+      timers.put(timerKey, eventLoop.schedule(event, delayMillis, TimeUnit.MILLISECONDS));
+    }
+
+    @Override
+    public WorkerInfo getHost() {
+      return host;
+    }
+
+    @Override
+    public ClusterView getClusterView() {
+      return membership.getView();
+    }
+
+    @Override
+    public ColumnBudget getColumnBudget() {
+      return columnBudget;
+    }
+
+    @Override
+    public ListingBudget getListingBudget() {
+      return listingBudget;
+    }
+
+    @Override
+    public void callWorker(
+        WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+      ClusterView view = getClusterView();
+      Duration timeout = Duration.ofMillis(timeoutMillis);
+      Message call = Message.ForProcess.wrapRequest(worker, request);
+      var _ =
+          (settings.requestLimits().requiresDispatchers(view.workers().size())
+                  ? dispatch.dispatchCall(view, worker, call, timeout)
+                  : dispatch.getClient().callAsync(worker.address(), call, timeout))
+              .whenComplete(
+                  (reply, failure) -> {
+                    Message message = failure == null ? reply : convertFailure(failure);
+                    postEvent(() -> onReply.accept(message));
+                  });
+    }
+
+    @Override
+    public void callCoordinator(Message request, Consumer<Message> onReply) {
+      runtime.startVirtualThread(
+          () -> {
+            Message reply =
+                coordinators.callLeader(Message.ForCatalog.wrapRequest(catalogId, request));
+            postEvent(() -> onReply.accept(reply));
+          });
+    }
+
+    @Override
+    public void reportProgress(DriverProgress newProgress) {
+      boolean clientMustAct = newProgress.uploading() != progress.uploading();
+      progress = newProgress;
+      if (clientMustAct) {
+        membership.requestHeartbeat();
+      }
+    }
+
+    @Override
+    public void stopDriver() {
+      stopped = true;
+      drivers.remove(assignment.lease());
+      listingBudget.releaseReservation(assignment.lease());
+      columnBudget.releaseReservation(assignment.lease());
+      timers.values().forEach(timer -> timer.cancel(false));
+      timers.clear();
+    }
+
+    void postEvent(Runnable event) {
+      eventLoop.execute(() -> runEvent(event));
+    }
+
+    void pollAttempt(long attemptId) {
+      if (driver != null) {
+        driver.pollAttempt(attemptId);
+      }
+    }
+
+    private void createDriver(JobAssignment assignmentWithUpload) {
+      JobLease lease = assignment.lease();
+      LOG.info("job={} epoch={} Starting the driver", lease.jobId(), lease.epoch());
+      driver = new JobDriver(assignmentWithUpload, algorithms, this, settings);
+      driver.start();
+    }
+
+    private void runEvent(Runnable event) {
+      try (var _ = new WorkThreadName(assignment.lease().jobId(), "driver")) {
+        if (!stopped) {
+          event.run();
+        }
+      } catch (RuntimeException | Error e) {
+        abortDriver(e);
+      }
+    }
+
+    /** Discards a driver whose state is unknown; the coordinator then assigns a successor. */
+    private void abortDriver(Throwable cause) {
+      JobLease lease = assignment.lease();
+      LOG.error("job={} epoch={} The driver failed", lease.jobId(), lease.epoch(), cause);
+      stopDriver();
+    }
+
+    private Message convertFailure(Throwable failure) {
+      Message reply = CallFailures.convertFailure(failure);
+      if (reply instanceof Message.Failure) {
+        LOG.warn("job={} {}", assignment.lease().jobId(), failure.toString());
+      }
+      return reply;
+    }
+  }
+}

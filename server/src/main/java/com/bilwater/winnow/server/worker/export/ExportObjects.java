@@ -1,0 +1,65 @@
+package com.bilwater.winnow.server.worker.export;
+
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.message.ExportDescriptor;
+import com.bilwater.winnow.protocol.message.ExportUpload;
+import com.bilwater.winnow.stores.s3.S3ObjectWriter;
+import com.bilwater.winnow.stores.s3.S3ObjectWriter.Metadata;
+import com.bilwater.winnow.stores.s3.S3ObjectWriter.StoredObject;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The objects of one export, which it recognizes by the export id in their metadata. */
+record ExportObjects(ExportDescriptor export, Function<String, S3ObjectWriter> objectOpener) {
+  S3ObjectWriter openObject(String location) {
+    return objectOpener.apply(location);
+  }
+
+  /** Returns the directory of the primary object, with its trailing slash. */
+  String getDirectory() {
+    return export.output().substring(0, export.output().lastIndexOf('/') + 1);
+  }
+
+  /** Returns the id of a new upload. That of the primary object names the immutable keys. */
+  String createUpload(String location, String digest) {
+    Map<String, String> keysByTable = new HashMap<>();
+    if (location.equals(export.output())) {
+      for (String name : export.listExtraTableNames()) {
+        keysByTable.put(
+            name, export.formatImmutableLocation(name).substring(getDirectory().length()));
+      }
+    }
+    return openObject(location)
+        .createUpload(
+            ResultFormat.fromLocation(location).getContentType(),
+            new Metadata(digest, export.formatDigests(), export.exportId(), keysByTable));
+  }
+
+  /** An export of a release before 4.0.0 has an empty id, and owns no object. */
+  boolean isOwnObject(StoredObject object) {
+    return !export.exportId().isEmpty() && object.metadata().exportId().equals(export.exportId());
+  }
+
+  /** Returns whether the primary object is this export's. */
+  boolean isCommitted() {
+    return openObject(export.output()).findObject().filter(this::isOwnObject).isPresent();
+  }
+
+  /**
+   * Returns whether {@code upload} may replace {@code object}: if it existed when the upload began,
+   * or is a late copy of an export, by another cluster, whose primary object this one has replaced.
+   * Equal content has an equal entity tag, so the export ids are compared too.
+   */
+  boolean canReplace(ExportUpload upload, StoredObject object) {
+    Metadata metadata = object.metadata();
+    return (object.entityTag().equals(upload.previousEntityTag())
+            && metadata.exportId().equals(upload.previousExportId()))
+        || (metadata.isExtraTable() && !isOwnObject(object) && isCommitted());
+  }
+
+  void completeUpload(String location, ExportUpload upload, long[] partSizes) {
+    openObject(location)
+        .completeUpload(upload.uploadId(), partSizes, object -> canReplace(upload, object));
+  }
+}

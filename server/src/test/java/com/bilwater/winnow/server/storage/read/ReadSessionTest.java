@@ -1,0 +1,309 @@
+package com.bilwater.winnow.server.storage.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
+import com.bilwater.winnow.server.storage.StorageFixture;
+import com.bilwater.winnow.server.storage.TestNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReadSessionTest extends StorageFixture {
+  @Test
+  void readsAnyRunsThroughAnyBufferAndRecordLimit() throws IOException {
+    TestNode holder = startNode();
+    TestNode reader = startNode();
+    for (int seed = 0; seed < 60; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      maxPageRecords = 1 << random.nextInt(13);
+      int recordCount = maxPageRecords * random.nextInt(1, 60);
+      maxBlockRecords = random.nextLong(recordCount / 8 + 1, recordCount + 2);
+      List<BlockInfo> blocks = writeBlocks(holder, recordCount);
+      for (BlockInfo block : blocks) {
+        if (random.nextInt(3) == 0) {
+          reader.sendRequest(
+              new StoreBlock(LEASE, block.blockId(), getAddresses(holder), false, 0));
+        }
+      }
+      List<LocatedRun> runs = new ArrayList<>();
+      for (int count = random.nextInt(40); count > 0; count--) {
+        int offset = random.nextInt(recordCount);
+        int length = random.nextInt(recordCount - offset + 1) >> random.nextInt(6);
+        runs.add(locateRun(blocks, offset, length, holder));
+      }
+      int bufferBytes = (128 + Long.BYTES * maxPageRecords) << random.nextInt(7);
+      long maxRecords =
+          random.nextBoolean() ? Long.MAX_VALUE : random.nextLong(8L * maxPageRecords);
+
+      try (ReadSession session = openSession(reader)) {
+        RecordReader records = session.openRuns(runs, allocateBuffer(bufferBytes), maxRecords);
+        assertRecords(
+            records, runs, random.nextInt(maxPageRecords / 8 + 1, 2 * maxPageRecords + 1));
+        assertThat(session.getReplicaFailures()).isEmpty();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("Failed with seed " + seed, e);
+      }
+    }
+  }
+
+  @Test
+  void prefetchesAcrossRunsWithinTheRecordLimit() throws Exception {
+    TestNode holder = startNode();
+    maxPageRecords = 100;
+    List<BlockInfo> blocks = writeBlocks(holder, 4000);
+    List<LocatedRun> runs =
+        IntStream.range(0, 40)
+            .mapToObj(index -> locateRun(blocks, 100L * index, 100, holder))
+            .toList();
+    holder.pauseRequests();
+
+    try (ReadSession session = openSession(startNode())) {
+      RecordReader reader = session.openRuns(runs, allocateBuffer(1 << 20), 500);
+      for (int count = 0; count < 5; count++) {
+        holder.awaitPausedRequest();
+      }
+      holder.resumeRequests();
+      RecordBatch batch = new RecordBatch(TYPES);
+      for (int offset = 0; offset < 4000; offset += 100) {
+        assertNextBatch(reader, batch, offset);
+        long requestedEnd =
+            holder.getRequests(ReadPages.class).stream()
+                    .mapToLong(ReadPages::firstRecord)
+                    .max()
+                    .orElseThrow()
+                + 100;
+        assertThat(requestedEnd).isBetween(500L, offset + 500L);
+      }
+    }
+  }
+
+  @Test
+  void interleavesThousandsOfReadersWithOnePageEach() throws IOException {
+    TestNode holder = startNode();
+    maxPageRecords = 16;
+    List<BlockInfo> blocks = writeBlocks(holder, 2000 * 32);
+
+    try (ReadSession session = openSession(startNode())) {
+      List<RecordReader> readers = new ArrayList<>();
+      for (int index = 0; index < 2000; index++) {
+        List<LocatedRun> runs = List.of(locateRun(blocks, 32L * index, 32, holder));
+        readers.add(session.openRuns(runs, allocateBuffer(TaskContext.getMaxPageBytes(16, 2)), 16));
+      }
+      RecordBatch batch = new RecordBatch(TYPES, 8);
+      for (int offset = 0; offset < 32; offset += 8) {
+        for (int index = 0; index < readers.size(); index++) {
+          assertThat(assertNextBatch(readers.get(index), batch, 32L * index + offset)).isEqualTo(8);
+        }
+      }
+    }
+    assertThat(holder.getRequests(ReadPages.class)).hasSize(2 * 2000);
+  }
+
+  @Test
+  void fetchesManySmallRunsConcurrently() throws Exception {
+    TestNode holder = startNode();
+    maxPageRecords = 100;
+    List<BlockInfo> blocks = writeBlocks(holder, 10_000);
+    List<LocatedRun> runs =
+        IntStream.range(0, 100)
+            .mapToObj(index -> locateRun(blocks, 100L * index, 100, holder))
+            .toList();
+    holder.pauseRequests();
+
+    try (ReadSession session = openSession(startNode())) {
+      RecordReader reader = session.openRuns(runs, allocateBuffer(1 << 20), Long.MAX_VALUE);
+      for (int count = 0; count < FetchExecutor.MAX_CONCURRENT_FETCHES; count++) {
+        holder.awaitPausedRequest();
+      }
+      holder.resumeRequests();
+      assertRecords(reader, runs, 100);
+    }
+  }
+
+  @Test
+  void sharesExtendedPrefetchAmongOpenReaders() throws IOException {
+    TestNode holder = startNode();
+    maxPageRecords = 10;
+    List<BlockInfo> blocks = writeBlocks(holder, 4000);
+    LocatedRun shortRun = markCapped(locateRun(blocks, 0, 1000, holder));
+    LocatedRun longRun = markCapped(locateRun(blocks, 1000, 3000, holder));
+
+    try (ReadSession session = openSession(startNode())) {
+      session.extendPrefetch(400, List.of(shortRun, longRun));
+      for (LocatedRun run : List.of(shortRun, longRun, shortRun)) {
+        RecordReader reader = session.openRuns(List.of(run), allocateBuffer(1 << 16), 20);
+        assertNextBatch(reader, new RecordBatch(TYPES), run.run().offset());
+      }
+    }
+
+    assertThat(holder.getRequests(ReadPages.class))
+        .extracting(ReadPages::maxRecords)
+        .containsExactly(120L, 320L, 20L);
+  }
+
+  private static LocatedRun markCapped(LocatedRun located) {
+    Run run = located.run();
+    return new LocatedRun(
+        new Run(1, 0, OutputKind.ROUND_RECORDS, run.offset(), run.recordCount(), 0, 0),
+        located.slices());
+  }
+
+  @Test
+  void connectsToALaterHolderWithoutFetchingItsRecords() throws Exception {
+    TestNode first = startNode();
+    TestNode second = startNode();
+    List<LocatedRun> runs =
+        List.of(
+            locateStream(writeBlocks(first, 100), first),
+            locateStream(writeBlocks(second, 100), second));
+    second.pauseRequests();
+
+    try (ReadSession session = openSession(startNode())) {
+      RecordReader reader = session.openRuns(runs, allocateBuffer(1 << 16), 100);
+      second.awaitPausedRequest();
+      second.resumeRequests();
+      assertRecords(reader, runs, 100);
+    }
+
+    assertThat(second.getRequests(ReadPages.class))
+        .extracting(ReadPages::maxRecords)
+        .containsExactly(0L, 100L);
+  }
+
+  @Test
+  void rejectsABufferSmallerThanAPage() throws IOException {
+    TestNode node = startNode();
+    List<LocatedRun> runs = List.of(locateStream(writeBlocks(node, 1000), node));
+
+    try (ReadSession session = openSession(node)) {
+      RecordReader reader = session.openRuns(runs, allocateBuffer(500), Long.MAX_VALUE);
+      assertThatThrownBy(() -> reader.readBatch(new RecordBatch(TYPES)))
+          .hasMessageContaining("bufferBytes is 500");
+    }
+  }
+
+  @Test
+  void failsOverFromStoppedPausedAndEmptyWorkers() throws IOException {
+    TestNode stopped = startNode();
+    TestNode paused = startNode();
+    TestNode empty = startNode();
+    TestNode holder = startNode();
+    TestNode reader = startNode();
+    List<BlockInfo> blocks = writeBlocks(holder, 100_000);
+    long blockId = blocks.getFirst().blockId();
+    stopped.close();
+    paused.pauseRequests();
+
+    assertThat(readRun(reader, locateStream(blocks, stopped, paused, empty, reader, holder)))
+        .containsExactlyInAnyOrder(
+            new ReplicaFailure(blockId, stopped.getAddress(), false),
+            new ReplicaFailure(blockId, paused.getAddress(), false),
+            new ReplicaFailure(blockId, empty.getAddress(), true),
+            new ReplicaFailure(blockId, reader.getAddress(), true));
+    assertThrowsCode(
+        ErrorCode.BLOCK_UNAVAILABLE, () -> readRun(reader, locateStream(blocks, stopped, empty)));
+  }
+
+  @Test
+  void waitsOnlyOnceForAWorkerThatNeverAnswers() throws IOException {
+    TestNode holder = startNode();
+    TestNode node = startNode();
+    List<LocatedRun> runs = List.of(locateStream(writeBlocks(holder, 10), holder));
+    node.suspectAddresses.add(holder.getAddress());
+    holder.pauseRequests();
+
+    try (ReadSession session = openSession(node)) {
+      for (String expectedCause : List.of("no reply within", "did not answer an earlier request")) {
+        RecordReader reader = session.openRuns(runs, allocateBuffer(1 << 16), 10);
+        assertThatThrownBy(() -> reader.readBatch(new RecordBatch(TYPES)))
+            .hasMessageContaining(expectedCause);
+      }
+    }
+  }
+
+  @Test
+  void usesASuspectWorkerOnlyAsALastResort() throws IOException {
+    TestNode suspect = startNode();
+    TestNode healthy = startNode();
+    TestNode reader = startNode();
+    List<BlockInfo> blocks = writeBlocks(healthy, 1000);
+    storeBlock(suspect, blocks.getFirst(), healthy);
+    reader.suspectAddresses.add(suspect.getAddress());
+
+    assertThat(readRun(reader, locateStream(blocks, suspect, healthy))).isEmpty();
+    assertThat(suspect.getRequests(ReadPages.class)).isEmpty();
+    assertThat(readRun(reader, locateStream(blocks, suspect))).isEmpty();
+  }
+
+  @Test
+  void cancelsAWaitingReaderAndNeverWritesItsBufferAfterClose() throws Exception {
+    TestNode holder = startNode();
+    TestNode node = startNode();
+    LocatedRun run = locateStream(writeBlocks(holder, 1000), holder);
+    MemorySegment buffer = allocateBuffer(1 << 16);
+    AtomicInteger checkCount = new AtomicInteger();
+    Runnable checkCancellation =
+        () -> {
+          if (checkCount.incrementAndGet() > 2) {
+            throw new WinnowException(ErrorCode.CANCELLED, "Injected");
+          }
+        };
+    holder.pauseRequests();
+
+    ReadSession session = node.getStorage().openReadSession(LEASE.jobId(), checkCancellation);
+    RecordReader reader = session.openRuns(List.of(run), buffer, 2000);
+    holder.awaitPausedRequest();
+    assertThrowsCode(ErrorCode.CANCELLED, () -> reader.readBatch(new RecordBatch(TYPES)));
+    session.close();
+    holder.resumeRequests();
+
+    assertThat(readRun(node, run)).isEmpty();
+    assertThat(session.getReplicaFailures()).isEmpty();
+    assertThat(buffer.mismatch(allocateBuffer(1 << 16))).isEqualTo(-1);
+  }
+
+  @Test
+  void readsAnyRangeOfARawBlock() throws IOException {
+    TestNode holder = startNode();
+    Random random = new Random(1);
+    byte[] content = new byte[1_500_000];
+    random.nextBytes(content);
+    holder.getStorage().storeRawBlock(LEASE, 1, new ByteArrayInputStream(new byte[10]));
+    assertThat(holder.getStorage().storeRawBlock(LEASE, 1, new ByteArrayInputStream(content)))
+        .isEqualTo(content.length);
+    assertThat(holder.listFiles()).hasSize(1);
+
+    for (TestNode node : List.of(holder, startNode())) {
+      try (ReadSession session = openSession(node)) {
+        for (int count = 0; count < 20; count++) {
+          int start = random.nextInt(content.length);
+          int end = count == 0 ? content.length : random.nextInt(start, content.length);
+          byte[] actual = new byte[end - start];
+          session.readRawBlock(1, holder.getAddress(), start, MemorySegment.ofArray(actual));
+          assertThat(actual).isEqualTo(Arrays.copyOfRange(content, start, end));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package com.bilwater.winnow.server.storage.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
+import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.Message.Failure;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork.StreamRange;
+import com.bilwater.winnow.server.storage.StorageFixture;
+import com.bilwater.winnow.server.storage.TestNode;
+import com.bilwater.winnow.server.storage.store.BlockDirectory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class TaskOutputWriterTest extends StorageFixture {
+  @Test
+  void dividesStreamsIntoBlocksAndNonEmptyRuns() throws IOException {
+    TestNode node = startNode();
+    maxBlockRecords = 100;
+    TaskOutput result;
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      output.startRun(OutputKind.ROUND_STATE, 0);
+      RecordWriter first = output.startRun(OutputKind.SHUFFLE_RECORDS, 5);
+      writeRecords(first, 0, 130, 64);
+      output.startRun(OutputKind.SHUFFLE_RECORDS, 6);
+      writeRecords(output.startRun(OutputKind.SHUFFLE_RECORDS, 5), 130, 70, 64);
+      assertThatThrownBy(() -> writeRecords(first, 0, 1, 1)).hasMessageContaining("already ended");
+      result = output.finishOutput(new byte[] {1});
+    }
+
+    assertThat(result.streams()).hasSize(1);
+    TaskOutput.Stream stream = result.streams().getFirst();
+    assertThat(stream.runPartitions()).containsExactly(5, 5);
+    assertThat(stream.runRecordCounts()).containsExactly(130, 70);
+    assertThat(stream.blocks()).isEqualTo(node.listBlocks()).allMatch(BlockInfo::capped);
+    assertThat(stream.blocks()).extracting(BlockInfo::recordCount).containsExactly(100L, 100L);
+    assertThat(quotaRequests.getLast().writtenBlocks())
+        .extracting(DriverMessage.WrittenBlock::info)
+        .containsExactly(stream.blocks().getFirst());
+    assertThat(BlockDirectory.listBlockFiles(node.directory))
+        .extracting(BlockDirectory.BlockFile::info)
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("checksum")
+        .containsExactlyInAnyOrderElementsOf(stream.blocks());
+  }
+
+  @Test
+  void endsBlocksAtTheSizeAndPageLimits() throws IOException {
+    TestNode node = startNode();
+    List<BlockInfo> largeBlocks = writeBlocks(node, 1_200_000);
+    maxPageRecords = 1;
+    List<BlockInfo> finelyPagedBlocks = writeBlocks(node, 5000);
+
+    assertThat(largeBlocks.getFirst().byteCount()).isBetween(8L << 20, (8L << 20) + 300_000);
+    assertThat(finelyPagedBlocks).extracting(BlockInfo::recordCount).containsExactly(4096L, 904L);
+    assertThat(readRun(node, locateStream(largeBlocks, node))).isEmpty();
+    assertThat(readRun(node, locateStream(finelyPagedBlocks, node))).isEmpty();
+  }
+
+  @Test
+  void writesRemoteBlocksAlthoughEveryFirstReplyIsLost() throws IOException {
+    TestNode writer = startNode();
+    TestNode target = startNode();
+    Set<Message> seenRequests = ConcurrentHashMap.newKeySet();
+    target.replyFilter =
+        (request, reply) -> {
+          if (request instanceof WritePages && seenRequests.add(request)) {
+            throw new IOException("Injected loss of a reply");
+          }
+          return reply;
+        };
+    maxBlockRecords = 150_000;
+    try (TaskOutputWriter output = openOutput(writer, target)) {
+      writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 200_000, 4096);
+      List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
+
+      assertThat(target.listBlocks()).hasSize(2).isEqualTo(blocks);
+      assertThat(writer.listFiles()).isEmpty();
+      assertThat(readRun(writer, locateStream(blocks, target))).isEmpty();
+    }
+  }
+
+  @Test
+  void usesEveryAllocatedBlockBeforeItAsksAgain() throws IOException {
+    TestNode first = startNode();
+    TestNode second = startNode();
+    maxBlockRecords = 100;
+    try (TaskOutputWriter output = openOutput(startNode(), first, second, second)) {
+      writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 350, 64);
+      List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
+
+      assertThat(quotaRequests).hasSize(2);
+      assertThat(quotaRequests.getLast().writtenBlocks())
+          .extracting(DriverMessage.WrittenBlock::info)
+          .isEqualTo(blocks.subList(0, 3));
+      assertThat(first.listBlocks()).containsExactly(blocks.get(0), blocks.get(3));
+      assertThat(second.listBlocks()).isEqualTo(blocks.subList(1, 3));
+      assertThat(second.listFiles()).hasSize(2);
+    }
+  }
+
+  @Test
+  void sendsCappedPagesOnceTheyExceedTheWriteBuffer() throws IOException {
+    TestNode target = startNode();
+    List<Long> requestOffsets = new CopyOnWriteArrayList<>();
+    target.replyFilter =
+        (request, reply) -> {
+          requestOffsets.add(((WritePages) request).firstRecord());
+          return reply;
+        };
+    maxBlockRecords = 90;
+    writeBufferRecords = 20;
+    try (TaskOutputWriter output = openOutput(startNode(), target)) {
+      writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 110, 10);
+
+      assertThat(requestOffsets).containsExactly(0L, 30L, 60L);
+    }
+  }
+
+  @Test
+  void namesTheRemoteBlockWhoseDiskIsFull() throws IOException {
+    TestNode fullTarget = startNode();
+    fullTarget.restartStorage(1);
+    maxBlockRecords = 100;
+    try (TaskOutputWriter output = openOutput(startNode(), startNode(), fullTarget, startNode())) {
+      RecordWriter writer = output.startRun(OutputKind.ROUND_RECORDS, 0);
+
+      assertThrowsCode(ErrorCode.INSUFFICIENT_DISK, () -> writeRecords(writer, 0, 300, 64));
+      assertThat(output.getReplicaFailures())
+          .extracting(ReplicaFailure::address)
+          .containsExactly(fullTarget.getAddress());
+    }
+  }
+
+  @Test
+  void failsARemoteWriteWhoseTargetRestarts() throws IOException {
+    TestNode target = startNode();
+    try (TaskOutputWriter output = openOutput(startNode(), target)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, 100_000, 4096);
+      target.restartStorage(Long.MAX_VALUE);
+
+      assertThrowsCode(ErrorCode.BLOCK_UNAVAILABLE, () -> output.finishOutput(new byte[0]));
+      assertThat(output.getReplicaFailures())
+          .extracting(ReplicaFailure::address)
+          .containsExactly(target.getAddress());
+      assertThat(target.listFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void digestDependsOnRecordsAndRunsButNotOnBoundaries() throws IOException {
+    TestNode node = startNode();
+    long expected = computeDigest(node, 0, 300, 1, 4096);
+    maxBlockRecords = 170;
+    maxPageRecords = 13;
+
+    assertThat(computeDigest(node, 0, 300, 1, 37)).isEqualTo(expected);
+    assertThat(computeDigest(node, 1, 300, 1, 37)).isNotEqualTo(expected);
+    assertThat(computeDigest(node, 0, 301, 1, 37)).isNotEqualTo(expected);
+    assertThat(computeDigest(node, 0, 300, 2, 37)).isNotEqualTo(expected);
+  }
+
+  @Test
+  void waitsForADeferredAllocationAndStopsAtARejection() throws IOException {
+    TestNode node = startNode();
+    driverReplies.addAll(Collections.nCopies(3, new DriverMessage.QuotaDeferred()));
+    assertThat(writeBlocks(node, 10)).hasSize(1);
+
+    driverReplies.add(new Failure(new Reason(ErrorCode.STALE_EPOCH, "Injected")));
+    assertThrowsCode(ErrorCode.STALE_EPOCH, () -> writeBlocks(node, 10));
+    stopDriver();
+    assertThrowsCode(ErrorCode.CLUSTER_UNAVAILABLE, () -> writeBlocks(node, 10));
+  }
+
+  @Test
+  void hidesAnUnfinishedBlockAndDeletesItOnClose() throws IOException {
+    TestNode node = startNode();
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, 100_000, 4096);
+      assertThat(node.listFiles()).hasSize(1);
+      assertThat(node.listBlocks()).isEmpty();
+    }
+
+    assertThat(node.listFiles()).isEmpty();
+    assertThat(node.getStorage().getStoredBytes()).isZero();
+  }
+
+  @Test
+  void neverPublishesABlockAfterASuccessorHasListedTheJob() throws IOException {
+    TestNode node = startNode();
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, 10, 10);
+      node.sendRequest(new ListBlocks(new JobLease(LEASE.jobId(), 2)));
+
+      assertThrowsCode(ErrorCode.BLOCK_UNAVAILABLE, () -> output.finishOutput(new byte[0]));
+    }
+    assertThrowsCode(ErrorCode.STALE_EPOCH, () -> writeBlocks(node, 10));
+    assertThat(node.listFiles()).isEmpty();
+  }
+
+  @Test
+  void reportsAFullDiskAndReleasesThePartialBlock() throws IOException {
+    TestNode node = startNode();
+    node.restartStorage(1 << 20);
+
+    assertThrowsCode(ErrorCode.INSUFFICIENT_DISK, () -> writeBlocks(node, 300_000));
+    assertThat(node.listFiles()).isEmpty();
+    assertThat(node.getStorage().getFreeBytes()).isEqualTo(1 << 20);
+    assertThat(writeBlocks(node, 100_000)).hasSize(1);
+  }
+
+  private long computeDigest(
+      TestNode node, long offset, int firstRunRecords, int partition, int batchSize) {
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      writeRecords(
+          output.startRun(OutputKind.ROUND_RECORDS, 0), offset, firstRunRecords, batchSize);
+      writeRecords(
+          output.startRun(OutputKind.ROUND_RECORDS, partition),
+          offset + firstRunRecords,
+          1000 - firstRunRecords,
+          batchSize);
+      return output.finishOutput(new byte[0]).digest();
+    }
+  }
+
+  @Test
+  void digestsSkippedRangesWithoutStoringThem() throws IOException {
+    TestNode node = startNode();
+    maxBlockRecords = 100;
+    List<TaskOutput> results = new ArrayList<>();
+    for (List<StreamRange> skippedRanges :
+        List.of(
+            List.<StreamRange>of(),
+            List.of(
+                new StreamRange(OutputKind.ROUND_STATE, 0, 500),
+                new StreamRange(OutputKind.ROUND_RECORDS, 130, 140),
+                new StreamRange(OutputKind.ROUND_RECORDS, 140, 300),
+                new StreamRange(OutputKind.ROUND_RECORDS, 301, 500)))) {
+      try (TaskOutputWriter output = openOutput(node, node)) {
+        output.setSkippedRanges(skippedRanges);
+        writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 500, 64);
+        results.add(output.finishOutput(new byte[0]));
+      }
+    }
+
+    assertThat(results.getLast().digest()).isEqualTo(results.getFirst().digest());
+    List<BlockInfo> blocks = results.getLast().streams().getFirst().blocks();
+    assertThat(blocks).extracting(BlockInfo::recordCount).containsExactly(100L, 31L);
+  }
+}

@@ -1,0 +1,58 @@
+package com.bilwater.winnow.server.worker.download;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class DownloadHeapTest {
+  private static final long CAPACITY_BYTES = 1 << 20;
+  private static final CatalogMessage.PublishedResult RESULT =
+      new CatalogMessage.PublishedResult(null, 0, false);
+
+  @Test
+  void admitsOnlySmallDownloadsBesideOneThatExceedsTheCapacity() throws Exception {
+    DownloadHeap heap = new DownloadHeap(CAPACITY_BYTES, Duration.ofMillis(10));
+    DownloadHeap.Reservation first = heap.reserveDownload(() -> RESULT, _ -> 9 * CAPACITY_BYTES);
+
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES / 2)).isNull();
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> 10_000)).isNotNull();
+    first.close();
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES)).isNotNull();
+  }
+
+  @Test
+  void releasesTheHeapOfAQueuedDownloadWhoseResultWasDeleted() throws Exception {
+    DownloadHeap heap = new DownloadHeap(CAPACITY_BYTES, Duration.ofSeconds(30));
+    DownloadHeap.Reservation first = heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES);
+    CountDownLatch lookupStarted = new CountDownLatch(1);
+    AtomicInteger lookupCount = new AtomicInteger();
+    FutureTask<DownloadHeap.Reservation> queued =
+        new FutureTask<>(
+            () ->
+                heap.reserveDownload(
+                    () -> {
+                      lookupStarted.countDown();
+                      if (lookupCount.incrementAndGet() > 1) {
+                        throw new IllegalStateException("deleted");
+                      }
+                      return RESULT;
+                    },
+                    _ -> CAPACITY_BYTES));
+    Thread.startVirtualThread(queued);
+    lookupStarted.await();
+    // There is one lookup permit, so this returns only after the other lookup has ended.
+    heap.reserveDownload(() -> RESULT, _ -> 0).close();
+    first.close();
+
+    assertThatThrownBy(queued::get).hasRootCauseMessage("deleted");
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES)).isNotNull();
+  }
+}

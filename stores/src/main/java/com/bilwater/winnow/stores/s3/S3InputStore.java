@@ -1,0 +1,425 @@
+package com.bilwater.winnow.stores.s3;
+
+import static com.bilwater.winnow.stores.listing.SuccessMarker.GLOB_CHARACTER;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.listing.InputPattern;
+import com.bilwater.winnow.stores.listing.InputTree;
+import com.bilwater.winnow.stores.listing.MarkerFile;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
+import com.bilwater.winnow.stores.listing.TableFormats;
+import com.bilwater.winnow.stores.source.ByteRange;
+import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.InputStore;
+import com.bilwater.winnow.stores.source.SourceInputStream;
+import com.github.davidmoten.aws.lw.client.ResponseInputStream;
+import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The objects at {@code s3://BUCKET/KEY} locations under the input roots. */
+public final class S3InputStore implements InputStore {
+  private static final int MAX_PAGE_COUNT = 2000;
+  private static final int KEYS_PER_PAGE = 500;
+  private static final int MAX_CACHED_PAGE_COUNT = 8;
+  private static final int MAX_PAGE_BYTES = 2 << 20;
+
+  private final List<String> roots;
+  private final Map<String, String> environment;
+  private final Map<String, String> regionsByBucket = new ConcurrentHashMap<>();
+  private final S3Outages outages = new S3Outages();
+
+  public S3InputStore(List<String> roots, Map<String, String> environment) {
+    this.roots = roots;
+    this.environment = environment;
+  }
+
+  /** As on a file system, names that exist are literal even if they have glob characters. */
+  @Override
+  public List<InputFile> listFiles(String location, long maxListingBytes) {
+    S3Location name = parseAllowedLocation(location);
+    S3Client client = createClient(name);
+    Optional<InputFile> object =
+        name.key().isEmpty() || location.endsWith("/")
+            ? Optional.empty()
+            : ignoreDenial(() -> findObject(client, location)).map(ListedObject::file);
+    // An empty object may be the marker of a directory with the same name.
+    boolean nonEmptyObject = object.isPresent() && object.get().sizeBytes() > 0;
+    if (nonEmptyObject && ignoreDenial(() -> findFirstObject(client, location + "/")).isEmpty()) {
+      new TableFormats(location, new Tree(client, location, location)).checkFile(location);
+      return List.of(object.get());
+    }
+    Tree tree = new Tree(client, location);
+    try {
+      List<InputFile> files =
+          new InputPattern(tree.base, tree.glob, maxListingBytes).listFiles(tree);
+      if (nonEmptyObject) {
+        throw new WinnowException(
+            ErrorCode.INPUT_AMBIGUOUS,
+            "Input %s is both an object and the prefix of %s; pass %1$s/ to read the objects under it, or rename the object"
+                .formatted(location, files.getFirst().location()));
+      }
+      return files;
+    } catch (WinnowException e) {
+      if (object.isEmpty() || e.getCode() != ErrorCode.INPUT_NOT_FOUND) {
+        throw e;
+      }
+      return List.of(object.get());
+    }
+  }
+
+  @Override
+  public MarkerFile requireMarker(String location, boolean partsCompared) {
+    S3Location name = parseAllowedLocation(location);
+    S3Client client = createClient(name);
+    Optional<ListedObject> singleObject =
+        name.key().isEmpty() || location.endsWith("/")
+            ? Optional.empty()
+            : ignoreDenial(() -> findObject(client, location))
+                .filter(object -> object.file().sizeBytes() > 0);
+    int nameStart = location.lastIndexOf('/') + 1;
+    Tree tree = singleObject.isPresent() ? null : new Tree(client, location);
+    String markerLocation =
+        (tree == null ? location.substring(0, nameStart) : tree.base) + SuccessMarker.NAME;
+    parseAllowedLocation(markerLocation);
+    ListedObject found =
+        findObject(client, markerLocation)
+            .orElseThrow(() -> SuccessMarker.createNotReady(markerLocation));
+    if (partsCompared) {
+      SuccessMarker marker = new SuccessMarker(markerLocation, found.modificationTime());
+      if (tree == null) {
+        marker.requireCurrent(location, singleObject.orElseThrow().modificationTime());
+      } else {
+        tree.scanEntries(new InputPattern(tree.base, tree.glob, 0).compareWithMarker(tree, marker));
+      }
+    }
+    // All empty objects have the same entity tag.
+    return new MarkerFile(
+        found.file(),
+        found.modificationTime() + found.file().version(),
+        tree == null ? SuccessMarker.toFileGlob(location.substring(nameStart)) : tree.glob);
+  }
+
+  public List<InputFile> listSealedFiles(String directory) {
+    return InputPattern.listSealedFiles(
+        directory, new Tree(createClient(parseAllowedLocation(directory)), directory));
+  }
+
+  /** A location, as its longest literal directory and the glob that follows it. */
+  private final class Tree implements InputTree {
+    private final S3Client client;
+    private final String base;
+    private final String glob;
+
+    /** By directory, the first page of its entries, which usually answers all lookups there. */
+    private final Map<String, Listing> firstPages = new HashMap<>();
+
+    Tree(S3Client client, String location) {
+      this(client, findBaseDirectory(client, location), location);
+    }
+
+    Tree(S3Client client, String base, String location) {
+      this.client = client;
+      this.base = base;
+      glob = location.substring(Math.min(base.length(), location.length()));
+    }
+
+    @Override
+    public boolean scanEntries(InputPattern pattern) {
+
+      String prefix = base + GLOB_CHARACTER.split(glob, 2)[0];
+      AtomicInteger pageCount = new AtomicInteger();
+      listPages(client, prefix, KEYS_PER_PAGE, "")
+          .forEach(
+              page -> {
+                pageCount.incrementAndGet();
+                page.objects()
+                    .forEach(object -> pattern.addObject(object.file(), object.modificationTime()));
+              });
+      return pageCount.get() == 1 && prefix.equals(base);
+    }
+
+    @Override
+    public Optional<Instant> findFileTime(String location) {
+      return findObject(client, location).map(ListedObject::modificationTime);
+    }
+
+    @Override
+    public Optional<Instant> findSubdirectoryTime(String directory, String name) {
+      Supplier<Optional<ListedObject>> lookup =
+          () -> findFirstObject(client, directory + name + "/");
+      return (directory.startsWith(base) ? lookup.get() : ignoreDenial(lookup))
+          .map(ListedObject::modificationTime);
+    }
+
+    @Override
+    public boolean isAccessible(String directory) {
+      return isAllowed(directory);
+    }
+
+    @Override
+    public List<String> listEnclosingDirectories(String location) {
+      List<String> directories = new ArrayList<>();
+      for (int end = location.lastIndexOf('/');
+          end >= S3Location.SCHEME.length() && isAllowed(location.substring(0, end + 1));
+          end = location.lastIndexOf('/', end - 1)) {
+        directories.add(location.substring(0, end + 1));
+      }
+      return directories;
+    }
+
+    @Override
+    public boolean hasEntry(String directory, String name) {
+      return listNames(directory, name).contains(name);
+    }
+
+    /**
+     * Takes a further request only if the first page of {@code directory} ends before the names.
+     */
+    @Override
+    public List<String> listNames(String directory, String prefix) {
+      if (firstPages.size() == MAX_CACHED_PAGE_COUNT) {
+        firstPages.clear();
+      }
+      Listing page = firstPages.computeIfAbsent(directory, this::listEntries);
+      String start = directory + prefix;
+      if (!prefix.isEmpty()
+          && !page.continuationToken().isEmpty()
+          && page.streamLocations()
+              .noneMatch(entry -> entry.compareTo(start) > 0 && !entry.startsWith(start))) {
+        page = listEntries(start);
+      }
+      return page.streamLocations()
+          .filter(entry -> entry.startsWith(start))
+          .map(entry -> entry.substring(directory.length()).split("/", 2)[0])
+          .distinct()
+          .sorted()
+          .toList();
+    }
+
+    /**
+     * Returns the first page with entries that start with {@code prefix}, up to their next slash.
+     */
+    private Listing listEntries(String prefix) {
+      return ignoreDenial(() -> findFirstPage(client, prefix, MAX_NAME_COUNT, "/"))
+          .orElse(new Listing(List.of(), List.of(), ""));
+    }
+
+    @Override
+    public Optional<InputStream> openFile(String location) {
+      return ignoreDenial(() -> findObject(client, location))
+          .map(ListedObject::file)
+          .map(
+              file -> {
+                ByteSource source = S3InputStore.this.openFile(file);
+                source.announceRanges(List.of(new ByteRange(0, file.sizeBytes())));
+                return new FilterInputStream(
+                    new SourceInputStream(file, source, 0, file.sizeBytes())) {
+                  @Override
+                  public void close() throws IOException {
+                    source.close();
+                  }
+                };
+              });
+    }
+  }
+
+  /** Returns the longest directory of {@code location} that is literal, with a trailing slash. */
+  private String findBaseDirectory(S3Client client, String location) {
+    String directory = location.endsWith("/") ? location : location + "/";
+    while (GLOB_CHARACTER.matcher(directory).find()) {
+      String prefix = directory;
+      String parent =
+          directory.substring(0, directory.lastIndexOf('/', directory.length() - 2) + 1);
+      if (!isAllowed(parent) || ignoreDenial(() -> findFirstObject(client, prefix)).isPresent()) {
+        break;
+      }
+      directory = parent;
+    }
+    return directory;
+  }
+
+  /** An object sorts first among the keys that start with its key. */
+  private static Optional<ListedObject> findObject(S3Client client, String location) {
+    return findFirstObject(client, location)
+        .filter(object -> object.file().location().equals(location));
+  }
+
+  private static Optional<ListedObject> findFirstObject(S3Client client, String prefix) {
+    return findFirstPage(client, prefix, 1, "").map(page -> page.objects().getFirst());
+  }
+
+  /** Returns the first page that is not empty. */
+  private static Optional<Listing> findFirstPage(
+      S3Client client, String prefix, int keysPerPage, String delimiter) {
+    S3Location name = S3Location.parseLocation(prefix);
+    if (name.key().getBytes(StandardCharsets.UTF_8).length > S3Location.MAX_KEY_BYTES) {
+      return Optional.empty();
+    }
+    return listPages(client, prefix, keysPerPage, delimiter)
+        .filter(page -> page.streamLocations().findAny().isPresent())
+        .findFirst();
+  }
+
+  /** For lookups outside the input's directory, because a policy may allow only that directory. */
+  private static <T> Optional<T> ignoreDenial(Supplier<Optional<T>> lookup) {
+    try {
+      return lookup.get();
+    } catch (WinnowException e) {
+      if (e.getCode() == ErrorCode.INPUT_NOT_ALLOWED) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private record ListedObject(InputFile file, Instant modificationTime) {}
+
+  /** One page of ListObjectsV2. The last has an empty token; any page may be short or empty. */
+  private record Listing(
+      List<ListedObject> objects, List<String> directories, String continuationToken) {
+    Stream<String> streamLocations() {
+      return Stream.concat(
+          objects.stream().map(object -> object.file().location()), directories.stream());
+    }
+  }
+
+  /** Returns the pages of {@code prefix}. Those after the first are requested when consumed. */
+  private static Stream<Listing> listPages(
+      S3Client client, String prefix, int keysPerPage, String delimiter) {
+    S3Location name = S3Location.parseLocation(prefix);
+    AtomicInteger pageCount = new AtomicInteger();
+    return Stream.iterate(
+            Optional.of(listPage(client, name, keysPerPage, delimiter, "")),
+            Optional::isPresent,
+            previous -> {
+              String token = previous.orElseThrow().continuationToken();
+              if (token.isEmpty()) {
+                return Optional.empty();
+              }
+              if (pageCount.incrementAndGet() == MAX_PAGE_COUNT) {
+                throw InputErrors.createLimitExceeded(
+                    prefix,
+                    "more than %d objects have this prefix; pass a longer prefix"
+                        .formatted(MAX_PAGE_COUNT * KEYS_PER_PAGE));
+              }
+              return Optional.of(listPage(client, name, keysPerPage, delimiter, token));
+            })
+        .map(Optional::orElseThrow);
+  }
+
+  private static Listing listPage(
+      S3Client client,
+      S3Location prefix,
+      int maxKeyCount,
+      String delimiter,
+      String continuationToken) {
+    // With encoding-type=url, some servers would encode the continuation token too.
+    Map<String, String> query =
+        new HashMap<>(
+            Map.of(
+                "list-type",
+                "2",
+                "max-keys",
+                Integer.toString(maxKeyCount),
+                "prefix",
+                prefix.key()));
+    if (!delimiter.isEmpty()) {
+      query.put("delimiter", delimiter);
+    }
+    if (!continuationToken.isEmpty()) {
+      query.put("continuation-token", continuationToken);
+    }
+    try {
+      return client.runWithRetries(
+          () -> {
+            try (ResponseInputStream response = client.openResponse("", query, Map.of())) {
+              return parseListing(prefix.bucket(), response.readNBytes(MAX_PAGE_BYTES));
+            }
+          });
+    } catch (IOException e) {
+      throw InputErrors.createUnreadable(prefix.formatLocation(), e);
+    }
+  }
+
+  private static Listing parseListing(String bucket, byte[] body) throws IOException {
+    try {
+      XmlElement result = XmlElement.parse(new String(body, StandardCharsets.UTF_8), false);
+      List<ListedObject> objects = new ArrayList<>();
+      for (XmlElement entry : result.childrenWithName("Contents")) {
+        objects.add(
+            new ListedObject(
+                new InputFile(
+                    new S3Location(bucket, entry.content("Key")).formatLocation(),
+                    Long.parseLong(entry.content("Size")),
+                    entry.content("ETag")),
+                entry.childrenWithName("LastModified").stream()
+                    .findFirst()
+                    .map(time -> Instant.parse(time.content()))
+                    .orElse(Instant.EPOCH)));
+      }
+      return new Listing(
+          objects,
+          result.childrenWithName("CommonPrefixes").stream()
+              .flatMap(entry -> entry.childrenWithName("Prefix").stream())
+              .map(prefix -> new S3Location(bucket, prefix.content()).formatLocation())
+              .toList(),
+          Boolean.parseBoolean(result.content("IsTruncated"))
+              ? result.content("NextContinuationToken")
+              : "");
+    } catch (XmlParseException
+        | NoSuchElementException
+        | IllegalArgumentException
+        | DateTimeParseException e) {
+      throw new IOException("the listing is truncated or malformed: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public ByteSource openFile(InputFile file) {
+    S3Location name = parseAllowedLocation(file.location());
+    outages.requireResponsive(name.bucket());
+    S3Client client = createClient(name);
+    return new S3ByteSource(
+        file, client, name.key(), () -> outages.recordTimeout(name.bucket(), client));
+  }
+
+  private S3Client createClient(S3Location name) {
+    return new S3Client(environment, name.bucket(), regionsByBucket);
+  }
+
+  private boolean isAllowed(String location) {
+    return S3Location.isUnderRoots(location, roots);
+  }
+
+  private S3Location parseAllowedLocation(String location) {
+    S3Location name = S3Location.parseLocation(location);
+    if (!name.isWellFormed()) {
+      throw InputErrors.createInvalidParameter(
+          "Input %s must have the form s3://BUCKET/KEY, without \"..\" segments"
+              .formatted(location));
+    }
+    if (!isAllowed(location)) {
+      throw InputErrors.createNotAllowed(location, roots);
+    }
+    return name;
+  }
+}

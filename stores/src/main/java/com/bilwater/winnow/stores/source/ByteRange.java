@@ -1,0 +1,4 @@
+package com.bilwater.winnow.stores.source;
+
+/** The bytes [startByte, endByte) of a file. */
+public record ByteRange(long startByte, long endByte) {}

@@ -1,0 +1,142 @@
+package com.bilwater.winnow.systemtest.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.api.JobStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The documented backup and restore, on a local cluster of real processes. */
+class BackupIT {
+  @TempDir Path directory;
+
+  @Test
+  void restoresResultsAndSettingsAndIssuesNoIdAgain() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0,
+        "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false"
+            + " --coordinator-option retention=1d");
+    try {
+      JobStatus saved = runForest(runner, 1);
+      runner.runWinnow(
+          0, "cluster configure --retention 90d --max-input-fraction 1 --cluster cluster");
+      runner.runWinnow(0, "cluster backup catalog.backup --cluster cluster");
+      JobStatus lost = runForest(runner, 2);
+      runner.runWinnow(0, "cluster configure --max-input-fraction 0.9 --cluster cluster");
+      runner.runWinnow(0, "cluster down cluster");
+      Files.move(directory.resolve("cluster/data/coordinator-0"), directory.resolve("old-data"));
+
+      runner.runWinnow(
+          0,
+          "cluster up cluster --coordinator-option restore=" + directory.resolve("catalog.backup"));
+
+      runner.runWinnow(0, "result " + saved.id() + " --output saved.csv --cluster cluster");
+      assertThat(directory.resolve("saved.csv")).hasDigest("SHA-256", saved.result().digest());
+      runner.runWinnow(1, "status " + lost.id() + " --cluster cluster");
+      assertThat(Long.parseLong(runForest(runner, 3).id()))
+          .isGreaterThan(Long.parseLong(lost.id()));
+      runner.runWinnow(0, "cluster down cluster");
+      runner.runWinnow(0, "cluster up cluster");
+      assertThat(runner.runWinnow(0, "cluster configure --cluster cluster").readStdout())
+          .contains("retention = 90d");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  @Test
+  void savesTheSettingsOfTheBackupAlthoughAWorkerFailsToStart() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0, "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false");
+    try {
+      runner.runWinnow(0, "cluster backup catalog.backup --cluster cluster");
+      runner.runWinnow(0, "cluster configure --max-input-fraction 0.9 --cluster cluster");
+      runner.runWinnow(0, "cluster down cluster");
+      Files.move(directory.resolve("cluster/data/coordinator-0"), directory.resolve("old-data"));
+      Path workerDirectory = directory.resolve("cluster/data/worker-1");
+      Path detachedDirectory = Files.move(workerDirectory, directory.resolve("detached"));
+      Files.createSymbolicLink(workerDirectory, directory.resolve("disk"));
+
+      assertThat(
+              runner
+                  .runWinnow(
+                      1,
+                      "cluster up cluster --coordinator-option restore="
+                          + directory.resolve("catalog.backup"))
+                  .readStderr())
+          .contains("worker-1");
+
+      runner.runWinnow(0, "cluster down cluster");
+      Files.move(detachedDirectory, directory.resolve("disk"));
+      assertThat(runner.runWinnow(0, "cluster up cluster").readStdout())
+          .contains("input fraction 1");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  @Test
+  void savesTheSettingsOfTheBackupAlthoughACoordinatorFailsToStart() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0,
+        "cluster up cluster --workers 2 --coordinators 1 --max-input-fraction 0.875 --worker-option"
+            + " warm-up=false");
+    try {
+      runner.runWinnow(0, "cluster backup catalog.backup --cluster cluster");
+      runner.runWinnow(0, "cluster configure --max-input-fraction 1 --cluster cluster");
+      runner.runWinnow(0, "cluster down cluster");
+      Path dataDirectory = directory.resolve("cluster/data/coordinator-0");
+      Files.move(dataDirectory, directory.resolve("old-data"));
+      Files.createSymbolicLink(dataDirectory, directory.resolve("disk"));
+
+      runner.runWinnow(
+          1,
+          "cluster up cluster --coordinator-option restore=" + directory.resolve("catalog.backup"));
+
+      assertThat(directory.resolve("cluster/cluster.json")).content().contains("0.875");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  @Test
+  void keepsItsSettingsIfTheBackupIsOfAnotherCluster() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    String options = " --workers 2 --coordinators 1 --max-input-fraction ";
+    try {
+      runner.runWinnow(0, "cluster up other" + options + "0.875");
+      runner.runWinnow(0, "cluster backup catalog.backup --cluster other");
+    } finally {
+      runner.runWinnow(0, "cluster down other");
+    }
+    try {
+      String restoreOption = " --coordinator-option restore=" + directory.resolve("catalog.backup");
+      assertThat(
+              runner
+                  .runWinnow(1, "cluster up cluster" + options + "0.75" + restoreOption)
+                  .readStderr())
+          .contains("use its credentials");
+
+      assertThat(directory.resolve("cluster/cluster.json")).content().contains("0.75");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  /** Runs a job whose result is one edge of {@code weight}, and checks its download. */
+  private JobStatus runForest(CommandRunner runner, int weight) throws Exception {
+    Files.writeString(
+        directory.resolve("edge.csv"), "source,target,weight\n7,8," + weight + ".5\n");
+    JobStatus job =
+        runner
+            .runWinnow(0, "run msf --input edge.csv --output forest.csv --cluster cluster --json")
+            .readJson(JobStatus.class);
+    assertThat(directory.resolve("forest.csv")).content().contains("7,8," + weight + ".5");
+    return job;
+  }
+}

@@ -1,0 +1,376 @@
+package com.bilwater.winnow.systemtest.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.cli.cluster.LocalCluster;
+import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.systemtest.cli.CommandRunner.Execution;
+import com.bilwater.winnow.systemtest.s3.MockS3Server;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Repeats requests on a real cluster after their input or the cluster has changed. */
+class ResubmissionIT {
+  private static final AtomicInteger TEST_COUNT = new AtomicInteger();
+  private static final String HEADER = "source,target,weight\n";
+  private static final String POINTS = "x,y\n0.5,0.5\n1.5,0.5\n9.5,9.5\n10.5,9.5\n";
+
+  @TempDir static Path directory;
+  private static CommandRunner runner;
+  private static MockS3Server server;
+  private static LocalCluster cluster;
+  private static WinnowClient client;
+
+  private final String name = "test" + TEST_COUNT.incrementAndGet();
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    runner = CommandRunner.create(directory);
+    server = new MockS3Server();
+    runner
+        .startProgram(
+            CommandRunner.WINNOW,
+            "cluster up cluster --workers 3 --coordinators 1 --worker-option warm-up=false",
+            server.getEnvironment())
+        .expectExit(0);
+    cluster = LocalCluster.open(directory.resolve("cluster"));
+    client = cluster.createClient(null);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    runner.runWinnow(0, "cluster down cluster");
+    server.close();
+  }
+
+  private static Execution runOnCluster(int expectedStatus, String arguments) throws Exception {
+    return runner.runWinnow(expectedStatus, arguments + " --cluster cluster --json");
+  }
+
+  private static String runJob(String arguments) throws Exception {
+    return runOnCluster(0, arguments).readJson(JobStatus.class).id();
+  }
+
+  private static HttpResponse<String> sendRequest(String method, String path, String body)
+      throws Exception {
+    String token = Files.readString(cluster.getCredentialsDirectory().resolve("client.token"));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(
+          HttpRequest.newBuilder(URI.create(cluster.getCoordinatorUrls().getFirst() + path))
+              .header("Authorization", "Bearer " + token.strip())
+              .method(method, HttpRequest.BodyPublishers.ofString(body))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private HttpResponse<String> submitOverHttp(String input, String submissionId) throws Exception {
+    Map<String, Object> job = Map.of("type", "msf", "input", input);
+    return sendRequest(
+        "POST",
+        "/v1/jobs",
+        ApiJson.GSON.toJson(Map.of("request_id", name, "submission_id", submissionId, "job", job)));
+  }
+
+  private static String getJobId(HttpResponse<String> response) {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return ApiJson.GSON.fromJson(response.body(), JobStatus.class).id();
+  }
+
+  private String getLocation(String scheme) {
+    return scheme.equals("s3://") ? "s3://bucket/" + name + "/" : scheme + directory.resolve(name);
+  }
+
+  /** Writes the part to the directory and to S3. A rewrite keeps the modification time. */
+  private void writePart(int index, String row) throws Exception {
+    Path file = Files.createDirectories(directory.resolve(name)).resolve(index + ".csv");
+    Files.setLastModifiedTime(Files.writeString(file, HEADER + row + "\n"), FileTime.fromMillis(1));
+    server.putObject(name + "/" + index + ".csv", Files.readAllBytes(file));
+  }
+
+  private void deletePart(int index) throws Exception {
+    Files.delete(directory.resolve(name).resolve(index + ".csv"));
+    server.deleteObject(name + "/" + index + ".csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ''", "'', ' --upload'", "worker://, ''", "s3://, ''"})
+  void attachesOnlyIfTheInputIsUnchangedOrGone(String scheme, String options) throws Exception {
+    writePart(0, "1,2,5");
+    writePart(1, "2,3,5");
+    String run =
+        "run msf --input %s --output %s.csv --request-id %2$s%s"
+            .formatted(getLocation(scheme), name, options);
+    String firstId = runJob(run);
+    assertThat(runJob(run + " --retry-failed")).isEqualTo(firstId);
+
+    writePart(1, "2,3,7");
+    assertThat(runOnCluster(1, run).readStdout())
+        .contains("INPUT_CHANGED", "winnow result " + firstId, "--retry-failed");
+    String secondId = runJob(run + " --retry-failed");
+    assertThat(directory.resolve(name + ".csv")).content().contains("2,3,7");
+    runOnCluster(0, "result %s --output %s-old.csv".formatted(firstId, name));
+    assertThat(directory.resolve(name + "-old.csv")).content().contains("2,3,5");
+
+    deletePart(0);
+    assertThat(runOnCluster(1, run).readStdout()).contains("file count was 2 and is 1");
+    deletePart(1);
+    assertThat(runJob(run)).isEqualTo(secondId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "worker://"})
+  void comparesAnHttpSubmissionButNotItsRetry(String scheme) throws Exception {
+    writePart(0, "1,2,5");
+    String jobId = getJobId(submitOverHttp(getLocation(scheme), "first"));
+    assertThat(getJobId(submitOverHttp(getLocation(scheme), "second"))).isEqualTo(jobId);
+    client.waitForJob(jobId, null, _ -> {});
+
+    writePart(1, "2,3,5");
+
+    assertThat(getJobId(submitOverHttp(getLocation(scheme), "first"))).isEqualTo(jobId);
+    HttpResponse<String> refusal = submitOverHttp(getLocation(scheme), "second");
+    assertThat(refusal.statusCode()).isEqualTo(409);
+    assertThat(refusal.body()).contains("INPUT_CHANGED");
+  }
+
+  @Test
+  void replacesAJobThatIsStillLoadingAnEarlierListing() throws Exception {
+    writePart(0, "1,2,5");
+    CompletableFuture<Boolean> readStarted = new CompletableFuture<>();
+    CompletableFuture<Boolean> readAllowed = new CompletableFuture<>();
+    server.setFaultSelector(
+        exchange -> {
+          if (exchange.getRequestURI().getPath().endsWith(name + "/0.csv")) {
+            readStarted.complete(true);
+            readAllowed.join();
+          }
+          return MockS3Server.Fault.NONE;
+        });
+    String submit = "submit msf --input %s --request-id %s".formatted(getLocation("s3://"), name);
+    String arguments = submit + " --cluster cluster --json";
+    try {
+      Execution first = runner.startProgram(CommandRunner.WINNOW, arguments, Map.of());
+      readStarted.join();
+      first.process().destroyForcibly().waitFor();
+      JobStatus loadingJob = client.findJob(name);
+      writePart(1, "2,3,5");
+
+      assertThat(runOnCluster(1, submit).readStdout()).contains("file count was 1 and is 2");
+      assertThat(client.getJob(loadingJob.id()).state()).isEqualTo(JobState.LOADING);
+
+      Execution retry =
+          runner.startProgram(CommandRunner.WINNOW, arguments + " --retry-failed", Map.of());
+      CommandRunner.waitUntil(
+          () -> client.listJobs(name).stream().anyMatch(job -> !job.id().equals(loadingJob.id())));
+      readAllowed.complete(true);
+      assertThat(retry.expectExit(0).readJson(JobStatus.class).input().recordCount()).isEqualTo(2);
+    } finally {
+      readAllowed.complete(true);
+      server.setFaultSelector(_ -> MockS3Server.Fault.NONE);
+    }
+  }
+
+  @Test
+  void restartsAListingThatMayPredateTheRepeatedSubmission() throws Exception {
+    writePart(0, "1,2,5");
+    CompletableFuture<Boolean> listingStarted = new CompletableFuture<>();
+    CompletableFuture<Boolean> listingAllowed = new CompletableFuture<>();
+    server.setFaultSelector(
+        _ -> {
+          listingStarted.complete(true);
+          listingAllowed.join();
+          return MockS3Server.Fault.NONE;
+        });
+    try {
+      String jobId = getJobId(submitOverHttp(getLocation("s3://"), "first"));
+      listingStarted.join();
+
+      assertThat(getJobId(submitOverHttp(getLocation("s3://"), "second"))).isEqualTo(jobId);
+
+      listingAllowed.complete(true);
+      assertThat(client.waitForJob(jobId, null, _ -> {}).state()).isEqualTo(JobState.SUCCEEDED);
+      assertThat(client.listEvents(jobId))
+          .anyMatch(event -> event.message().contains("new listing"));
+    } finally {
+      listingAllowed.complete(true);
+      server.setFaultSelector(_ -> MockS3Server.Fault.NONE);
+    }
+  }
+
+  @Test
+  void refusesAnUploadedExportThatIsBeingWrittenAgain() throws Exception {
+    writePart(0, "1,2,5");
+    Path marker = Files.createFile(directory.resolve(name).resolve("_SUCCESS"));
+    String submit =
+        "submit msf --input %s --request-id %1$s --upload --wait-for-input 1m".formatted(name);
+    runJob(submit);
+
+    Files.delete(marker);
+
+    assertThat(runOnCluster(1, submit).readStdout()).contains("only a part of the job");
+  }
+
+  /** Returns the manifest of a job that starts from its own result, and of a forest. */
+  private String writeNight(String outputDirectory, String format) throws Exception {
+    writePart(0, "1,2,5");
+    Files.writeString(directory.resolve(name + "-points.csv"), POINTS);
+    String centers = "%s/caches.%s".formatted(outputDirectory, format);
+    runJob("run kmeans --k 2 --input %s-points.csv --output %s".formatted(name, centers));
+    Files.writeString(
+        directory.resolve(name + ".json"),
+        """
+        {"jobs": [{"name": "forest", "type": "msf", "input": "%1$s"},
+                  {"name": "caches", "type": "kmeans", "k": 2, "input": "%1$s-points.csv",
+                   "initial_centers": "%2$s"}]}
+        """
+            .formatted(name, centers));
+    return name + ".json";
+  }
+
+  private static List<String> listJobIds(String batchId) throws InterruptedException {
+    return List.of(
+        client.findJob(batchId + "/forest").id(), client.findJob(batchId + "/caches").id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void batchReplacesOnlyTheJobWhoseInputChanged(String format) throws Exception {
+    String output = name + "-out";
+    String batch =
+        "batch %s --output %s --output-format %s --request-id %s"
+            .formatted(writeNight(output, format), output, format, name);
+    runOnCluster(0, batch);
+    List<String> firstIds = listJobIds(name);
+
+    writePart(0, "1,2,7");
+    runOnCluster(1, batch);
+    assertThat(directory.resolve(output + "/forest." + format)).doesNotExist();
+    runOnCluster(0, batch + " --retry-failed");
+
+    assertThat(listJobIds(name)).doesNotContain(firstIds.getFirst()).contains(firstIds.getLast());
+  }
+
+  @Test
+  void pythonExampleReplacesOnlyTheJobsWhoseInputsChanged() throws Exception {
+    Path output = directory.resolve(name + "-out").resolve(name);
+    String arguments =
+        "%s %s %s-out %3$s"
+            .formatted(
+                CommandRunner.REPOSITORY.resolve("python/examples/nightly.py"),
+                writeNight(output.toString(), "csv"),
+                name);
+    runPython(0, arguments);
+    List<String> firstIds = listJobIds("night-" + name);
+
+    writePart(0, "1,2,7");
+    assertThat(runPython(1, arguments))
+        .contains("forest: ERROR INPUT_CHANGED", "caches: SUCCEEDED");
+    assertThat(output.resolve("forest.csv")).doesNotExist();
+    assertThat(output.resolve("forest.csv.previous")).content().contains("1,2,5");
+
+    Files.writeString(output.resolve("caches.csv"), "x,y\n0.5,0.5\n1.5,0.5\n");
+    assertThat(runPython(1, arguments)).contains("caches: ERROR INPUT_CHANGED");
+    runPython(0, arguments + " --retry-failed");
+
+    assertThat(output.resolve("forest.csv")).content().contains("1,2,7");
+    assertThat(output.resolve("forest.csv.previous")).doesNotExist();
+    assertThat(listJobIds("night-" + name)).doesNotContainAnyElementsOf(firstIds);
+    assertThat(client.getJob(firstIds.getFirst()).isResultAvailable()).isTrue();
+  }
+
+  private static String runPython(int expectedStatus, String arguments) throws Exception {
+    Map<String, String> environment =
+        Map.of(
+            "PYTHONPATH", CommandRunner.REPOSITORY.resolve("python").toString(),
+            "WINNOW_CLUSTER", cluster.getCoordinatorUrls().getFirst().toString(),
+            "WINNOW_CREDENTIALS", cluster.getCredentialsDirectory().toString());
+    return runner
+        .startProgram(Path.of("python3"), "-B " + arguments, environment)
+        .expectExit(expectedStatus)
+        .readStdout();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/0.csv"})
+  void resultKeepsTheFormerTargetOfARelinkedInput(String inputSuffix) throws Exception {
+    writePart(0, "1,2,5\n2,1,6");
+    if (inputSuffix.isEmpty()) {
+      writePart(1, "2,3,5");
+    }
+    Path link = Files.createSymbolicLink(directory.resolve(name + "-link"), Path.of(name));
+    String jobId =
+        runJob("run msf --input %s%s --output %s.csv".formatted(link, inputSuffix, name));
+    Files.delete(link);
+    Files.createSymbolicLink(link, Files.createDirectory(directory.resolve(name + "-next")));
+
+    assertThat(runOnCluster(1, "result %s --output %s/0.csv".formatted(jobId, name)).readStdout())
+        .contains("may have been an input");
+
+    assertThat(directory.resolve(name).resolve("0.csv")).content().contains("2,1,6");
+    runOnCluster(0, "result %s --output %s.csv".formatted(jobId, name));
+  }
+
+  @Test
+  void delayedCopyOfAChangeDoesNotLowerTheRetention() throws Exception {
+    record Change(String path, String body) {}
+    List<Change> changes = new CopyOnWriteArrayList<>();
+    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String path = exchange.getRequestURI().toString();
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            changes.add(new Change(path, body));
+            HttpResponse<String> response = sendRequest(exchange.getRequestMethod(), path, body);
+            exchange.sendResponseHeaders(response.statusCode(), 0);
+            exchange.getResponseBody().write(response.body().getBytes(UTF_8));
+          } catch (Exception e) {
+            throw new IllegalStateException(e);
+          }
+        });
+    proxy.start();
+    try {
+      runner.runWinnow(
+          0,
+          "cluster configure --retention 1h --credentials %s --cluster http://127.0.0.1:%d"
+              .formatted(cluster.getCredentialsDirectory(), proxy.getAddress().getPort()));
+    } finally {
+      proxy.stop(0);
+    }
+    Change change = changes.getLast();
+    assertThat(sendRequest("POST", change.path(), change.body()).statusCode()).isEqualTo(200);
+    runOnCluster(0, "cluster configure --retention 48h");
+
+    int status = sendRequest("POST", change.path(), change.body()).statusCode();
+
+    assertThat(client.updateSettings(SettingsOverrides.NONE).retentionMillis())
+        .isEqualTo(48 * 3_600_000L);
+    assertThat(status).isEqualTo(409);
+  }
+}
