@@ -4,7 +4,7 @@ Each file records one design decision or investigation: the problem, the options
 Its figures and code names are those of the time of writing. The [manual](../README.md#documentation) describes the present product,
 and [Benchmarks](../docs/benchmarks.md) has the current figures.
 
-The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed, its cause, its fix, its test and the cost.
+The bugs have their own [index by mechanism](bugs/README.md).
 
 ## The engine of release 4.0.0
 

@@ -4,9 +4,9 @@
 
 Catalogs from before 3.0.0 all have id 0 and count job and block ids from 1, so a worker on the wrong directory has valid files with the right names.
 Release 3.0.0 inferred their owner from modification times, samples and comparisons between replicas. Eight open bugs came from that:
-foreign rows were served and copied ([229](bug-229-foreign-block-as-replica.md), 311, 359, 360), own files were rejected or kept (302, 334, 242), and the
+foreign rows were served and copied ([229](bugs/old-directories/bug-229-foreign-block-as-replica.md), 311, 359, 360), own files were rejected or kept (302, 334, 242), and the
 comparison slowed repairs (363). Each fix had moved the boundary, because the catalog had no fact about a block. Adding one would have lowered the
-limit of [bug 321](bug-321-manifest-limit.md), so that had to go too.
+limit of [bug 321](bugs/admission/bug-321-manifest-limit.md), so that had to go too.
 
 ## The checksum
 
@@ -58,7 +58,7 @@ The limit is now the message size of 8 MiB, about 2.1 TB of full blocks.
 
 - After a restart, a replica counts only once its file has been read, which the worker did anyway.
 - Every unfinished job of an earlier release repeats its rounds.
-- Quarantined files are no longer evicted for space, and they count against the cap. Under 3.0.0 that charge [stalled jobs](bug-242-quarantine-exceeds-cap.md); the purge is the remedy.
+- Quarantined files are no longer evicted for space, and they count against the cap. Under 3.0.0 that charge [stalled jobs](bugs/old-directories/bug-242-quarantine-exceeds-cap.md); the purge is the remedy.
 - A stored job manifest of an earlier release has no digest. Only the input's logged size tells it from another catalog's.
 - The migration sees the newest file of a block on each worker. If another catalog has migrated first and displaced every true file, they must be moved back by hand.
 

@@ -5,7 +5,7 @@
 A write reaches three of five coordinators. If two of those return on old disks, one disk has it, so a restart must read all five.
 Release 3.0.0 continued with four after 10 s, each member deciding alone, and then tried to notice the loss when the fifth returned.
 That took `OmissionTracker`, `SupersededLog` and an applied entry in the probe file, and it did not converge: bugs
-[15](bug-15-old-minority-disks.md), [353](bug-353-empty-directory-acknowledges-omission.md) and [362](bug-362-divergent-log-after-late-mount.md) still lost commits,
+[15](bugs/coordinator-restart/bug-15-old-minority-disks.md), [353](bugs/coordinator-restart/bug-353-empty-directory-acknowledges-omission.md) and [362](bugs/coordinator-restart/bug-362-divergent-log-after-late-mount.md) still lost commits,
 and 284, 310, 342, 344, 346 and 361 stalled elections or reported false losses. Empty directories also counted as evidence, so three
 coordinators lost commits with one old disk and one late mount (`ThreeMemberLateMountTest`).
 
@@ -47,7 +47,7 @@ Decisions that the model left open:
 
 ## Waiting for workers
 
-After a rollback of most coordinators, only a worker can show the loss ([bug 300](bug-300-restart-forgets-rollback.md)). Submissions now wait, without a timeout, for more than half of the
+After a rollback of most coordinators, only a worker can show the loss ([bug 300](bugs/catalog-identity/bug-300-restart-forgets-rollback.md)). Submissions now wait, without a timeout, for more than half of the
 listed workers. The 3 s remain for the other workers and for a catalog that lists none, since dropping them would detect less than before.
 
 Workers do not register at a failover, so a successor would have waited for ever. A log record was the alternative; instead the coordinators pass the result to each other

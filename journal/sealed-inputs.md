@@ -5,7 +5,7 @@
 Waiting for input caused 33 of the 363 journaled bugs. The leader, the workers' marker probe, the driver and both clients each judged
 readiness from file times, with tolerances of a minute and an hour. None could recognize an export that had not begun, so
 `--wait-for-input` on a reused directory succeeded at once with the previous night's export. Three wrong inputs also equal valid ones
-([bug 206](bug-206-undetectable-inputs.md)), so no rule about their bytes can refuse them.
+([bug 206](bugs/input-detection/bug-206-undetectable-inputs.md)), so no rule about their bytes can refuse them.
 
 Both faults have one cause: the facts were never recorded. This design records two. The exporter states the version and the parts
 in a seal, and the catalog stores which marker each job has consumed.
@@ -21,10 +21,10 @@ in a seal, and the catalog stores which marker each job has consumed.
 `ExportLister` is that listing, on the workers and in the Java client. Python has a copy. One comparison of times remains in it: an unsealed
 marker that is over a minute older than a part. It can only delay a job, the manual promises it, and it covers an appending export that no job
 has consumed. `UnfinishedExport`, the hour between workers, the scans in the probe and the deadline's extensions are deleted. That ends bugs 202, 224 and 238.
-It also gives up the fixes of [bug 179](bug-179-export-without-parts.md) and its relatives where no job has consumed the old marker.
+It also gives up the fixes of [bug 179](bugs/waiting-for-input/bug-179-export-without-parts.md) and its relatives where no job has consumed the old marker.
 
 The deadline schedules one last listing. A first idea was to refuse a job whenever a listing returns it after the deadline, but that is the failed attempt of
-[bug 339](bug-339-second-listing-with-down-worker.md), which refused a complete export. So a listing that ran across the deadline is followed
+[bug 339](bugs/waiting-for-input/bug-339-second-listing-with-down-worker.md), which refused a complete export. So a listing that ran across the deadline is followed
 by another exactly if a marker has changed. That ends bugs 317 and 339 without restoring bug 354. The driver, not the catalog, turns the last
 `INPUT_NOT_READY` into a refusal, because older logs contain returns after the deadline and must replay unchanged.
 

@@ -4,7 +4,7 @@
 
 The files of a stopped worker count against its machine's cap, and cannot be deleted. If the machine has other workers, release 3.0.0 used it anyway: after 30 s if the record
 count was logged, 3 s later if it was unknown, and without the logged count after 15 s at the cap. Repairs assumed after a timeout that a silent worker held only the result.
-[An earlier attempt](bug-197-planned-driver-change-cap.md) without those timeouts failed 11 of 192 simulated jobs, because plans had no reserve.
+[An earlier attempt](bugs/input-fraction/bug-197-planned-driver-change-cap.md) without those timeouts failed 11 of 192 simulated jobs, because plans had no reserve.
 
 A new scenario, `SHARED_MACHINES`, runs a job with a result as large as its input at its smallest fraction, on 8 to 16 machines of two workers. One worker stops until the job has ended,
 and in half of the seeds the driver stops too. With the timeouts, 175 of 500 seeds exceed the cap.

@@ -63,7 +63,7 @@ Each fix was disabled, and each bug's file has the outcome. Only the Java test o
 
 **Guarantees since 2.0.0.** Commit ffa6dcd0 added an exception to the cap, which 572d5eb4 turned into a known issue. The lines on degraded machines and on `INSUFFICIENT_DISK` are stronger.
 One clause is weaker: a result is published with 2 replicas if "no third has room for half of `--wait-timeout`". Release 2.0.0 failed that accepted job instead, which was
-[bug 62](bug-62-needless-room.md). With a full third disk the job cannot both succeed and have three replicas, so the clause remains.
+[bug 62](bugs/admission/bug-62-needless-room.md). With a full third disk the job cannot both succeed and have three replicas, so the clause remains.
 
 **Known issues.** At this review, each of the README's nine items had a test that was expected to fail. In the README's order, they were in `DiskLossTest`, `ContinuityGuardTest`, `StaleExportTest`, `S3OutputIT`,
 `S3ReplacementIT`, `OfferListerTest`, `UndetectableInputTest`, `UnderflowTest` and `PlannedDriverCapTest`. Those of `DiskLossTest` and of the two ITs were not run in this review.
@@ -125,7 +125,7 @@ The last commit reviewed is a0769536. This review changed no test and mutated no
 
 | Test | Verdict | Basis |
 |---|---|---|
-| `ExportOwnershipTest`, case `other, true` of `cleanupBesideAPrimaryObjectOfRelease2DeletesOnlyAChangedTable` (f21fd524) | **Weaker, and not restored.** It is now the expected failure `cleanupDeletesAChangedTableOfRelease2`, with the same objects and assertion, and fails at that assertion. The fix of bug 305 [partly reopened bug 289](bug-289-cleanup-of-release-2-export.md), and the README has the issue. The case `extra, true` no longer tests the comparison of content, because such a table is always kept | Run, reading |
+| `ExportOwnershipTest`, case `other, true` of `cleanupBesideAPrimaryObjectOfRelease2DeletesOnlyAChangedTable` (f21fd524) | **Weaker, and not restored.** It is now the expected failure `cleanupDeletesAChangedTableOfRelease2`, with the same objects and assertion, and fails at that assertion. The fix of bug 305 [partly reopened bug 289](bugs/s3-output/bug-289-cleanup-of-release-2-export.md), and the README has the issue. The case `extra, true` no longer tests the comparison of content, because such a table is always kept | Run, reading |
 | `ExportOwnershipTest`, other cases | As strict. Uploads now complete through `ObjectExporter`, and the cleanup gets the primary upload | Run |
 | `S3OutputTest` (f21fd524) | As strict for the writer. The comparison of entity tags moved to its caller, so the test supplies its own. `ExportOwnershipTest.equalEntityTagOfAnotherResultIsAReplacement` requires a refusal from that caller | Run |
 | `StaleExportTest` (f21fd524) | As strict. Only signatures changed; the fixture already replaced any object | Run |
@@ -159,7 +159,7 @@ A sixth model that wrote none of the changes read every changed or added test, m
 
 | Test | Verdict | Basis |
 |---|---|---|
-| `S3ReplacementIT` | **Weaker, and not restored,** because [the deletion of tables in another format was undone](bug-350-format-change-deletes-table.md). `batchDeletesItsEarlierResultInAnotherFormat` is now expected to fail, and replaces the expected failures after a killed and a failed batch. It lost its check of `OUTPUT_CHANGED`, which needs that deletion. `repeatedBatchKeepsALaterResultInAnotherFormat` requires that the Parquet table stays | Run |
+| `S3ReplacementIT` | **Weaker, and not restored,** because [the deletion of tables in another format was undone](bugs/s3-output/bug-350-format-change-deletes-table.md). `batchDeletesItsEarlierResultInAnotherFormat` is now expected to fail, and replaces the expected failures after a killed and a failed batch. It lost its check of `OUTPUT_CHANGED`, which needs that deletion. `repeatedBatchKeepsALaterResultInAnotherFormat` requires that the Parquet table stays | Run |
 | `DiskLossTest.provesALossOnceTheLastPeerAnswers` | It now waits for the proof, which is periodic, instead of requiring it at once. It also asserts its trigger. The faults are unchanged | Reading |
 | `UnilateralOmissionTest` | As strict in its outcomes. One assertion of a trigger is gone, because that state was the bug. `restartWithTwoCutLinks` now assumes a probe before the timeout; `acknowledgesAnOmissionWhoseOnlyHolderIsBehindACutLink` has no such probe, but only one cut link | Run |
 | `InvariantChecker`, `LeaderHarness`, `LegacyDirectoryCheckTest`, `CatalogPositionFileTest` | Stricter. Kept rounds keep their manifests, a call with a timeout of 0 fails, and more values are asserted | Reading |
@@ -187,7 +187,7 @@ Any transient 503 would have made the expected failure `anOlderCopyConfirmsNoSub
 
 ## The promise that did not hold
 
-This section describes d278e1b4. [Bug 172](bug-172-degraded-publication.md) has since restored the promise and its check.
+This section describes d278e1b4. [Bug 172](bugs/replicas/bug-172-degraded-publication.md) has since restored the promise and its check.
 
 Release 1.0.0 promised for a result: "3, fsynced; 2 if only 2 machines are up", and the same for manifests. Since 2.0.0 a degraded machine
 does not count, although it is up. With fewer than three healthy machines a result is published on two, and losing both before the repair loses it.

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param shortLaneBytes off-heap memory that only short tasks may use
  * @param reserveScarce whether the budget is under 512 MiB, whose reserve has no room for huge
  *     pages, faster C1 code, a parallel collector or large compilations; see
- *     journal/bug-46-resident-memory.md
+ *     journal/bugs/memory/bug-46-resident-memory.md
  */
 public record MemoryBudget(
     int coreCount,

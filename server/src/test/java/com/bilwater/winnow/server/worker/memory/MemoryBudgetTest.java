@@ -19,7 +19,10 @@ class MemoryBudgetTest {
     }
   }
 
-  /** The limits are those under which journal/bug-46-resident-memory.md measured the reserve. */
+  /**
+   * The limits are those under which journal/bugs/memory/bug-46-resident-memory.md measured the
+   * reserve.
+   */
   @ParameterizedTest
   @CsvSource({"1, false, 82", "1, true, 68", "4, false, 58", "4, true, 44"})
   void boundsTheJvmOfASmallWorkerWithoutTakingTaskMemory(

@@ -8,7 +8,7 @@ restore, it briefly did the same for results that had moved since the backup.
 **Cause.** The running workers' fences were above the recovered epoch, and each repair gained only one. In the second case, a repair
 asked only the holders that the manifest named.
 
-**Fix.** Epochs skip ahead by the job's age, as [bug 24](bug-24-rollback-reuses-ids.md) describes. In the second case, the repair keeps its lease while
+**Fix.** Epochs skip ahead by the job's age, as [bug 24](../catalog-identity/bug-24-rollback-reuses-ids.md) describes. In the second case, the repair keeps its lease while
 a block is missing, and the leader ignored heartbeats about a leased job. It now asks every worker that reports files of it. If all of the
 manifest's holders answer without the block, `RESULT_LOST` still shows until the next heartbeats.
 

@@ -4,7 +4,7 @@
 
 **Symptom.** After one worker's disk began to fail reads, its machine held up to 1,072,479 records against a cap of 860,000.
 
-**Cause.** Since [bug 10](bug-10-read-error-deletion.md), a worker keeps an unreadable file but acknowledges its deletion, and omits it from listings. The driver
+**Cause.** Since [bug 10](../replicas/bug-10-read-error-deletion.md), a worker keeps an unreadable file but acknowledges its deletion, and omits it from listings. The driver
 released the charge, and filled the machine's other worker.
 
 **Fix.** Listings and replies to deletions give the records of files that exist but are no replicas. Drivers (`UnusableFiles`) and repairs charge them. A worker raises

@@ -16,7 +16,7 @@ state did not describe.
 
 `DirectoryGuard` remembers the device and inode of `identity`. A worker checks them before it replaces `catalog-id` or opens or
 deletes a block file, and exits within a second of a change. An absent directory still counts as
-[temporary](bug-119-absent-directory.md).
+[temporary](../replicas/bug-119-absent-directory.md).
 
 Access through `/proc/self/fd` was rejected, because error messages would name unusable paths, and a worker would stay on a
 detached disk. So a mount between a check and the next system call is not caught.

@@ -1,6 +1,6 @@
 # Bug 167: A drained worker returns to DRAINING
 
-Recorded in [a model's earlier check](independent-check-3.md), and shown by another model on real processes.
+Recorded in [a model's earlier check](../../independent-check-3.md), and shown by another model on real processes.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Bug 172: A result is published on two machines while a third is up
 
-**Found by** the model that [reviewed the changed tests](test-review.md). Commit 93069bb1 had weakened the guarantee and `InvariantChecker` together.
+**Found by** the model that [reviewed the changed tests](../../test-review.md). Commit 93069bb1 had weakened the guarantee and `InvariantChecker` together.
 
 **Symptom.** On three machines of which one was degraded, a job succeeded with two replicas of its result. Losing both machines lost it.
 The restored check then failed 14 of 1,500 simulated seeds with degraded workers and 3 of 2,000 with random faults, on up to 17 machines.
@@ -35,7 +35,7 @@ a driver gave up the third replica after 10 s without room, which a short fault 
 While the third disk stays full, each publication waits 150 s by default instead of 10 s. Release 2.0.0 failed such a job after 300 s.
 
 **What remains.** The check has no exception for lack of room. So it still fails degraded seed 1273, the only one of those 3,500, where a disk hangs for 82 s at input fraction 0.48.
-[Bug 258](bug-258-third-replica-space.md) fixed that later.
+[Bug 258](../admission/bug-258-third-replica-space.md) fixed that later.
 
 **Tests.** `DegradedPublicationTest.publishesThreeReplicas`, `keepsTheResultWhenBothHealthyMachinesLoseTheirDisks` and
 `StorageShortageTest.publishesThreeReplicasAfterTheThirdDiskWasFullForHalfAMinute` failed without the fix.

@@ -8,7 +8,7 @@ a NUL byte or invalid UTF-8, and a first row of hyphens.
 **Cause.** Results were read with the detection that guesses the layout of inputs. The unmatched list had a parser of its own, which decoded ids as UTF-8.
 
 **Fix.** `verify` reads every table through `ResultFile`: RFC 4180 with a header, columns by index, and ids as bytes. Only a graph with another header than
-Winnow's is still detected. For initial centers see [bug 121](bug-121-centers-by-position.md).
+Winnow's is still detected. For initial centers see [bug 121](../input-detection/bug-121-centers-by-position.md).
 
 **Rejected.** Quoting a leading byte order mark in `CsvWriter`. Clients convert pages to CSV and compare the published digest, so stored results with such ids would fail that check.
 

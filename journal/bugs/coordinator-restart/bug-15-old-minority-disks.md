@@ -13,7 +13,7 @@ registration or in a heartbeat, and the cluster stops with the remedy. The four 
 member moves its log to `raft.superseded-TIME` before Ratis opens it, and joins with an empty one. A recovery from that directory brings
 the commits back. Waiting for all five would avoid the stop, but would give up the documented restart with one machine dead.
 
-**Limits.** Workers now also show lost entries without a submission ([bug 112](bug-112-rerun-on-older-copy.md)), and the omission is durable
+**Limits.** Workers now also show lost entries without a submission ([bug 112](../catalog-identity/bug-112-rerun-on-older-copy.md)), and the omission is durable
 ([bug 114](bug-114-paused-fifth-coordinator.md)). What remains is a commit that no running worker has stored. The four cannot detect it.
 Take two executions with the same disks on the four and on the workers. In the first, those disks are current, and the fifth machine is
 dead. In the second, the fifth and two others committed an entry, and those two then returned to their earlier disks. The four receive the

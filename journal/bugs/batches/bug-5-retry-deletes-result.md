@@ -6,7 +6,7 @@
 
 **Cause.** `RESULT_LOST` counted as final, although it ends when a worker returns.
 
-**Fix.** A succeeded job is never replaced. Replacing it once every holder reports an absent block was rejected, because a missed mount gives that report too. The file survives by the fix of [bug 4](bug-4-output-replaces-input.md).
+**Fix.** A succeeded job is never replaced. Replacing it once every holder reports an absent block was rejected, because a missed mount gives that report too. The file survives by the fix of [bug 4](../local-output/bug-4-output-replaces-input.md).
 
 **Tests.** `JobRemovalTest.retryKeepsASucceededJobWhoseResultIsUnavailable` failed before the fix. Its scripts exit with 0.
 

@@ -13,7 +13,7 @@ Ratis renames segments and replaces its metadata by path.
 
 ## Fix
 
-The guard of [bug 169](bug-169-late-worker-mount.md) is checked before Ratis sees any request or reply of a peer, and every 50 ms.
+The guard of [bug 169](../catalog-identity/bug-169-late-worker-mount.md) is checked before Ratis sees any request or reply of a peer, and every 50 ms.
 The coordinator then exits. A segment that fills, or a snapshot that is due, within those 50 ms can still be written to the other
 directory.
 

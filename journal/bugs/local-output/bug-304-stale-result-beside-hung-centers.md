@@ -6,4 +6,4 @@
 
 **Why it stayed open in 3.0.0.** Until the mount responds, the centers may be a link to that result. Moving it was the first fix of bug 235, and lost the centers (bug 268).
 
-**Fix.** See [resubmission](resubmission.md#related-findings).
+**Fix.** See [resubmission](../../resubmission.md#related-findings).

@@ -1,6 +1,6 @@
 # Bug 164: Two upgraded catalogs are not told apart
 
-Suspected by the model that fixed [bug 7](bug-7-foreign-catalog-deletes-results.md), and shown by another on real processes.
+Suspected by the model that fixed [bug 7](../catalog-identity/bug-7-foreign-catalog-deletes-results.md), and shown by another on real processes.
 
 ## Symptom
 
@@ -9,7 +9,7 @@ workers of the first met the coordinator of the second, which had issued higher 
 
 ## Cause
 
-Both catalogs have id 0. Only their [versions](bug-112-rerun-on-older-copy.md) differ, and a catalog had none until its first
+Both catalogs have id 0. Only their [versions](../catalog-identity/bug-112-rerun-on-older-copy.md) differ, and a catalog had none until its first
 change after the upgrade. After one `cluster configure`, the workers were rejected and kept their files.
 
 ## Fix
