@@ -41,6 +41,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [simulation](simulation.md) | The seeded simulation of the control plane, and its findings |
 | [node-runtime](node-runtime.md) | The runtime interface, and real nodes under seeds with power losses |
 | [verification](verification.md) | Checking results of any size without the algorithms' code |
+| [package-layout](package-layout.md) | The packages, their order, and what moving them cost |
 | [code-review](code-review.md) | A model's independent review of the server and client code |
 | [independent-check-2](independent-check-2.md) | The second independent check of the promises |
 | [independent-check-3](independent-check-3.md) | A model's check of the promises under dispatchers, exports and the early digest |
