@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.transport;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Calls the {@link RpcServer} at a "host:port" address. One thread-safe instance serves a process.
@@ -40,6 +41,31 @@ public interface RpcClient<M> extends AutoCloseable {
    * {@link TransportException}. Cancelling it closes the call's connection.
    */
   CompletableFuture<M> callAsync(String address, M request, Duration timeout);
+
+  /** Sends a one-way message without blocking. It may be lost without notice, or overtaken. */
+  default void sendMessage(String address, M message) {
+    var _ = callAsync(address, message, Duration.ofSeconds(20));
+  }
+
+  /**
+   * Opens a stream without blocking. A failure to connect arrives as a reset.
+   *
+   * @param expectedBytes an estimate of the pages' size; a large stream uses a bulk connection
+   */
+  default MessageStream<M> openStream(
+      String address,
+      M request,
+      StreamPriority priority,
+      long expectedBytes,
+      StreamHandler<M> handler) {
+    throw new UnsupportedOperationException("This client cannot open a stream to " + address);
+  }
+
+  /**
+   * Passes to {@code listener}, on an event loop, each address whose control connection breaks or
+   * cannot be opened. That does not prove that the peer has ended.
+   */
+  default void addDisconnectListener(Consumer<String> listener) {}
 
   /** Returns whether a call to {@code address} would probably need no handshake. */
   boolean hasIdleConnection(String address);
