@@ -59,6 +59,7 @@ class LayeringTest {
           "formats",
           "server.node",
           "server.http",
+          "server.policy",
           "server.storage.store",
           "server.storage.replication",
           "server.storage.read",

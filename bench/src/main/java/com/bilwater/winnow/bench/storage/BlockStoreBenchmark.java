@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
@@ -130,7 +131,7 @@ public final class BlockStoreBenchmark {
           new BlockQuota(
               (long) server.getPort() << 32,
               256,
-              new BlockQuota.Holder(getAddress(), 1),
+              new Holder(getAddress(), 1),
               Long.MAX_VALUE,
               Integer.MAX_VALUE,
               Integer.MAX_VALUE,

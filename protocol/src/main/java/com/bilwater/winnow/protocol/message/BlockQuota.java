@@ -33,9 +33,6 @@ public record BlockQuota(
   /** Well below the time after which a driver takes over the copies of a quota. */
   public static final long MAX_DEFERRAL_MILLIS = 40_000;
 
-  /** One process of a worker. */
-  public record Holder(String address, long incarnation) {}
-
   public boolean containsBlock(long blockId) {
     return blockId >= firstBlockId && blockId < firstBlockId + blockCount;
   }

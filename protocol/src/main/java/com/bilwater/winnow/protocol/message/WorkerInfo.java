@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainJobId set during a drain, also while the worker is down: the last job submitted
  *     before it
  * @param diskChanges those since the last {@code cluster confirm-workers}, oldest first
+ * @param zone a failure domain above racks; empty if not configured
  */
 public record WorkerInfo(
     String id,
@@ -33,12 +35,18 @@ public record WorkerInfo(
     long diskBytes,
     State state,
     @Nullable Long drainJobId,
-    List<DiskChange> diskChanges) {
+    List<DiskChange> diskChanges,
+    String zone) {
   /** The order of the ring along which further replicas are placed, which defines the copysets. */
   public static final Comparator<WorkerInfo> RING_ORDER =
       Comparator.comparingLong(worker -> Hashing.mixBits(worker.id().hashCode()));
 
-  /** Describes a worker that is not draining. */
+  /** A worker that was logged before release 4.0.0 has no zone. */
+  public WorkerInfo {
+    zone = Objects.requireNonNullElse(zone, "");
+  }
+
+  /** Describes a worker that has no zone and is not draining. */
   public WorkerInfo(
       String id,
       long incarnation,
@@ -62,7 +70,8 @@ public record WorkerInfo(
         diskBytes,
         state,
         null,
-        List.of());
+        List.of(),
+        "");
   }
 
   /** Returns the space that jobs can reserve. The rest is for small jobs and for reruns. */
@@ -124,7 +133,25 @@ public record WorkerInfo(
         diskBytes,
         newState,
         newDrainJobId,
-        newDiskChanges);
+        newDiskChanges,
+        zone);
+  }
+
+  public WorkerInfo withZone(String newZone) {
+    return new WorkerInfo(
+        id,
+        incarnation,
+        address,
+        httpUrl,
+        machineId,
+        rack,
+        slotCount,
+        taskMemoryBytes,
+        diskBytes,
+        state,
+        drainJobId,
+        diskChanges,
+        newZone);
   }
 
   /** A draining worker serves its blocks but gets new work only from jobs that need it. */

@@ -19,6 +19,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
@@ -94,7 +95,7 @@ public abstract class StorageFixture {
                     new BlockQuota(
                         lastBlockId.incrementAndGet(),
                         1,
-                        new BlockQuota.Holder(address, 1),
+                        new Holder(address, 1),
                         maxBlockRecords,
                         maxBlockRecords,
                         maxPageRecords,

@@ -11,7 +11,7 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import com.bilwater.winnow.server.coordinator.health.FleetHealth;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
-import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import com.bilwater.winnow.server.policy.ClusterView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.cluster;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.policy.ClusterView;
 import java.util.function.Consumer;
 
 /**

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.policy.ClusterView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -98,8 +99,8 @@ public final class QuotaTable {
     return output.durable && inputDeferrable;
   }
 
-  private static BlockQuota.Holder describeHolder(WorkerState worker) {
-    return new BlockQuota.Holder(worker.getInfo().address(), worker.getInfo().incarnation());
+  private static Holder describeHolder(WorkerState worker) {
+    return new Holder(worker.getInfo().address(), worker.getInfo().incarnation());
   }
 
   /**

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.storage.replication;
 
 import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -69,7 +70,7 @@ final class CopyDeferral {
    * successor that is further behind than this worker and two others is spared, so that the slowest
    * machines spend their cores on sending.
    */
-  List<BlockQuota.Holder> selectSuccessors(Ticket ticket, List<BlockQuota.Holder> candidates) {
+  List<Holder> selectSuccessors(Ticket ticket, List<Holder> candidates) {
     boolean deferrable =
         environment.getTimeMillis() - ticket.writtenMillis() < BlockQuota.MAX_DEFERRAL_MILLIS
             && blockCount - ticket.blockNumber() < MAX_DEFERRED_BLOCKS;
@@ -96,7 +97,7 @@ final class CopyDeferral {
    * Returns the cost by the recent report of {@code holder}, or else the highest, and asks it
    * again.
    */
-  private int pollCost(BlockQuota.Holder holder) {
+  private int pollCost(Holder holder) {
     Successor successor =
         successorsByAddress.computeIfAbsent(holder.address(), _ -> new Successor());
     long ageMillis = environment.getTimeMillis() - successor.replyMillis;

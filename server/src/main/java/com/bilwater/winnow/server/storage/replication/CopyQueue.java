@@ -4,6 +4,7 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -64,7 +65,7 @@ final class CopyQueue {
   private static final class PendingBlock {
     final QuotaState owner;
     final DriverMessage.WrittenBlock block;
-    final List<BlockQuota.Holder> untriedSuccessors;
+    final List<Holder> untriedSuccessors;
     final List<String> confirmedAddresses = new ArrayList<>();
     final List<Request> requests = new ArrayList<>();
     final CopyDeferral.@Nullable Ticket ticket;
@@ -162,7 +163,7 @@ final class CopyQueue {
         > timeoutCount * latency.getHedgeMillis(request.byteCount());
   }
 
-  private Peer getPeer(BlockQuota.Holder holder) {
+  private Peer getPeer(Holder holder) {
     return peersByAddress.computeIfAbsent(
         holder.address(),
         address -> {
@@ -178,7 +179,7 @@ final class CopyQueue {
     for (Request request : pending.requests) {
       expectedCount += request.peer().slow ? 0 : 1;
     }
-    BlockQuota.Holder target = pending.owner.quota.target();
+    Holder target = pending.owner.quota.target();
     if (pending.syncRequired && expectedCount < REPLICA_COUNT && !getPeer(target).slow) {
       pending.syncRequired = !trySendRequest(pending, target);
       expectedCount++;
@@ -187,7 +188,7 @@ final class CopyQueue {
       if (pending.untriedSuccessors.stream().allMatch(holder -> getPeer(holder).slow)) {
         break;
       }
-      BlockQuota.Holder successor = chooseSuccessor(pending);
+      Holder successor = chooseSuccessor(pending);
       if (successor != null && trySendRequest(pending, successor)) {
         pending.untriedSuccessors.remove(successor);
       }
@@ -207,8 +208,8 @@ final class CopyQueue {
   }
 
   /** Returns null if the copy is deferred. */
-  private BlockQuota.@Nullable Holder chooseSuccessor(PendingBlock pending) {
-    List<BlockQuota.Holder> healthy =
+  private @Nullable Holder chooseSuccessor(PendingBlock pending) {
+    List<Holder> healthy =
         pending.untriedSuccessors.stream().filter(holder -> !getPeer(holder).slow).toList();
     return (pending.ticket == null ? healthy : deferral.selectSuccessors(pending.ticket, healthy))
         .stream()
@@ -217,7 +218,7 @@ final class CopyQueue {
   }
 
   /** Returns false if {@code holder} has too many unanswered requests. */
-  private boolean trySendRequest(PendingBlock pending, BlockQuota.Holder holder) {
+  private boolean trySendRequest(PendingBlock pending, Holder holder) {
     Peer peer = getPeer(holder);
     if (peer.requests.size() >= MAX_REQUESTS_PER_PEER) {
       return false;

@@ -2,8 +2,8 @@ package com.bilwater.winnow.server.worker.dispatch;
 
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.server.driver.cluster.ClusterView;
 import com.bilwater.winnow.server.node.MonotonicClock;
+import com.bilwater.winnow.server.policy.ClusterView;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

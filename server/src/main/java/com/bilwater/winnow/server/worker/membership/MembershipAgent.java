@@ -6,7 +6,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.runtime.NodeRuntime;
-import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import com.bilwater.winnow.server.policy.ClusterView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

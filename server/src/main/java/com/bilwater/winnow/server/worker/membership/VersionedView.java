@@ -3,7 +3,7 @@ package com.bilwater.winnow.server.worker.membership;
 import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import com.bilwater.winnow.server.policy.ClusterView;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.policy.ClusterView;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;

@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
@@ -134,9 +135,9 @@ class CopyQueueTest implements ReplicationEnvironment {
   }
 
   private void writeBlocks(int blockCount, boolean deferrable, long intervalMillis) {
-    List<BlockQuota.Holder> holders =
+    List<Holder> holders =
         Stream.concat(Stream.of(WRITER), SUCCESSORS.stream())
-            .map(address -> new BlockQuota.Holder(address, 1))
+            .map(address -> new Holder(address, 1))
             .toList();
     BlockQuota quota =
         new BlockQuota(

@@ -1,4 +1,4 @@
-package com.bilwater.winnow.server.driver.cluster;
+package com.bilwater.winnow.server.policy;
 
 import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.protocol.message.DiskView;
