@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param stoppedWorkers the record counts that earlier drivers have logged
  * @param submittedAtMillis the leader's wall-clock time at submission
  * @param acceptedSize what the catalog has logged at acceptance, or null before it
+ * @param catalogVersion the catalog's latest version when the leader sent this assignment
  */
 public record JobAssignment(
     JobLease lease,
@@ -33,7 +34,8 @@ public record JobAssignment(
     List<StoppedWorker> stoppedWorkers,
     long submittedAtMillis,
     InputPolicy inputPolicy,
-    @Nullable InputSize acceptedSize) {
+    @Nullable InputSize acceptedSize,
+    long catalogVersion) {
 
   /** The bytes and the rows of a job's source files. */
   public record InputSize(long byteCount, long rowCount) {}
@@ -64,7 +66,8 @@ public record JobAssignment(
         stoppedWorkers,
         submittedAtMillis,
         InputPolicy.DEFAULT,
-        null);
+        null,
+        0);
   }
 
   /** Returns a copy that a driver can keep for the whole job without retaining the listing. */
@@ -82,23 +85,7 @@ public record JobAssignment(
         stoppedWorkers,
         submittedAtMillis,
         inputPolicy,
-        acceptedSize);
-  }
-
-  public JobAssignment withInputPolicy(InputPolicy policy) {
-    return new JobAssignment(
-        lease,
-        spec,
-        algorithmVersion,
-        maxInputFraction,
-        upload,
-        manifests,
-        counters,
-        listingsByLocation,
-        export,
-        stoppedWorkers,
-        submittedAtMillis,
-        policy,
-        acceptedSize);
+        acceptedSize,
+        catalogVersion);
   }
 }

@@ -72,6 +72,15 @@ public sealed interface MembershipMessage extends Message {
   }
 
   /**
+   * The reply to an accepted registration. A restarted worker has forgotten its fences, so it
+   * changes no block before it has raised them to {@code currentLeases}.
+   *
+   * @param currentLeases the lease of each job that has had several epochs, and that is unfinished
+   *     or may have blocks on the worker
+   */
+  record Registered(List<JobLease> currentLeases) implements MembershipMessage {}
+
+  /**
    * The reply to a registration with another catalog id, if the worker has no blocks or an operator
    * has accepted their loss. The worker discards its jobs, stores the id and registers again.
    */

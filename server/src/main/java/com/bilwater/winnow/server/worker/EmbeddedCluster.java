@@ -189,6 +189,9 @@ public final class EmbeddedCluster implements AutoCloseable {
   private Message handleRequest(Message request) throws InterruptedException {
     workersStarted.await();
     switch (request) {
+      case MembershipMessage.RegisterWorker _ -> {
+        return new MembershipMessage.Registered(List.of());
+      }
       case MembershipMessage.Heartbeat heartbeat -> {
         List<WorkerInfo> changed =
             Objects.equals(heartbeat.membershipVersion(), 0L) ? getWorkers() : List.of();

@@ -175,11 +175,7 @@ public final class WorkerNode implements AutoCloseable {
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
       tasks.populateMemory();
     }
-    DriverSettings settings =
-        new DriverSettings(
-            configuration.waitTimeout().toMillis(),
-            DriverSettings.DEFAULTS.thirdReplicaDelayMillis(),
-            requestLimits);
+    DriverSettings settings = createDriverSettings(configuration, requestLimits);
     drivers =
         resources.add(
             new DriverHost(
@@ -193,13 +189,29 @@ public final class WorkerNode implements AutoCloseable {
     JobCollector collector = resources.add(new JobCollector(fences, storage));
     reporter =
         new WorkerReporter(
-            workerInfo, storage, tasks, drivers, collector, health, credentials, catalogPosition);
+            workerInfo,
+            storage,
+            tasks,
+            drivers,
+            fences,
+            collector,
+            health,
+            credentials,
+            catalogPosition);
 
     addTransferRoutes(client, coordinators, coreCount);
     guard.requireSameDirectory();
     Thread watcher =
         guard.startWatcher(DIRECTORY_CHECK_INTERVAL, termination::completeExceptionally);
     resources.<AutoCloseable>add(watcher::interrupt);
+  }
+
+  private static DriverSettings createDriverSettings(
+      WorkerConfiguration configuration, RequestLimits requestLimits) {
+    return new DriverSettings(
+        configuration.waitTimeout().toMillis(),
+        DriverSettings.DEFAULTS.thirdReplicaDelayMillis(),
+        requestLimits);
   }
 
   private void addTransferRoutes(
@@ -386,15 +398,20 @@ public final class WorkerNode implements AutoCloseable {
           if (membership.findRejection().isPresent()) {
             throw new IOException("The leader has rejected worker " + workerInfo.id());
           }
+          if (!(message instanceof BlockMessage.ReadPages)) {
+            membership.awaitRegistration();
+          }
           yield storage.handleRequest(message, body);
         }
         case MigrationMessage.FindChecksums search -> Reply.of(checksums.handleRequest(search));
         case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
           workerInfo.requireIncarnation(incarnation);
+          membership.awaitRegistration();
           yield storage.handleRequest(store, body);
         }
         case TaskMessage.UpdateAttempts update -> {
           workerInfo.requireIncarnation(update.workerIncarnation());
+          membership.awaitRegistration();
           yield Reply.of(
               new TaskMessage.AttemptStatuses(
                   tasks.updateAttempts(update), storage.getFreeBytes()));

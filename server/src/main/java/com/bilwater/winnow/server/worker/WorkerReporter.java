@@ -10,6 +10,7 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.http.MetricsPage;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.driverhost.DriverHost;
+import com.bilwater.winnow.server.worker.driverhost.EpochFences;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
 import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
@@ -29,6 +30,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   private final StorageService storage;
   private final TaskService tasks;
   private final DriverHost drivers;
+  private final EpochFences fences;
   private final JobCollector collector;
   private final HealthAgent health;
   private final ClusterCredentials credentials;
@@ -41,6 +43,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
       StorageService storage,
       TaskService tasks,
       DriverHost drivers,
+      EpochFences fences,
       JobCollector collector,
       HealthAgent health,
       ClusterCredentials credentials,
@@ -52,6 +55,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
     this.storage = storage;
     this.tasks = tasks;
     this.drivers = drivers;
+    this.fences = fences;
     this.collector = collector;
     startedWithBlocks = storage.getHighestJobId() > 0;
   }
@@ -91,6 +95,11 @@ final class WorkerReporter implements MembershipAgent.Participant {
     }
     collector.observeGeneration(reply.generationId(), reply.upgradeId());
     reply.retiredJobs().forEach(collector::scheduleCollection);
+  }
+
+  @Override
+  public void applyRegistration(MembershipMessage.Registered reply) {
+    fences.raiseFences(reply.currentLeases());
   }
 
   /** A worker that was down may have missed the revocation of its older credentials. */

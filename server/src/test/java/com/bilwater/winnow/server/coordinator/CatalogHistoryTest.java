@@ -220,7 +220,8 @@ class CatalogHistoryTest {
       // The followers poll the leader several times meanwhile.
       for (int count = 0; count < 20; count++) {
         leaderIndex = cluster.waitForLeader();
-        assertThat(cluster.callNodePort(leaderIndex, rejected)).isNotInstanceOf(Message.Ack.class);
+        assertThat(cluster.callNodePort(leaderIndex, rejected))
+            .isNotInstanceOf(MembershipMessage.Registered.class);
         Thread.sleep(200);
       }
 

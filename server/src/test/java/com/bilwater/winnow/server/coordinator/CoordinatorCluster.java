@@ -263,7 +263,7 @@ public final class CoordinatorCluster implements AutoCloseable {
         && reply instanceof MembershipMessage.JoinCatalog(long catalogId)) {
       reply = callNodePort(waitForLeader(), copyRegistration(registration, 0, catalogId));
     }
-    assertEquals(new Message.Ack(), reply);
+    CoordinatorFixtures.assertAcknowledged(request, reply);
   }
 
   static MembershipMessage.RegisterWorker copyRegistration(

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.JobPlan;
@@ -17,6 +19,7 @@ import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.node.ProcessInfo;
@@ -153,5 +156,14 @@ public final class CoordinatorFixtures {
         lease,
         new ResultManifest(List.of(table), List.of(replicas), metrics, 100),
         JobCounters.ZERO);
+  }
+
+  /** Asserts that {@code reply} is the one with which the leader accepts {@code request}. */
+  public static void assertAcknowledged(Message request, Message reply) {
+    assertThat(reply)
+        .isInstanceOf(
+            request instanceof MembershipMessage.RegisterWorker
+                ? MembershipMessage.Registered.class
+                : Message.Ack.class);
   }
 }

@@ -159,7 +159,8 @@ class ForeignFileTest extends ScriptedScenario {
             original.stoppedWorkers(),
             original.submittedAtMillis(),
             original.inputPolicy(),
-            original.acceptedSize()),
+            original.acceptedSize(),
+            0),
         start.workerIncarnation(),
         start.catalogId());
   }

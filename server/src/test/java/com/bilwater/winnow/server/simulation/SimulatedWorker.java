@@ -177,7 +177,8 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
             0,
             new DiskIdentity(0, Map.of())),
         reply -> {
-          if (reply instanceof Message.Ack) {
+          if (reply instanceof MembershipMessage.Registered(List<JobLease> leases)) {
+            fences.raiseFences(leases);
             sendHeartbeat();
           } else {
             scheduleAction(RETRY_MILLIS, this::registerWorker);

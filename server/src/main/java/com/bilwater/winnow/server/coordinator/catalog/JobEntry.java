@@ -218,7 +218,7 @@ public record JobEntry(
   }
 
   /** Returns what the holder of the current lease needs in order to start. */
-  public JobAssignment createAssignment() {
+  public JobAssignment createAssignment(InputPolicy inputPolicy, long catalogVersion) {
     Acceptance acceptance = execution.acceptance();
     return new JobAssignment(
         getLease(),
@@ -232,11 +232,12 @@ public record JobEntry(
         export == null ? null : describeResult(export.result()),
         driver.stoppedWorkers(),
         submission.time().wallMillis(),
-        InputPolicy.DEFAULT,
+        inputPolicy,
         acceptance == null
             ? null
             : new JobAssignment.InputSize(
-                acceptance.input().byteCount(), acceptance.input().recordCount()));
+                acceptance.input().byteCount(), acceptance.input().recordCount()),
+        catalogVersion);
   }
 
   JobEntry withoutRequestId(LogTime time) {

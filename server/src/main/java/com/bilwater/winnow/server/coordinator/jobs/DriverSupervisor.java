@@ -246,7 +246,8 @@ public final class DriverSupervisor {
       environment.callWorker(
           worker.getInfo(),
           new DriverMessage.StartDriver(
-              job.createAssignment().withInputPolicy(InputMonitor.createPolicy(catalog, job)),
+              job.createAssignment(
+                  InputMonitor.createPolicy(catalog, job), catalog.getVersions().lastVersion()),
               host.incarnation(),
               catalog.getHistory().catalogId()),
           START_TIMEOUT_MILLIS,

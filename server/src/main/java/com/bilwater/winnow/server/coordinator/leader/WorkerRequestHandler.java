@@ -11,6 +11,7 @@ import com.bilwater.winnow.server.coordinator.admission.CatalogBudget;
 import com.bilwater.winnow.server.coordinator.admission.DiskQueue;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
@@ -87,7 +88,11 @@ final class WorkerRequestHandler {
             () ->
                 registrations.registerWorker(
                     registration,
-                    rejection -> onReply.accept(RecordAppender.createReply(rejection))),
+                    rejection ->
+                        onReply.accept(
+                            rejection == null
+                                ? createRegistered(registration)
+                                : RecordAppender.createReply(rejection))),
             conflict -> onReply.accept(new Message.Failure(conflict)));
       }
       case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);
@@ -107,6 +112,16 @@ final class WorkerRequestHandler {
               ErrorCode.INVALID_PARAMETER,
               "A coordinator does not handle " + request.getClass().getSimpleName());
     }
+  }
+
+  /** The worker's process started before its registration committed, so no lease is too old. */
+  private Message createRegistered(MembershipMessage.RegisterWorker registration) {
+    return new MembershipMessage.Registered(
+        catalog.getJobs().stream()
+            .filter(job -> job.driver().epoch() > 1)
+            .filter(job -> !job.isFinished() || job.id() <= registration.highestJobId())
+            .map(JobEntry::getLease)
+            .toList());
   }
 
   private void validateRegistration(MembershipMessage.RegisterWorker registration) {

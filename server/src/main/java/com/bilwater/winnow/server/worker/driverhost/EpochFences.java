@@ -14,8 +14,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * The lowest epoch that this worker accepts for each job. A job is active from its first accepted
  * lease until a coordinator reports that it has ended.
  *
- * <p>Fences are soft state. A stale driver that gets past a forgotten fence cannot commit, and what
- * it stores makes the job active again, so it is deleted again.
+ * <p>Fences are not stored. A restarted worker gets them with its registration, because a stale
+ * driver could otherwise delete blocks that its successor has adopted.
  */
 public final class EpochFences {
   private static final int MAX_RETIRED_JOBS = 16_384;
@@ -44,6 +44,15 @@ public final class EpochFences {
     int previousEpoch = acceptLease(lease);
     if (previousEpoch != 0 && previousEpoch < lease.epoch()) {
       notifyListeners(lease.jobId(), lease.epoch());
+    }
+  }
+
+  /** Raises the fence of each job in {@code leases}, unless it is higher already. */
+  public void raiseFences(List<JobLease> leases) {
+    for (JobLease lease : leases) {
+      if (raiseFence(lease)) {
+        notifyListeners(lease.jobId(), lease.epoch());
+      }
     }
   }
 
@@ -89,6 +98,11 @@ public final class EpochFences {
 
   public synchronized List<Long> getActiveJobIds() {
     return List.copyOf(activeFences.keySet());
+  }
+
+  /** Returns whether the job had a lower fence, whose work must stop. */
+  private synchronized boolean raiseFence(JobLease lease) {
+    return lease.epoch() > findFence(lease.jobId()).minEpoch && acceptLease(lease) != 0;
   }
 
   private synchronized int acceptLease(JobLease lease) {

@@ -31,6 +31,7 @@ public final class MembershipAgent implements AutoCloseable {
   private static final int REJECTION_DELAY_MILLIS = 2000;
   private static final long VIEW_RETENTION_MILLIS = 60_000;
   private static final long VIEW_TIMEOUT_SECONDS = 10;
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * The rest of the worker. Its methods run on the heartbeat thread, and only {@link
@@ -46,6 +47,9 @@ public final class MembershipAgent implements AutoCloseable {
       return true;
     }
 
+    /** Runs before {@link MembershipAgent#awaitRegistration} returns. */
+    default void applyRegistration(MembershipMessage.Registered reply) {}
+
     /** Follows a promotion of the credentials. It runs after each accepted heartbeat. */
     default void refreshCredentials(CoordinatorClient coordinators) {}
 
@@ -55,6 +59,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final CoordinatorClient coordinators;
+  private final CountDownLatch firstRegistration = new CountDownLatch(1);
   private final Semaphore heartbeatRequests = new Semaphore(0);
   private final Queue<Runnable> pendingActions = new ConcurrentLinkedQueue<>();
 
@@ -121,6 +126,22 @@ public final class MembershipAgent implements AutoCloseable {
     return connected;
   }
 
+  /** Returns whether this process has applied a {@link MembershipMessage.Registered}. */
+  public boolean hasRegistered() {
+    return firstRegistration.getCount() == 0;
+  }
+
+  /**
+   * Waits briefly for {@link #hasRegistered}, because a request can overtake the leader's reply.
+   *
+   * @throws IOException after a timeout, so that the caller treats this worker as unreachable
+   */
+  public void awaitRegistration() throws IOException, InterruptedException {
+    if (!hasRegistered() && !runtime.awaitLatch(firstRegistration, REGISTRATION_TIMEOUT)) {
+      throw new IOException("The worker has not registered, so it lacks the current epochs");
+    }
+  }
+
   /** Returns why the latest registration was rejected, if it was. */
   public Optional<Reason> findRejection() {
     return Optional.ofNullable(rejection);
@@ -184,9 +205,11 @@ public final class MembershipAgent implements AutoCloseable {
       participant.joinCatalog(catalogId);
       return 0;
     }
-    if (reply instanceof Message.Unreachable) {
+    if (!(reply instanceof MembershipMessage.Registered accepted)) {
       return RETRY_DELAY_MILLIS;
     }
+    participant.applyRegistration(accepted);
+    firstRegistration.countDown();
     LOG.info("Registered as worker {}", registration.worker().id());
     registered = true;
 

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -191,7 +190,7 @@ public final class LeaderHarness implements LeaderEnvironment {
   }
 
   public void sendAcknowledged(Message request) {
-    assertEquals(new Message.Ack(), sendRequest(request));
+    CoordinatorFixtures.assertAcknowledged(request, sendRequest(request));
   }
 
   public ErrorCode sendRejected(Message request) {

@@ -48,6 +48,22 @@ class MembershipTest {
   }
 
   @Test
+  void registrationReturnsTheLeasesOfJobsWhoseDriverWasReplaced() {
+    long jobId = cluster.submitJob("");
+    cluster.advanceTime(200);
+    var registration = CoordinatorFixtures.createRegistration("d", 99, "d:1");
+    assertEquals(new MembershipMessage.Registered(List.of()), cluster.sendRequest(registration));
+
+    cluster.getDriverHost(jobId).state = ProcessState.KILLED;
+    cluster.advanceTime(1_000);
+
+    assertEquals(2, cluster.getLease(jobId).epoch());
+    assertEquals(
+        new MembershipMessage.Registered(List.of(cluster.getLease(jobId))),
+        cluster.sendRequest(CoordinatorFixtures.createRegistration("e", 100, "e:1")));
+  }
+
+  @Test
   void addressOfADownWorkerIsNotSuspectOnceAnotherWorkerHasIt() {
     cluster.workers.get("a").state = ProcessState.KILLED;
     cluster.advanceTime(1_000);

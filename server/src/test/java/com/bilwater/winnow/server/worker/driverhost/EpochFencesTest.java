@@ -25,6 +25,21 @@ class EpochFencesTest {
   }
 
   @Test
+  void registrationRaisesFencesAndLowersNone() {
+    List<JobLease> raisedFences = new ArrayList<>();
+    fences.addListener((jobId, minEpoch) -> raisedFences.add(new JobLease(jobId, minEpoch)));
+    fences.checkLease(new JobLease(7, 1));
+    fences.checkLease(new JobLease(8, 4));
+
+    fences.raiseFences(List.of(new JobLease(7, 2), new JobLease(8, 3), new JobLease(9, 2)));
+
+    assertStale(new JobLease(7, 1));
+    assertStale(new JobLease(8, 3));
+    assertStale(new JobLease(9, 1));
+    assertThat(raisedFences).containsExactly(new JobLease(7, 2));
+  }
+
+  @Test
   void acceptsRepairLeaseAfterRetirementAndIgnoresDelayedRetirement() {
     fences.checkLease(new JobLease(7, 1));
     fences.retireJob(7, 1);

@@ -76,6 +76,7 @@ class MembershipAgentTest implements MembershipAgent.Participant {
   private Message handleRequest(Message request) {
     if (request instanceof MembershipMessage.RegisterWorker) {
       registrationCount.incrementAndGet();
+      return new MembershipMessage.Registered(List.of());
     }
     if (!(request instanceof MembershipMessage.Heartbeat heartbeat)) {
       return new Message.Ack();
