@@ -88,6 +88,7 @@ class LayeringTest {
           "server.coordinator.api",
           "server.coordinator",
           "server.worker.dispatch",
+          "server.worker.relay",
           "server.worker.health",
           "server.worker.membership",
           "server.worker.driverhost",

@@ -17,6 +17,11 @@ public sealed interface DriverMessage extends Message {
     JobLease lease();
   }
 
+  /** A one-way message that the host passes to the driver with this lease, or drops. */
+  sealed interface Report extends DriverMessage permits ListingMessage.WorkerListing {
+    JobLease lease();
+  }
+
   /** A complete and readable block of an attempt. */
   record WrittenBlock(OutputKind kind, BlockInfo info) {}
 

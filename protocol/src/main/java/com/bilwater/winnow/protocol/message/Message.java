@@ -18,6 +18,8 @@ public sealed interface Message
         BlockMessage,
         MigrationMessage,
         DispatchMessage,
+        RelayMessage,
+        ListingMessage,
         DriverMessage {
   static byte[] encodeMessage(Message message) {
     return RecordCodec.encode(Message.class, message);

@@ -5,17 +5,24 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.runtime.NodeCounter;
 import java.util.Set;
 
-/** Counts a request, and the requests that it carries, by type. Only envelopes are decoded. */
+/**
+ * Counts a request, and the requests that it carries, by type. Only envelopes are decoded. A
+ * message between relays counts once, as its payload if it has only one.
+ */
 public final class RequestTypes {
   /** These add an address or an identity to one request, and are not counted themselves. */
   private static final Set<Class<?>> QUALIFIERS =
       Set.of(
-          Message.ForCatalog.class, Message.ForProcess.class, DispatchMessage.DispatchedCall.class);
+          Message.ForCatalog.class,
+          Message.ForProcess.class,
+          DispatchMessage.DispatchedCall.class,
+          RelayMessage.Delivery.class);
 
   /** These are counted in addition to their content. */
   private static final Set<Class<?>> CARRIERS =
       Set.of(
           Message.Forward.class,
+          RelayMessage.Gather.class,
           MembershipMessage.Relay.class,
           DispatchMessage.Batch.class,
           DispatchMessage.StartCall.class,
@@ -25,13 +32,16 @@ public final class RequestTypes {
 
   /** Adds {@code request}, which may belong to any protocol, to {@code counter}. */
   public static void countRequest(NodeCounter counter, Object request) {
-    if (!QUALIFIERS.contains(request.getClass())) {
+    if (request instanceof RelayMessage.Gather gather && gather.payloads().size() == 1) {
+      countEncodedRequest(counter, gather.payloads().getFirst());
+    } else if (!QUALIFIERS.contains(request.getClass())) {
       counter.incrementCount(request.getClass());
     }
     switch (request) {
       case Message.ForCatalog envelope -> countEncodedRequest(counter, envelope.request());
       case Message.ForProcess envelope -> countEncodedRequest(counter, envelope.request());
       case Message.Forward envelope -> countEncodedRequest(counter, envelope.request());
+      case RelayMessage.Delivery delivery -> countEncodedRequest(counter, delivery.payload());
       case MembershipMessage.Relay relay -> countEncodedRequest(counter, relay.request());
       case DispatchMessage.DispatchedCall call -> countEncodedRequest(counter, call.request());
       case DispatchMessage.CallDriver call -> countEncodedRequest(counter, call.request());

@@ -1,0 +1,144 @@
+package com.bilwater.winnow.server.worker.relay;
+
+import com.bilwater.winnow.protocol.message.Holder;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
+import com.bilwater.winnow.protocol.message.RelayMessage.Delivery;
+import com.bilwater.winnow.protocol.message.RelayMessage.Envelope;
+import com.bilwater.winnow.protocol.message.RelayMessage.Gather;
+import com.bilwater.winnow.protocol.message.RelayMessage.Route;
+import com.bilwater.winnow.protocol.message.RelayMessage.Scatter;
+import com.bilwater.winnow.server.policy.ClusterView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A worker's three roles in one-way control messages: origin, relay and recipient. A relay only
+ * splits and concatenates, and keeps nothing that matters: an origin that misses a report calls
+ * that worker directly. Thread-safe, and no method blocks. See journal/relay-tree.md.
+ */
+public final class RelayTree {
+  /** Held reports are sent once they reach this size, so that they usually fit one frame. */
+  private static final int MAX_HELD_BYTES = 32 << 10;
+
+  /** Handles the payloads for this worker. It must not block. */
+  @FunctionalInterface
+  public interface Receiver {
+    /** Handles {@code message}, whose reports are to be sent on {@code route}. */
+    void handleMessage(Message message, int encodedBytes, Route route);
+  }
+
+  /** The reports that wait for one route. */
+  private static final class HeldReports {
+    final List<byte[]> payloads = new ArrayList<>();
+    int byteCount;
+    int maxDelayMillis = Integer.MAX_VALUE;
+    long deadlineMillis = Long.MAX_VALUE;
+  }
+
+  private final Holder self;
+  private final RelayEnvironment environment;
+  private final Receiver receiver;
+  private final ScatterPlanner planner;
+  private final Map<Route, HeldReports> heldByRoute = new HashMap<>();
+
+  public RelayTree(
+      Holder self, RelayLimits limits, RelayEnvironment environment, Receiver receiver) {
+    this.self = self;
+    this.environment = environment;
+    this.receiver = receiver;
+    planner = new ScatterPlanner(self, limits);
+  }
+
+  /** Sends {@code envelopes}, through relays of {@code view} if there are many recipients. */
+  public void scatterMessages(ClusterView view, List<Envelope> envelopes) {
+    planner
+        .planScatter(view, envelopes, environment.getTimeMillis())
+        .forEach(transmission -> sendMessage(transmission.address(), transmission.message()));
+  }
+
+  /** Avoids the relay of the worker at {@code address}, which a direct call has reached. */
+  public void recordLoss(String address) {
+    planner.recordLoss(address, environment.getTimeMillis());
+  }
+
+  /** Sends {@code report} at once. Each relay may hold it for {@code maxDelayMillis}. */
+  public void sendReport(Route route, Message report, int maxDelayMillis) {
+    sendMessage(
+        route.getLastAddress(),
+        new Gather(route, maxDelayMillis, List.of(Message.encodeMessage(report))));
+  }
+
+  /** Sends {@code payloads} within {@code maxDelayMillis}, with any others for {@code route}. */
+  public void forwardReports(Route route, List<byte[]> payloads, int maxDelayMillis) {
+    if (route.getLastAddress().equals(self.address())) {
+      sendMessage(self.address(), new Gather(route, maxDelayMillis, payloads));
+      return;
+    }
+    long deadlineMillis = environment.getTimeMillis() + maxDelayMillis;
+    synchronized (heldByRoute) {
+      HeldReports held = heldByRoute.computeIfAbsent(route, _ -> new HeldReports());
+      held.payloads.addAll(payloads);
+      held.byteCount += payloads.stream().mapToInt(payload -> payload.length).sum();
+      held.maxDelayMillis = Math.min(held.maxDelayMillis, maxDelayMillis);
+      if (maxDelayMillis == 0 || held.byteCount >= MAX_HELD_BYTES) {
+        sendHeldReports(route, held);
+      } else if (deadlineMillis < held.deadlineMillis) {
+        held.deadlineMillis = deadlineMillis;
+        environment.scheduleAction(maxDelayMillis, () -> sendHeldReports(route, held));
+      }
+    }
+  }
+
+  private void sendHeldReports(Route route, HeldReports held) {
+    synchronized (heldByRoute) {
+      if (heldByRoute.remove(route, held)) {
+        environment.sendMessage(
+            route.getLastAddress(),
+            new Gather(route, held.maxDelayMillis, List.copyOf(held.payloads)));
+        // A pending timer still refers to it.
+        held.payloads.clear();
+      }
+    }
+  }
+
+  /** Handles a message from another worker. */
+  public void handleMessage(RelayMessage message) {
+    switch (message) {
+      case Scatter(Route route, List<Envelope> envelopes, List<Scatter> branches) -> {
+        branches.forEach(branch -> sendMessage(branch.route().getLastAddress(), branch));
+        for (Envelope envelope : envelopes) {
+          for (Holder recipient : envelope.recipients()) {
+            sendMessage(
+                recipient.address(),
+                new Delivery(route, recipient.incarnation(), envelope.payload()));
+          }
+        }
+      }
+      case Delivery(Route route, long incarnation, byte[] payload) -> {
+        if (incarnation == self.incarnation()) {
+          receiver.handleMessage(Message.decodeMessage(payload), payload.length, route);
+        }
+      }
+      case Gather(Route route, int maxDelayMillis, List<byte[]> payloads) -> {
+        if (!route.relayAddresses().isEmpty()) {
+          forwardReports(route.removeLastRelay(), payloads, maxDelayMillis);
+        } else if (route.origin().equals(self)) {
+          for (byte[] payload : payloads) {
+            receiver.handleMessage(Message.decodeMessage(payload), payload.length, route);
+          }
+        }
+      }
+    }
+  }
+
+  private void sendMessage(String address, RelayMessage message) {
+    if (address.equals(self.address())) {
+      environment.scheduleAction(0, () -> handleMessage(message));
+    } else {
+      environment.sendMessage(address, message);
+    }
+  }
+}
