@@ -156,6 +156,18 @@ class KMeansPlannerTest {
     assertEquals(expectedRoundCount, admitJob(spec, 10_000, 2, KMeansJobs.LIMITS).rounds().size());
   }
 
+  @ParameterizedTest
+  @CsvSource({"200000000,250", "200000000,1000", "2000000000,2000"})
+  void sampledWeighingOnAWideClusterReclustersOnce(long rowCount, int workerCount) {
+    ClusterLimits limits = createLimits(workerCount, TLS_WORKER_TASK_BYTES, 0.1);
+
+    List<RoundBound> rounds = admitJob(createSpec(5000, 0), rowCount, 2, limits).rounds();
+
+    assertEquals(
+        List.of("weigh and recluster"),
+        rounds.stream().map(RoundBound::name).filter(name -> name.contains("recluster")).toList());
+  }
+
   @Test
   void exactTotalsOfManyTasksHaveSeveralReducers() {
     // With 5 rounds there is no Lloyd pass, so every row is weighed.

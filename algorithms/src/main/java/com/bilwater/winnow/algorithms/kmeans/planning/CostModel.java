@@ -30,6 +30,9 @@ public class CostModel {
   /** Reclustering in every map task takes cores from other jobs, so it counts this many times. */
   private static final double REPEATED_RECLUSTER_FACTOR = 4;
 
+  /** One job's wait for a second costs a night as much as 64 CPU-seconds. */
+  private static final double RECLUSTER_FACTOR_PER_TASK = 1.0 / 64;
+
   /** The time of a search in a k-d tree during reclustering. */
   private static final double TREE_SEARCH_NANOS = 1500;
 
@@ -104,13 +107,24 @@ public class CostModel {
         estimateMergeNanos(
             schedule.getFormat(phase, 1), schedule.getMaxShuffledCount(cellCount, taskCount));
     // After several reducers, every map task of the next round repeats the reclustering.
-    if (phase == Phase.WEIGH && mergeNanos < REPEATED_RECLUSTER_FACTOR * estimateReclusterNanos()) {
+    if (phase == Phase.WEIGH && isOneWeighingReducerCheaper(cellCount, taskCount)) {
       return 1;
     }
     int maxCount =
         Math.min(Math.min(cellCount, limits.workerCount()), MAX_SHUFFLE_RUN_COUNT / taskCount);
     return Math.clamp(
         (long) (mergeNanos / limits.getWorkerSlotCount() / reducerNanos), 1, Math.max(1, maxCount));
+  }
+
+  private boolean isOneWeighingReducerCheaper(int cellCount, int taskCount) {
+    // A sampled row adds at most one cell to its task's totals.
+    long shuffledCount =
+        Math.min(
+            schedule.getMaxShuffledCount(cellCount, taskCount),
+            schedule.rowCount() / schedule.getMaxRowStride(Phase.WEIGH, 0));
+    return estimateMergeNanos(schedule.getFormat(Phase.WEIGH, 1), shuffledCount)
+        < (REPEATED_RECLUSTER_FACTOR + taskCount * RECLUSTER_FACTOR_PER_TASK)
+            * estimateReclusterNanos();
   }
 
   /** Returns how many threads have enough work in a reducer of {@code partitionSize} cells. */

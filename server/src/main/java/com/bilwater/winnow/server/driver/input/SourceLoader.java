@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes one input from its location to load tasks: list, inspect, count and split. */
 public final class SourceLoader {
   private static final int MAX_INSPECTED_FILES = 256;
-  private static final long MIN_TASK_BYTES = 4 << 20;
+  private static final long MIN_TASK_BYTES = WidthPolicy.MIN_BYTES_PER_SLOT;
   private static final long MIN_CAPPED_TASK_BYTES = 128 << 10;
   private static final long MAX_TASK_BYTES = 64 << 20;
 
@@ -345,8 +345,11 @@ public final class SourceLoader {
    */
   private void startCount(TaskWork.Inspection found) {
     long byteCount = getSources().countBytes();
-    maxSlotCount = workers.chooseMaxSlotCount(byteCount);
-    int slotCount = Math.min(maxSlotCount, workers.getClusterLimits().slotCount());
+    int clusterSlotCount = workers.getClusterLimits().slotCount();
+    maxSlotCount =
+        WidthPolicy.chooseSlotCount(
+            byteCount, context.environment.getClusterView().activeJobCount(), clusterSlotCount);
+    int slotCount = Math.min(maxSlotCount, clusterSlotCount);
     boolean hasStringIds = found.schema().hasStringIds();
     long maxTaskBytes = hasStringIds ? MAX_STRING_ID_TASK_BYTES : MAX_TASK_BYTES;
     long tasksPerSlot =

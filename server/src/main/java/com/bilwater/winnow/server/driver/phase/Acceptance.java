@@ -18,6 +18,7 @@ import com.bilwater.winnow.server.driver.commit.Manifest;
 import com.bilwater.winnow.server.driver.input.LoadedSource;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceTask;
+import com.bilwater.winnow.server.driver.input.WidthPolicy;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
@@ -74,10 +75,11 @@ final class Acceptance implements CommitQueue.Commit {
     spec.checkRowCounts(statistics, fileCount);
     LatencyCheck.checkWeights(spec, statistics, columns);
     job.context.logEvent("loaded " + statistics.recordCount() + " records");
-    // Worker parts are loaded where they are. Fewer tasks would read them remotely in each round.
+    // Worker parts are loaded where they are.
     int writerCount =
         (int) loadStage.tasks.stream().mapToInt(Task::getLocalityGroup).distinct().count();
-    int maxSlotCount = Math.max(writerCount, loader.getMaxSlotCount());
+    int maxSlotCount =
+        WidthPolicy.widenToWriters(loader.getMaxSlotCount(), statistics.byteCount(), writerCount);
     // The size of compressed files does not bound that of the blocks.
     InputStatistics loadedStatistics =
         combineStatistics(

@@ -1,0 +1,43 @@
+package com.bilwater.winnow.server.driver.input;
+
+/**
+ * Chooses a job's width: the slots that its load and its planner may use. Each task has a fixed
+ * cost, so a job takes many small tasks only while the cores would otherwise be idle. The widths of
+ * all jobs sum to about the cluster's slots plus their full tasks, at any cluster size.
+ *
+ * <p>The width is a preference. A planner uses fewer slots if that is faster, and more if the job
+ * would otherwise be refused. See journal/job-parallelism.md.
+ */
+public final class WidthPolicy {
+  /** About 100 ms of work over all stages, which is several times the fixed cost of its tasks. */
+  static final long MIN_BYTES_PER_SLOT = 4 << 20;
+
+  /** With this much input per slot, the fixed cost of the tasks is negligible. */
+  private static final long FULL_BYTES_PER_SLOT = 48 << 20;
+
+  private WidthPolicy() {}
+
+  /**
+   * Returns an equal share of the cluster's slots, or more if {@code inputBytes} fill them. The
+   * result may exceed {@code clusterSlotCount}, so that a plan can use workers that join later.
+   *
+   * @param activeJobCount the unfinished jobs of the cluster, which may omit this one
+   */
+  static int chooseSlotCount(long inputBytes, int activeJobCount, int clusterSlotCount) {
+    if (activeJobCount <= 1) {
+      return Integer.MAX_VALUE;
+    }
+    return Math.clamp(
+        Math.max(clusterSlotCount / activeJobCount, Math.ceilDiv(inputBytes, FULL_BYTES_PER_SLOT)),
+        1,
+        Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns the width of a job that {@code writerCount} workers have loaded. Fewer tasks than
+   * writers read their input remotely in each round, which costs less only if each wrote little.
+   */
+  public static int widenToWriters(int slotCount, long inputBytes, int writerCount) {
+    return Math.max(slotCount, Math.clamp(inputBytes / MIN_BYTES_PER_SLOT, 0, writerCount));
+  }
+}
