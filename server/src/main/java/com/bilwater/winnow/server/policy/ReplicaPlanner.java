@@ -2,9 +2,14 @@ package com.bilwater.winnow.server.policy;
 
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +28,8 @@ public final class ReplicaPlanner {
     ZONE
   }
 
+  private static final int EXCLUDED = Integer.MAX_VALUE;
+
   private ReplicaPlanner() {}
 
   /**
@@ -40,38 +47,111 @@ public final class ReplicaPlanner {
       List<WorkerInfo> holders,
       Predicate<WorkerInfo> hasCapacity,
       int maxCount) {
-    List<List<WorkerInfo>> cells = topology.listCells();
-    Topology.Position start =
-        Objects.requireNonNullElse(topology.findPosition(writer.id()), new Topology.Position(0, 0));
     List<WorkerInfo> targets = new ArrayList<>();
-    Confinement best = Confinement.RACK;
-    for (int cellStep = 0; cellStep < cells.size(); cellStep++) {
-      List<WorkerInfo> cell = cells.get((start.cellIndex() + cellStep) % cells.size());
-      boolean open = holders.isEmpty() || targets.isEmpty();
-      for (int step = 0; step < cell.size(); step++) {
-        WorkerInfo worker = cell.get((start.memberIndex() + step) % cell.size());
-        Confinement confinement = getConfinement(topology, holders, worker);
-        boolean better = confinement.compareTo(best) < 0;
-        if ((better
-                || (confinement == best
-                    && open
-                    && targets.size() < maxCount
-                    && !sharesMachine(targets, worker)))
-            && !sharesMachine(holders, worker)
-            && hasCapacity.test(worker)) {
-          if (better) {
-            targets.clear();
-            best = confinement;
-            open = true;
-          }
-          targets.add(worker);
-        }
-      }
-      if (best == Confinement.NONE && (!holders.isEmpty() || targets.size() >= maxCount)) {
-        break;
+    for (WorkerInfo worker :
+        listCandidates(
+            topology,
+            writer,
+            holders,
+            worker ->
+                hasCapacity.test(worker) ? TargetCondition.HEALTHY : TargetCondition.INELIGIBLE,
+            holders.isEmpty() ? maxCount : 1)) {
+      if (targets.size() < maxCount && !sharesMachine(targets, worker)) {
+        targets.add(worker);
       }
     }
     return targets;
+  }
+
+  /**
+   * Returns the best targets for the next replica, nearest to {@code origin} first. All have the
+   * same condition and spread, so the caller may choose by load.
+   *
+   * <p>Takes constant time if the cell of {@code origin} has enough healthy targets with full
+   * spread, and at most O(n) time.
+   *
+   * @param machineCount no further cell is used once the result has this many machines
+   */
+  public static List<WorkerInfo> listCandidates(
+      Topology topology,
+      WorkerInfo origin,
+      List<WorkerInfo> holders,
+      Function<WorkerInfo, TargetCondition> getCondition,
+      int machineCount) {
+    List<List<WorkerInfo>> cells = topology.listCells();
+    Topology.Position start =
+        Objects.requireNonNullElse(topology.findPosition(origin.id()), new Topology.Position(0, 0));
+    List<WorkerInfo> candidates = new ArrayList<>();
+    int bestPenalty = EXCLUDED;
+    int missingCount = machineCount;
+    for (int cellStep = 0;
+        cellStep < cells.size() && (bestPenalty > 0 || missingCount > 0);
+        cellStep++) {
+      List<WorkerInfo> cell = cells.get((start.cellIndex() + cellStep) % cells.size());
+      boolean collecting = missingCount > 0;
+      for (int step = 0; step < cell.size(); step++) {
+        WorkerInfo worker = cell.get((start.memberIndex() + step) % cell.size());
+        int penalty = getPenalty(topology, holders, worker, getCondition);
+        if (penalty < bestPenalty) {
+          bestPenalty = penalty;
+          candidates.clear();
+          missingCount = machineCount;
+          collecting = true;
+        }
+        if (penalty == bestPenalty && penalty != EXCLUDED && collecting) {
+          int cellStart = Math.max(0, candidates.size() - step);
+          missingCount -=
+              sharesMachine(candidates.subList(cellStart, candidates.size()), worker) ? 0 : 1;
+          candidates.add(worker);
+        }
+      }
+    }
+    return candidates;
+  }
+
+  private static int getPenalty(
+      Topology topology,
+      List<WorkerInfo> holders,
+      WorkerInfo target,
+      Function<WorkerInfo, TargetCondition> getCondition) {
+    Confinement confinement = getConfinement(topology, holders, target);
+    if (confinement == Confinement.ZONE || sharesMachine(holders, target)) {
+      return EXCLUDED;
+    }
+    int rackPenalty = confinement == Confinement.RACK ? 2 : 0;
+    return switch (getCondition.apply(target)) {
+      case HEALTHY -> rackPenalty;
+      case OVERLOADED -> 1 + rackPenalty;
+      case SLOW -> 4 + rackPenalty;
+      case FAILING_DISK -> 8;
+      case FULL_DISK -> 9;
+      case UNREACHABLE -> 10;
+      case INELIGIBLE -> EXCLUDED;
+    };
+  }
+
+  /**
+   * Returns whether {@code holders} are all in one zone or rack, although several can store. Such a
+   * block should get a replica elsewhere.
+   */
+  public static boolean isConfined(Topology topology, List<WorkerInfo> holders) {
+    return !holders.isEmpty()
+        && getConfinement(topology, holders, holders.getFirst()) != Confinement.NONE;
+  }
+
+  /**
+   * Returns the machines of {@code workers} whose capacity a plan must not count. Half of all
+   * replicas are outside the largest zone, so its machines count only up to the number of others.
+   */
+  public static int countUnmatchedMachines(Collection<WorkerInfo> workers) {
+    Map<String, Set<String>> machineIdsByZone = new HashMap<>();
+    for (WorkerInfo worker : workers) {
+      machineIdsByZone.computeIfAbsent(worker.zone(), _ -> new HashSet<>()).add(worker.machineId());
+    }
+    int machineCount = machineIdsByZone.values().stream().mapToInt(Set::size).sum();
+    machineIdsByZone.remove("");
+    int largestCount = machineIdsByZone.values().stream().mapToInt(Set::size).max().orElse(0);
+    return machineIdsByZone.size() < 2 ? 0 : Math.max(0, 2 * largestCount - machineCount);
   }
 
   /** Returns whether replicas on {@code holders} are on enough machines, and in enough zones. */
@@ -89,19 +169,20 @@ public final class ReplicaPlanner {
   /**
    * Returns the holders whose replicas can be deleted, or none unless the others suffice.
    *
-   * @param holders in the order in which they should be kept, where the spread allows
+   * @param holders in the order in which they should be kept, where the zones allow
    */
   public static List<WorkerInfo> listSurplus(
       Topology topology, List<WorkerInfo> holders, int replicaCount) {
     List<WorkerInfo> surplus = new ArrayList<>(holders);
     List<WorkerInfo> kept = new ArrayList<>(replicaCount);
     while (kept.size() < replicaCount) {
-      // Only the last replica is chosen for its spread, so the caller's order decides the others.
+      // Only the last replica is chosen for its zone, so the caller's order decides the others.
       List<WorkerInfo> others = kept.size() == replicaCount - 1 ? kept : List.of();
       WorkerInfo next =
           surplus.stream()
               .filter(worker -> !sharesMachine(kept, worker))
-              .min(Comparator.comparing(worker -> getConfinement(topology, others, worker)))
+              .filter(worker -> getConfinement(topology, others, worker) != Confinement.ZONE)
+              .findFirst()
               .orElse(null);
       if (next == null) {
         return List.of();
@@ -109,7 +190,7 @@ public final class ReplicaPlanner {
       kept.add(next);
       surplus.remove(next);
     }
-    return isSpreadSufficient(topology, kept, replicaCount) ? surplus : List.of();
+    return surplus;
   }
 
   /** Returns the confinement of replicas on {@code holders} and {@code target}. */

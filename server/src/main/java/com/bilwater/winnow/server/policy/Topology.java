@@ -50,15 +50,12 @@ public final class Topology {
   private Topology(
       List<List<WorkerInfo>> cells,
       Map<String, Position> positionsById,
-      Predicate<WorkerInfo> canStore) {
+      boolean severalZones,
+      boolean severalRacks) {
     this.cells = cells;
     this.positionsById = positionsById;
-    severalZones = countDomains(canStore, WorkerInfo::zone) > 1;
-    severalRacks =
-        countDomains(
-                canStore,
-                worker -> worker.rack().isEmpty() ? "" : worker.zone() + "/" + worker.rack())
-            > 1;
+    this.severalZones = severalZones;
+    this.severalRacks = severalRacks;
   }
 
   /** Returns the topology of {@code members}, which include the workers that are down. */
@@ -84,8 +81,8 @@ public final class Topology {
       cells.get(cellIndex).add(worker);
     }
     cells.replaceAll(List::copyOf);
-    return new Topology(
-        List.copyOf(cells), positionsById, worker -> worker.state() == WorkerInfo.State.UP);
+    return new Topology(List.copyOf(cells), positionsById, false, false)
+        .withStorageWorkers(worker -> worker.state() == WorkerInfo.State.UP);
   }
 
   /**
@@ -122,7 +119,19 @@ public final class Topology {
    * {@code canStore}. After {@link #create}, those are the workers that are up.
    */
   public Topology withStorageWorkers(Predicate<WorkerInfo> canStore) {
-    return new Topology(cells, positionsById, canStore);
+    return new Topology(
+        cells,
+        positionsById,
+        countDomains(canStore, WorkerInfo::zone) > 1,
+        countDomains(
+                canStore,
+                worker -> worker.rack().isEmpty() ? "" : worker.zone() + "/" + worker.rack())
+            > 1);
+  }
+
+  /** Returns the same cells, in which a second zone is not required. Takes constant time. */
+  public Topology withoutZones() {
+    return new Topology(cells, positionsById, false, severalRacks);
   }
 
   /**

@@ -5,6 +5,7 @@ import static com.bilwater.winnow.server.policy.Fleets.createWorker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,47 @@ class ReplicaPlannerTest {
     assertThat(ReplicaPlanner.listSurplus(TWO_ZONES, List.of(EAST_1, EAST_2, EAST_3, WEST), 2))
         .containsExactly(EAST_2, EAST_3);
     assertThat(ReplicaPlanner.listSurplus(TWO_ZONES, east, 2)).isEmpty();
-    assertThat(ReplicaPlanner.listSurplus(ONE_ZONE, east, 2)).containsExactly(EAST_2);
+    assertThat(ReplicaPlanner.listSurplus(ONE_ZONE, east, 2)).containsExactly(EAST_3);
+  }
+
+  @Test
+  void anotherRackOutranksLoadButNotSlowness() {
+    List<WorkerInfo> holders = List.of(EAST_1);
+
+    assertThat(
+            ReplicaPlanner.listCandidates(
+                ONE_ZONE,
+                EAST_1,
+                holders,
+                worker ->
+                    worker.equals(EAST_3) ? TargetCondition.OVERLOADED : TargetCondition.HEALTHY,
+                1))
+        .containsExactly(EAST_3);
+    assertThat(
+            ReplicaPlanner.listCandidates(
+                ONE_ZONE,
+                EAST_1,
+                holders,
+                worker -> worker.equals(EAST_3) ? TargetCondition.SLOW : TargetCondition.HEALTHY,
+                1))
+        .containsExactly(EAST_2);
+  }
+
+  @Test
+  void healthyCellIsTheOnlyOneThatIsAssessed() {
+    List<WorkerInfo> fleet = createFleet(10_000, 250, 3);
+    Topology topology = Topology.create(fleet);
+    List<WorkerInfo> assessed = new ArrayList<>();
+
+    assertThat(listSecondTargets(topology, fleet.get(77), assessed::add)).isNotEmpty();
+    assertThat(assessed).isSubsetOf(topology.listCell(fleet.get(77).id()));
+  }
+
+  @Test
+  void largestZoneCountsOnlyAsFarAsTheOthersMatchIt() {
+    assertThat(ReplicaPlanner.countUnmatchedMachines(List.of(EAST_1, EAST_2, EAST_3, WEST)))
+        .isEqualTo(2);
+    assertThat(ReplicaPlanner.countUnmatchedMachines(List.of(EAST_1, EAST_2, EAST_3))).isZero();
+    assertThat(ReplicaPlanner.countUnmatchedMachines(createFleet(20, 0, 3))).isZero();
   }
 }

@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The log requests a repair when a holder restarts, drains, goes down or reports damage, and
  * keeps the lease of an unfinished one, so a new leader repeats it. The leader also repeats
- * repairs, at growing intervals, while a result lacks replicas or a second rack, or a heartbeat
- * contradicts its manifest.
+ * repairs, at growing intervals, while a result lacks replicas or a second zone or rack, or a
+ * heartbeat contradicts its manifest.
  *
  * <p>The repair of a result of an earlier release begins with its migration, in which one worker
  * finds the files that reproduce the published digests. The log then requests another repair.
@@ -104,7 +104,6 @@ public final class RepairSupervisor {
   private @Nullable Fallback fallback;
   private int runningCount;
   private int fallbackReplicaCount;
-  private boolean racksAvailable;
   private Set<WorkerProcess> drainingProcesses = Set.of();
   private long nextScanMillis = Long.MIN_VALUE;
 
@@ -191,9 +190,7 @@ public final class RepairSupervisor {
       int surplusCount = heldJob.blockCount() - census.countReplicas(job, workerId);
       if (surplusCount < 0
           || census.hasSurplusReplicas(job)
-          || (racksAvailable
-              && census.hasSingleRackBlock(job, workerId)
-              && targets.canReachAnotherRack(workerId))
+          || census.canSpreadBlock(job, workerId)
           || (surplusCount > 0 && (targets.isRetaining(workerId) || job.getLoss() != null))) {
         RepairState state = getState(job.id());
         state.retryRequired = true;
@@ -300,7 +297,7 @@ public final class RepairSupervisor {
                     && nowMillis - MAX_RETRY_DELAY_MILLIS
                         > Math.max(state.nextRetryMillis, state.nextFallbackMillis));
     int replicaCount = targets.getReachableReplicaCount();
-    racksAvailable = targets.canSpanRacks();
+    census.refreshTopology();
     fallbackReplicaCount = targets.hasFallbackTarget() ? targets.getFallbackReplicaCount() : 0;
     fallbackJobIds.clear();
     failedExportIds.removeIf(jobId -> catalog.findJob(jobId) == null);

@@ -4,6 +4,7 @@ import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.policy.Topology;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -21,8 +22,8 @@ final class ReplicaCensus {
     final int blockCount;
     final boolean surplus;
 
-    /** The indexes in {@link StoredResult#holderIds} of the holders of single-rack blocks. */
-    final BitSet singleRackHolders = new BitSet();
+    /** The indexes in {@link StoredResult#holderIds} of the holders of confined blocks. */
+    final BitSet confinedHolders = new BitSet();
 
     /** Parallel to {@link StoredResult#holderIds}. */
     final int[] replicaCounts;
@@ -34,7 +35,7 @@ final class ReplicaCensus {
     long underReplicatedBlockCount;
     long minReplicaCount;
 
-    Counts(StoredResult result, ReplicaTargets targets) {
+    Counts(StoredResult result, ReplicaTargets targets, Topology topology) {
       this.result = result;
       List<ResultManifest.Replicas> blocks = result.decodeManifest().blocks();
       blockCount = blocks.size();
@@ -43,12 +44,12 @@ final class ReplicaCensus {
               .anyMatch(block -> block.workerIds().size() > StoredResult.TARGET_REPLICA_COUNT);
       replicaCounts = new int[result.holderIds().size()];
       for (ResultManifest.Replicas block : blocks) {
-        boolean singleRack = targets.isInOneRack(block.workerIds());
+        boolean confined = targets.isConfined(topology, block.workerIds());
         for (String workerId : block.workerIds()) {
           int index = Collections.binarySearch(result.holderIds(), workerId);
           replicaCounts[index]++;
-          if (singleRack) {
-            singleRackHolders.set(index);
+          if (confined) {
+            confinedHolders.set(index);
           }
         }
       }
@@ -59,9 +60,21 @@ final class ReplicaCensus {
   private final ReplicaTargets targets;
   private final Map<Long, Counts> countsByJobId = new HashMap<>();
 
+  private Topology topology = Topology.create(List.of());
+
   ReplicaCensus(Catalog catalog, ReplicaTargets targets) {
     this.catalog = catalog;
     this.targets = targets;
+  }
+
+  /** Counts again if the number of zones or racks that retain replicas has crossed 2. */
+  void refreshTopology() {
+    Topology previous = topology;
+    topology = targets.createTopology();
+    if (topology.hasSeveralZones() != previous.hasSeveralZones()
+        || topology.hasSeveralRacks() != previous.hasSeveralRacks()) {
+      countsByJobId.clear();
+    }
   }
 
   int countBlocks(JobEntry job) {
@@ -73,10 +86,15 @@ final class ReplicaCensus {
     return getCounts(job).surplus;
   }
 
-  /** Returns whether {@code workerId} holds a block whose replicas are all in one rack. */
-  boolean hasSingleRackBlock(JobEntry job, String workerId) {
+  /**
+   * Returns whether {@code workerId} holds a block whose replicas are all in one zone or rack, and
+   * can copy it to another.
+   */
+  boolean canSpreadBlock(JobEntry job, String workerId) {
     int index = findHolderIndex(job, workerId);
-    return index >= 0 && getCounts(job).singleRackHolders.get(index);
+    return index >= 0
+        && getCounts(job).confinedHolders.get(index)
+        && targets.canReachAnotherDomain(topology, workerId);
   }
 
   /** Returns the number of replicas that the job's manifest lists on {@code workerId}. */
@@ -141,6 +159,8 @@ final class ReplicaCensus {
     return countsByJobId.compute(
         job.id(),
         (_, counts) ->
-            counts != null && counts.result == result ? counts : new Counts(result, targets));
+            counts != null && counts.result == result
+                ? counts
+                : new Counts(result, targets, topology));
   }
 }

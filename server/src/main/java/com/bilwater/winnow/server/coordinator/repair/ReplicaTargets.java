@@ -9,12 +9,16 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
-import java.util.Collections;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.TargetCondition;
+import com.bilwater.winnow.server.policy.Topology;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,7 @@ final class ReplicaTargets {
   private final FailureDetector detector;
   private final Map<String, List<WorkerInfo>> workersByMachineId = new HashMap<>();
   private List<WorkerInfo> ring = List.of();
+  private Topology topology = Topology.create(List.of());
   private long ringVersion = -1;
 
   ReplicaTargets(WorkerTable workers, FailureDetector detector, LeaderEnvironment environment) {
@@ -74,8 +79,8 @@ final class ReplicaTargets {
   boolean canStore(String workerId) {
     WorkerEntry worker = workers.findWorker(workerId);
     return worker != null
-        && worker.getState() == WorkerInfo.State.UP
-        && !detector.getHealth().hasFailingDisk(worker.getInfo());
+        && WorkerEligibility.canStoreReplicas(
+            worker.getInfo(), detector.getHealth().hasFailingDisk(worker.getInfo()));
   }
 
   /** Returns whether a degraded worker can store replicas. */
@@ -110,23 +115,20 @@ final class ReplicaTargets {
     return countMachines(_ -> true);
   }
 
-  /** Returns whether workers of several racks retain replicas. */
-  boolean canSpanRacks() {
-    return getRing().stream()
-            .filter(worker -> !worker.rack().isEmpty() && isRetaining(worker.id()))
-            .map(WorkerInfo::rack)
-            .distinct()
-            .limit(2)
-            .count()
-        == 2;
+  /**
+   * Returns the topology in which a zone or rack counts if it retains replicas. Takes O(n) time.
+   */
+  Topology createTopology() {
+    var _ = getRing();
+    return topology.withStorageWorkers(worker -> isRetaining(worker.id()));
   }
 
-  /** Returns whether a worker of another rack retains replicas and can copy from this one. */
-  boolean canReachAnotherRack(String workerId) {
+  /** Returns whether a worker outside its zone or rack retains replicas and can copy from it. */
+  boolean canReachAnotherDomain(Topology topology, String workerId) {
     WorkerInfo source = findAnsweringWorker(workerId);
     return source != null
         && getRing().stream()
-            .filter(worker -> !worker.rack().equals(source.rack()))
+            .filter(worker -> !ReplicaPlanner.isConfined(topology, List.of(source, worker)))
             .anyMatch(worker -> isReachable(source, worker) && isRetaining(worker.id()));
   }
 
@@ -135,15 +137,15 @@ final class ReplicaTargets {
     return BrokenPath.isReachable(detector.getHealth().getUnusablePaths(), worker, other);
   }
 
-  /** Returns whether all of {@code workerIds} are in one named rack. */
-  boolean isInOneRack(List<String> workerIds) {
-    List<String> racks =
+  /** Returns whether all of {@code workerIds} are in one of several zones or racks. */
+  boolean isConfined(Topology topology, List<String> workerIds) {
+    return ReplicaPlanner.isConfined(
+        topology,
         workerIds.stream()
             .map(workers::findWorker)
-            .map(worker -> worker == null ? "" : worker.getInfo().rack())
-            .distinct()
-            .toList();
-    return racks.size() == 1 && !racks.getFirst().isEmpty();
+            .filter(Objects::nonNull)
+            .map(WorkerEntry::getInfo)
+            .toList());
   }
 
   private int countMachines(Predicate<WorkerInfo> filter) {
@@ -162,45 +164,41 @@ final class ReplicaTargets {
   }
 
   /**
-   * Returns the first successor of {@code origin} on the drivers' ring that passes {@code filter}
-   * and has space. One that leaves all replicas in one rack, or is suspect, is the last choice.
+   * Returns the best target for a copy from {@code origin} that passes {@code filter} and has
+   * space.
    *
    * @param degraded whether to select among the degraded workers instead of the healthy ones
    */
   @Nullable WorkerInfo selectTarget(
+      Topology topology,
       WorkerInfo origin,
       List<WorkerInfo> holders,
       long byteCount,
       boolean degraded,
       Predicate<WorkerInfo> filter) {
-    List<WorkerInfo> members = getRing();
-    int position = Collections.binarySearch(members, origin, WorkerInfo.RING_ORDER);
-    int startIndex = Math.abs(position + 1);
-    WorkerInfo fallback = null;
-    for (int step = 0; step < members.size(); step++) {
-      WorkerInfo info = members.get((startIndex + step) % members.size());
-      WorkerEntry worker = Objects.requireNonNull(workers.findWorker(info.id()));
-      if (!canStore(info.id())
-          || detector.isUnresponsive(worker)
-          || detector.getHealth().isDegraded(info) != degraded) {
-        continue;
-      }
-      MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
-      boolean preferred =
-          !detector.isSuspect(worker)
-              && isReachable(origin, info)
-              && (info.rack().isEmpty()
-                  || holders.stream().anyMatch(holder -> !holder.rack().equals(info.rack())));
-      if ((preferred || fallback == null)
-          && (heartbeat == null || heartbeat.usage().freeDiskBytes() >= byteCount)
-          && filter.test(info)) {
-        if (preferred) {
-          return info;
-        }
-        fallback = info;
-      }
-    }
-    return fallback;
+    Function<WorkerInfo, TargetCondition> getCondition =
+        member -> {
+          WorkerEntry worker = workers.findWorker(member.id());
+          if (worker == null
+              || !canStore(member.id())
+              || detector.isUnresponsive(worker)
+              || detector.getHealth().isDegraded(worker.getInfo()) != degraded) {
+            return TargetCondition.INELIGIBLE;
+          }
+          MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
+          if ((heartbeat != null && heartbeat.usage().freeDiskBytes() < byteCount)
+              || !filter.test(worker.getInfo())) {
+            return TargetCondition.INELIGIBLE;
+          }
+          if (!isReachable(origin, member)) {
+            return TargetCondition.UNREACHABLE;
+          }
+          return detector.isSuspect(worker) ? TargetCondition.SLOW : TargetCondition.HEALTHY;
+        };
+    return ReplicaPlanner.listCandidates(topology, origin, holders, getCondition, 1).stream()
+        .findFirst()
+        .map(member -> findAnsweringWorker(member.id()))
+        .orElse(null);
   }
 
   /** Returns the workers that have not been removed. */
@@ -213,6 +211,7 @@ final class ReplicaTargets {
               .map(WorkerEntry::getInfo)
               .sorted(WorkerInfo.RING_ORDER)
               .toList();
+      topology = Topology.create(ring);
       workersByMachineId.clear();
       workersByMachineId.putAll(
           ring.stream().collect(Collectors.groupingBy(WorkerInfo::machineId)));

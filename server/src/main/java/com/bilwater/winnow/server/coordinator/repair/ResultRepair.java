@@ -17,7 +17,10 @@ import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.repair.ReplicaInventory.Holder;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.Topology;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -89,7 +92,7 @@ final class ResultRepair {
   private final ResultManifest manifest;
   private final Mode mode;
   private final List<StoppedWorker> stoppedWorkers;
-  private final boolean racksAvailable;
+  private final Topology topology;
   private final LeaderEnvironment environment;
   private final ReplicaTargets targets;
   private final Executor laterSteps;
@@ -100,7 +103,10 @@ final class ResultRepair {
   private final List<Replicas> changedBlocks = new ArrayList<>();
   private @Nullable Replicas unavailableBlock;
 
-  private int nextBlockIndex;
+  /** Runs over the blocks twice: first for those with at most one replica, then for the rest. */
+  private int scanPosition;
+
+  private final BitSet startedBlocks = new BitSet();
   private int activeBlockCount;
   private long activeByteCount;
   private boolean startingBlocks;
@@ -136,7 +142,7 @@ final class ResultRepair {
     this.targets = targets;
     this.laterSteps = laterSteps;
     this.onOutcome = onOutcome;
-    racksAvailable = mode != Mode.FALLBACK && targets.canSpanRacks();
+    topology = targets.createTopology();
     blocks = manifest.blocks();
     inventory = new ReplicaInventory(manifest);
     lastSequence = (long) lease.epoch() << Integer.SIZE;
@@ -229,16 +235,24 @@ final class ResultRepair {
 
   private void startBlocks() {
     startingBlocks = true;
-    int indexLimit = nextBlockIndex + MAX_BLOCKS_PER_STEP;
-    while (!finished && nextBlockIndex < blocks.size() && canStartBlock()) {
-      if (nextBlockIndex == indexLimit) {
+    int positionLimit = scanPosition + MAX_BLOCKS_PER_STEP;
+    while (!finished && scanPosition < 2 * blocks.size()) {
+      if (scanPosition == positionLimit) {
         // startingBlocks stays set until the next step, so that no reply starts blocks meanwhile.
         laterSteps.execute(this::startBlocks);
         return;
       }
-      activeBlockCount++;
-      activeByteCount += blocks.get(nextBlockIndex).block().byteCount();
-      new BlockRepair(nextBlockIndex++).startRepair();
+      int index = scanPosition % blocks.size();
+      if (scanPosition < blocks.size() ? !hasSpareReplica(index) : !startedBlocks.get(index)) {
+        if (!canStartBlock(index)) {
+          break;
+        }
+        startedBlocks.set(index);
+        activeBlockCount++;
+        activeByteCount += blocks.get(index).block().byteCount();
+        new BlockRepair(index).startRepair();
+      }
+      scanPosition++;
     }
     startingBlocks = false;
     if (activeBlockCount == 0) {
@@ -251,9 +265,14 @@ final class ResultRepair {
     }
   }
 
+  private boolean hasSpareReplica(int blockIndex) {
+    return inventory.streamAllHolders(blockIndex).filter(this::isRetaining).count()
+        >= MIN_REPLICA_COUNT;
+  }
+
   /** Concurrent large copies over the slow link of a degraded worker would all time out. */
-  private boolean canStartBlock() {
-    long byteCount = activeByteCount + blocks.get(nextBlockIndex).block().byteCount();
+  private boolean canStartBlock(int blockIndex) {
+    long byteCount = activeByteCount + blocks.get(blockIndex).block().byteCount();
     return activeBlockCount < MAX_CONCURRENT_BLOCKS
         && (mode != Mode.FALLBACK || activeBlockCount == 0 || byteCount <= BlockQuota.BLOCK_BYTES);
   }
@@ -318,8 +337,12 @@ final class ResultRepair {
     /** Their verification has failed, and only a new listing shows whether they keep the file. */
     private final List<Holder> damagedHolders = new ArrayList<>();
 
-    /** Whether the last replica must be outside the rack of the others, until no target remains. */
-    private boolean secondRackRequired = racksAvailable;
+    /**
+     * Whether the last replica must be outside the zone or rack of the others, until no target
+     * remains.
+     */
+    private boolean spreadRequired =
+        mode != Mode.FALLBACK && (topology.hasSeveralZones() || topology.hasSeveralRacks());
 
     /** Whether the replicas have been compared with the manifest. */
     private boolean compared;
@@ -374,14 +397,17 @@ final class ResultRepair {
       return keptHolders.size() < StoredResult.TARGET_REPLICA_COUNT
           && keptHolders.stream()
               .noneMatch(kept -> kept.info.machineId().equals(worker.machineId()))
-          && !(secondRackRequired && completesOneRack(worker));
+          && !(spreadRequired && confinesBlock(worker));
     }
 
-    /** Returns whether a replica on {@code worker} would be the last one, in the others' rack. */
-    private boolean completesOneRack(WorkerInfo worker) {
+    /**
+     * Returns whether a replica on {@code worker} would be the last one, in the others' zone or
+     * rack.
+     */
+    private boolean confinesBlock(WorkerInfo worker) {
       return keptHolders.size() == StoredResult.TARGET_REPLICA_COUNT - 1
-          && !worker.rack().isEmpty()
-          && keptHolders.stream().allMatch(kept -> kept.info.rack().equals(worker.rack()));
+          && ReplicaPlanner.isConfined(
+              topology, List.of(keptHolders.getFirst().info, keptHolders.getLast().info, worker));
     }
 
     private void keepReplica(Holder holder) {
@@ -445,8 +471,8 @@ final class ResultRepair {
         copyReplica(target, sources);
         return;
       }
-      if (secondRackRequired) {
-        secondRackRequired = false;
+      if (spreadRequired) {
+        spreadRequired = false;
         advanceRepair();
         return;
       }
@@ -512,6 +538,7 @@ final class ResultRepair {
 
     private @Nullable WorkerInfo selectTarget(List<Holder> sources, boolean degraded) {
       return targets.selectTarget(
+          spreadRequired ? topology : topology.withoutZones(),
           sources.getFirst().info,
           keptHolders.stream().map(holder -> holder.info).toList(),
           block.byteCount(),
@@ -519,7 +546,7 @@ final class ResultRepair {
           worker -> {
             Holder holder = holdersById.get(worker.id());
             return canKeep(worker)
-                && (!secondRackRequired
+                && (!spreadRequired
                     || sources.stream()
                         .anyMatch(source -> targets.isReachable(source.info, worker)))
                 && !triedTargetIds.contains(worker.id())

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.Addresses;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.OptionalLong;
 
 /**
@@ -33,7 +34,6 @@ public final class WorkerState {
   private int uncountedChunkCount;
 
   private WorkerInfo info;
-  private int ringIndex;
 
   /**
    * The health by the last pass, apart from {@link #unreachable} and the leader's verdict that it
@@ -101,15 +101,10 @@ public final class WorkerState {
     return info.rack().equals(other.info.rack());
   }
 
-  public int getRingIndex() {
-    return ringIndex;
-  }
-
   /** Applies a change of the cluster's membership. */
-  void updateMembership(WorkerInfo newInfo, int newRingIndex) {
+  void updateMembership(WorkerInfo newInfo) {
     inventoried &= info.incarnation() == newInfo.incarnation() && !isDown();
     info = newInfo;
-    ringIndex = newRingIndex;
   }
 
   /** Transfers this worker's charges to {@code newMachine}. */
@@ -268,7 +263,7 @@ public final class WorkerState {
 
   /** Returns whether its replicas count toward a block's replication. */
   public boolean isRetainingReplicas() {
-    return info.state() == WorkerInfo.State.UP && !isLost() && !diskFault.failing();
+    return WorkerEligibility.canStoreReplicas(info, diskFault.failing()) && !isLost();
   }
 
   /** Returns whether a copy or fsync on it should not be relied on. */

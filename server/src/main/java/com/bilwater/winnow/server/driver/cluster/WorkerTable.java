@@ -5,6 +5,9 @@ import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.ClusterView;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.Topology;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,7 +55,8 @@ public final class WorkerTable {
   private int degradedWorkerCount;
   private int degradationCount;
   private int moveCount;
-  private boolean severalRacks;
+  private Topology topology = Topology.create(List.of());
+  private boolean severalMemberZones;
   private boolean sharedMachines;
   private boolean fullPass;
   private long nextFullPassMillis;
@@ -82,6 +86,13 @@ public final class WorkerTable {
                 DriverContext.TICK_MILLIS / 2);
     if (membershipChanged) {
       applyMembership(view.workers());
+    }
+    if (membershipChanged || disksChanged) {
+      // Only the leader's verdicts count: a zone that just this driver cannot reach is not lost.
+      topology =
+          topology.withStorageWorkers(
+              info ->
+                  WorkerEligibility.canStoreReplicas(info, disks.getFault(info.id()).failing()));
     }
     degradedWorkersRequired |= context.getWaitMillis() > MAX_EXCLUSION_WAIT_MILLIS;
     if (membershipChanged || disksChanged || !degradedWorkerIds.equals(view.degradedWorkerIds())) {
@@ -209,19 +220,18 @@ public final class WorkerTable {
         moveCount++;
       }
     }
-    severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;
+    topology = Topology.create(workers.values());
+    severalMemberZones = topology.withStorageWorkers(_ -> true).hasSeveralZones();
     sharedMachines =
         workers.values().stream().map(WorkerInfo::machineId).distinct().count() < workers.size();
     ring.sort(Comparator.comparing(WorkerState::getInfo, WorkerInfo.RING_ORDER));
-    for (int index = 0; index < ring.size(); index++) {
-      WorkerInfo known = ring.get(index).getInfo();
+    for (WorkerState worker : ring) {
+      WorkerInfo known = worker.getInfo();
       WorkerInfo info = workers.get(known.id());
-      ring.get(index)
-          .updateMembership(
-              info == null ? known.withState(WorkerInfo.State.DOWN) : ignoreDrainIfRequired(info),
-              index);
+      worker.updateMembership(
+          info == null ? known.withState(WorkerInfo.State.DOWN) : ignoreDrainIfRequired(info));
       if (info == null) {
-        ring.get(index).releaseEarlierRecords();
+        worker.releaseEarlierRecords();
       }
     }
   }
@@ -235,7 +245,7 @@ public final class WorkerTable {
     return moveCount;
   }
 
-  /** Returns all workers in an order that every driver shares, which defines the copysets. */
+  /** Returns all workers in an order that every driver shares. */
   public List<WorkerState> getRing() {
     return ring;
   }
@@ -317,8 +327,18 @@ public final class WorkerTable {
     return storageMachineCount;
   }
 
-  public boolean hasSeveralRacks() {
-    return severalRacks;
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Returns the state of a member of {@link #getTopology}. */
+  public WorkerState getState(WorkerInfo member) {
+    return Objects.requireNonNull(workersById.get(member.id()));
+  }
+
+  /** Returns whether the cluster has several zones, of which at most one can store replicas. */
+  public boolean isReducedToOneZone() {
+    return severalMemberZones && !topology.hasSeveralZones();
   }
 
   /** Returns false for a worker that an operator has removed. */
@@ -358,18 +378,25 @@ public final class WorkerTable {
 
   /**
    * Returns the tiers of the workers that match {@code filter}. A stopped worker's files can fill a
-   * machine that is otherwise up, so one machine is reserved if any has several workers.
+   * machine that is otherwise up, so one machine is reserved if any has several workers. So are the
+   * machines of a zone that outnumbers all others together.
    */
   public List<ClusterLimits> listMemoryTiers(Predicate<WorkerState> filter) {
+    List<WorkerInfo> workers = ring.stream().filter(filter).map(WorkerState::getInfo).toList();
+    int reservedCount =
+        (sharedMachines ? 1 : 0)
+            + (severalMemberZones
+                ? ReplicaPlanner.countUnmatchedMachines(
+                    workers.stream().filter(worker -> worker.drainJobId() == null).toList())
+                : 0);
     return MemoryTiers.listLimits(
-            ring.stream().filter(filter).map(WorkerState::getInfo).toList(),
+            workers,
             Objects.requireNonNullElse(context.assignment.spec().taskMemoryBytes(), Long.MAX_VALUE),
             context.assignment.maxInputFraction())
         .stream()
         .map(
             limits ->
-                limits.withReservedMachines(
-                    sharedMachines && limits.maxInputFraction() < 1 ? 1 : 0))
+                limits.withReservedMachines(limits.maxInputFraction() < 1 ? reservedCount : 0))
         .toList();
   }
 }

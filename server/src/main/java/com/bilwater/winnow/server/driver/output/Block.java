@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.output;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -136,6 +137,17 @@ public final class Block {
         .filter(replica -> isConfirmed(replica) && machines.add(replica.worker.getMachine()))
         .map(replica -> replica.worker)
         .toList();
+  }
+
+  /** Returns the workers with a confirmed replica. */
+  List<WorkerInfo> listConfirmedHolders() {
+    List<WorkerInfo> holders = new ArrayList<>(replicas.size());
+    for (Replica replica : replicas) {
+      if (isConfirmed(replica)) {
+        holders.add(replica.worker.getInfo());
+      }
+    }
+    return holders;
   }
 
   long getCappedRecords() {

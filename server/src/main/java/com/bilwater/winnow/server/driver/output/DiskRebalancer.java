@@ -61,7 +61,9 @@ public final class DiskRebalancer {
           return;
         }
         Replica source =
-            replicator.canCopyBlock(block, target) ? findSource(block, targetMachines) : null;
+            replicator.canCopyBlock(block, target)
+                ? findSource(block, target, targetMachines)
+                : null;
         if (source != null) {
           moves.add(new Move(block, source, replicator.copyBlock(block, target)));
           remainingBytes -= block.info.byteCount();
@@ -71,7 +73,8 @@ public final class DiskRebalancer {
   }
 
   /** Returns a movable replica of {@code block} on a full disk outside {@code targetMachines}. */
-  private @Nullable Replica findSource(Block block, List<MachineLedger> targetMachines) {
+  private @Nullable Replica findSource(
+      Block block, WorkerState target, List<MachineLedger> targetMachines) {
     // The cap counts uploaded chunks on the machines that the upload chose.
     boolean pinned = block.isRaw() && context.assignment.maxInputFraction() < 1;
     if (block.retired || pinned || !isSettled(block, block.targetReplicaCount)) {
@@ -80,6 +83,7 @@ public final class DiskRebalancer {
     return block.replicas.stream()
         .filter(replica -> isUsable(block, replica) && replica.worker.disk.isFull())
         .filter(replica -> !targetMachines.contains(replica.worker.getMachine()))
+        .filter(replica -> replicator.canMoveReplica(block, replica.worker, target))
         .findFirst()
         .orElse(null);
   }

@@ -3,39 +3,40 @@ package com.bilwater.winnow.server.driver.output;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import java.util.ArrayList;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.TargetCondition;
+import com.bilwater.winnow.server.policy.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the worker for each replica, within the input-fraction cap.
- *
- * <p>Further replicas go to the first replica's successors on a ring that all jobs share, skipping
- * its machine and, where possible, its rack. So few distinct sets of machines hold all copies of a
- * block, and a random multiple failure rarely loses one.
+ * Tells {@link ReplicaPlanner} each worker's condition and capacity under the input-fraction cap,
+ * and chooses the least loaded of its candidates.
  */
 public final class Placement {
-  /** The number of successors among which the least loaded is chosen. */
-  private static final int SCATTER_WIDTH = 3;
+  private static final int MAX_SUCCESSOR_COUNT = Topology.MACHINES_PER_CELL - 1;
 
-  private static final int MAX_SUCCESSOR_DISTANCE = 64;
+  /** Shorter than the stall after which a job discards its later stages. */
+  private static final long MAX_ZONE_WAIT_MILLIS = 3000;
 
   /** About as many records as a reader's buffer holds. */
   private static final long MAX_PREFETCH_RECORDS = 1 << 18;
 
-  private static final int OVERLOAD_PENALTY = 1;
-  private static final int SAME_RACK_PENALTY = 2;
-  private static final int SLOW_PENALTY = 4;
-  private static final int FAILING_DISK_PENALTY = 8;
-  private static final int FULL_DISK_PENALTY = 9;
-  private static final int UNREACHABLE_PENALTY = 10;
+  /** The next replica of a block, whose replicas on {@code holders} are expected to count. */
+  private record Request(
+      Topology topology,
+      WorkerState origin,
+      List<WorkerInfo> holders,
+      long cappedRecords,
+      Predicate<WorkerState> filter) {}
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -43,6 +44,7 @@ public final class Placement {
   private RecordCap cap = RecordCap.UNLIMITED;
   private boolean prefetchExtensible = true;
   private boolean avoidingUnaccountedMachines;
+  private boolean zonesRequiredForAll = true;
 
   Placement(DriverContext context, WorkerTable workers, UnusableFiles unusableFiles) {
     this.context = context;
@@ -132,46 +134,71 @@ public final class Placement {
     return canStore(writer, cappedRecords) && hasDiskSpace(writer) && !writer.isDegraded();
   }
 
+  /** Returns the topology by which the replicas of {@code block} are placed and counted. */
+  Topology getTopology(Block block) {
+    return block.durable || zonesRequiredForAll
+        ? workers.getTopology()
+        : workers.getTopology().withoutZones();
+  }
+
+  /** Stops requiring a second zone for blocks that can be recomputed, once the job has stalled. */
+  void relaxZonesIfStalled() {
+    if (zonesRequiredForAll
+        && workers.getTopology().hasSeveralZones()
+        && context.hasWaitedForCapacity(MAX_ZONE_WAIT_MILLIS)) {
+      zonesRequiredForAll = false;
+      context.logEvent(
+          "lacks capacity, and no longer waits for recomputable blocks to reach a second zone");
+    }
+  }
+
   /**
-   * Returns the first healthy workers after {@code writer} that are on distinct machines, and
-   * outside its rack if there are several.
+   * Returns healthy workers on distinct machines, each of which gives a block of {@code writer} a
+   * second replica in another zone and rack, if there are several.
    */
   public List<WorkerState> listSuccessors(WorkerState writer) {
-    List<WorkerState> ring = workers.getRing();
-    List<Replica> firstReplica = List.of(new Replica(writer, Replica.State.PRESENT, 0));
-    List<MachineLedger> machines = new ArrayList<>(List.of(writer.getMachine()));
-    List<WorkerState> successors = new ArrayList<>(SCATTER_WIDTH);
-    for (int step = 1;
-        step < Math.min(ring.size(), MAX_SUCCESSOR_DISTANCE) && successors.size() < SCATTER_WIDTH;
-        step++) {
-      WorkerState worker = ring.get((writer.getRingIndex() + step) % ring.size());
-      if (canStore(worker, 0)
-          && !machines.contains(worker.getMachine())
-          && getPenalty(writer, worker, firstReplica) == 0) {
-        machines.add(worker.getMachine());
-        successors.add(worker);
-      }
-    }
-    return successors;
+    WorkerInfo info = writer.getInfo();
+    Topology topology = workers.getTopology();
+    return ReplicaPlanner.listTargets(
+            topology,
+            info,
+            List.of(info),
+            member -> {
+              WorkerState worker = workers.getState(member);
+              return canStore(worker, 0) && getCondition(writer, worker) == TargetCondition.HEALTHY;
+            },
+            MAX_SUCCESSOR_COUNT)
+        .stream()
+        .filter(target -> !ReplicaPlanner.isConfined(topology, List.of(info, target)))
+        .map(workers::getState)
+        .toList();
   }
 
   /** Returns {@code writer} if it can store a new block, or else the least loaded worker. */
   public @Nullable WorkerState chooseFirstWorker(WorkerState writer, long cappedRecords) {
     return canWriteLocally(writer, cappedRecords)
         ? writer
-        : chooseOverflowWorker(writer, List.of(), cappedRecords, _ -> true);
+        : chooseOverflowWorker(
+            new Request(workers.getTopology(), writer, List.of(), cappedRecords, _ -> true));
   }
 
-  /** Returns a worker on a machine without a replica of {@code block}, if one has capacity. */
-  @Nullable WorkerState chooseReplicaWorker(Block block) {
-    WorkerState origin = block.getHolders().getFirst();
-    Predicate<WorkerState> filter = candidate -> isEligible(candidate, block);
-    WorkerState worker =
-        chooseWorker(origin, block.replicas, block.getCappedRecords(), SCATTER_WIDTH, filter);
-    if (worker != null && getFreeRecords(worker) < cap.storedRecords() / 2) {
-      return chooseOverflowWorker(origin, block.replicas, block.getCappedRecords(), filter);
-    }
-    return worker;
+  /**
+   * Returns a worker on a machine without a replica of {@code block}, if one has capacity.
+   *
+   * @param holders the workers whose replicas count or soon will
+   */
+  @Nullable WorkerState chooseReplicaWorker(Block block, List<WorkerInfo> holders) {
+    Request request =
+        new Request(
+            getTopology(block),
+            block.getHolders().getFirst(),
+            holders,
+            block.getCappedRecords(),
+            worker -> isEligible(worker, block) && !sharesMachine(worker, block.replicas));
+    WorkerState worker = chooseEmptiestWorker(request, 1);
+    return worker != null && getFreeRecords(worker) < cap.storedRecords() / 2
+        ? chooseOverflowWorker(request)
+        : worker;
   }
 
   /**
@@ -214,32 +241,24 @@ public final class Placement {
   }
 
   /**
-   * Fills the successors of {@code origin} one after another while much of a large cluster is
-   * empty, so that consecutive blocks reuse a connection. Otherwise even filling keeps free
-   * capacity on enough distinct machines.
+   * Fills the nearest workers one after another while much of a large cluster is empty, so that
+   * consecutive blocks reuse a connection. Otherwise even filling keeps free capacity on enough
+   * distinct machines.
    */
-  private @Nullable WorkerState chooseOverflowWorker(
-      WorkerState origin,
-      List<Replica> replicas,
-      long cappedRecords,
-      Predicate<WorkerState> filter) {
-    List<WorkerState> ring = workers.getRing();
-    if (cappedRecords > 0 && hasSpareMachines()) {
-      for (int step = 1; step < ring.size(); step++) {
-        WorkerState worker = ring.get((origin.getRingIndex() + step) % ring.size());
-        if (getFreeRecords(worker) >= Math.max(cappedRecords, cap.blockRecords())
-            && canStore(worker, cappedRecords)
-            && filter.test(worker)
-            && hasDiskSpace(worker)
-            && !worker.isStoringSlowly(context.getTimeMillis())
-            && workers.isReachable(origin, worker)
-            && !sharesMachine(worker, replicas)
-            && !isOnlyRack(worker, replicas)) {
-          return worker;
-        }
+  private @Nullable WorkerState chooseOverflowWorker(Request request) {
+    if (request.cappedRecords() > 0 && hasSpareMachines()) {
+      List<WorkerState> candidates =
+          listCandidates(
+              request,
+              worker ->
+                  getFreeRecords(worker) >= cap.blockRecords()
+                      && getCondition(request.origin(), worker).compareTo(TargetCondition.SLOW) < 0,
+              1);
+      if (!candidates.isEmpty()) {
+        return candidates.getFirst();
       }
     }
-    return chooseWorker(origin, replicas, cappedRecords, Integer.MAX_VALUE, filter);
+    return chooseEmptiestWorker(request, Integer.MAX_VALUE);
   }
 
   /**
@@ -251,52 +270,50 @@ public final class Placement {
             >= workers.getRing().size() / 3;
   }
 
-  private @Nullable WorkerState chooseWorker(
-      WorkerState origin,
-      List<Replica> replicas,
-      long cappedRecords,
-      int maxCandidateCount,
-      Predicate<WorkerState> filter) {
-    List<WorkerState> ring = workers.getRing();
-    WorkerState best = null;
-    int bestPenalty = Integer.MAX_VALUE;
-    int candidateCount = 0;
-    for (int step = 1; step <= ring.size() && candidateCount < maxCandidateCount; step++) {
-      WorkerState worker = ring.get((origin.getRingIndex() + step) % ring.size());
-      if (!canStore(worker, cappedRecords)
-          || sharesMachine(worker, replicas)
-          || !filter.test(worker)) {
-        continue;
-      }
-      int penalty = getPenalty(origin, worker, replicas);
-      candidateCount += penalty == 0 ? 1 : 0;
-      if (best == null
-          || penalty < bestPenalty
-          || (penalty == bestPenalty && isEmptier(worker, best))) {
-        best = worker;
-        bestPenalty = penalty;
-      }
-    }
-    return best;
+  private @Nullable WorkerState chooseEmptiestWorker(Request request, int machineCount) {
+    return listCandidates(request, _ -> true, machineCount).stream()
+        .reduce((best, worker) -> isEmptier(worker, best) ? worker : best)
+        .orElse(null);
+  }
+
+  private List<WorkerState> listCandidates(
+      Request request, Predicate<WorkerState> filter, int machineCount) {
+    return ReplicaPlanner.listCandidates(
+            request.topology(),
+            request.origin().getInfo(),
+            request.holders(),
+            member -> {
+              WorkerState worker = workers.getState(member);
+              return canStore(worker, request.cappedRecords())
+                      && filter.test(worker)
+                      && request.filter().test(worker)
+                  ? getCondition(request.origin(), worker)
+                  : TargetCondition.INELIGIBLE;
+            },
+            machineCount)
+        .stream()
+        .map(workers::getState)
+        .toList();
   }
 
   private static boolean hasDiskSpace(WorkerState worker) {
     return !worker.disk.isFailing() && !worker.disk.isFull();
   }
 
-  private int getPenalty(WorkerState origin, WorkerState worker, List<Replica> replicas) {
+  private TargetCondition getCondition(WorkerState origin, WorkerState worker) {
     if (!workers.isReachable(origin, worker)) {
-      return UNREACHABLE_PENALTY;
+      return TargetCondition.UNREACHABLE;
     }
     if (!hasDiskSpace(worker)) {
-      return worker.disk.isFull() ? FULL_DISK_PENALTY : FAILING_DISK_PENALTY;
+      return worker.disk.isFull() ? TargetCondition.FULL_DISK : TargetCondition.FAILING_DISK;
     }
-    return (worker.isStoringSlowly(context.getTimeMillis()) ? SLOW_PENALTY : 0)
-        + (worker.isOverloaded() ? OVERLOAD_PENALTY : 0)
-        + (workers.hasSeveralRacks() && isOnlyRack(worker, replicas) ? SAME_RACK_PENALTY : 0);
+    if (worker.isStoringSlowly(context.getTimeMillis())) {
+      return TargetCondition.SLOW;
+    }
+    return worker.isOverloaded() ? TargetCondition.OVERLOADED : TargetCondition.HEALTHY;
   }
 
-  /** Compares workers with equal penalties. Failing disks are retried in turn. */
+  /** Compares workers in the same condition. Failing disks are retried in turn. */
   private boolean isEmptier(WorkerState worker, WorkerState other) {
     if (worker.disk.isFull()) {
       return worker.disk.estimateFreeBytes() > other.disk.estimateFreeBytes();
@@ -317,19 +334,6 @@ public final class Placement {
     return false;
   }
 
-  /** Returns whether a replica on {@code worker} would leave all replicas in one rack. */
-  private static boolean isOnlyRack(WorkerState worker, List<Replica> replicas) {
-    String rack = worker.getInfo().rack();
-    for (Replica replica : replicas) {
-      if (replica.state != Replica.State.DELETING
-          && replica.worker.isRetainingReplicas()
-          && !replica.worker.getInfo().rack().equals(rack)) {
-        return false;
-      }
-    }
-    return !rack.isEmpty() && !replicas.isEmpty();
-  }
-
   /** Reports why no worker can store a block. */
   public void reportShortage() {
     long now = context.getTimeMillis();
@@ -346,7 +350,9 @@ public final class Placement {
     } else {
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
-          "enough machines to store replicas at input fraction "
+          "enough machines to store replicas"
+              + (workers.getTopology().hasSeveralZones() ? " in two zones" : "")
+              + " at input fraction "
               + context.assignment.maxInputFraction()
               + "; "
               + workers.getUpMachineCount()

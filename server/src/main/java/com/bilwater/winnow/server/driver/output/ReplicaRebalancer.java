@@ -1,12 +1,13 @@
 package com.bilwater.winnow.server.driver.output;
 
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.Topology;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Frees capacity under the input-fraction cap without losing a required replica. */
@@ -30,28 +31,25 @@ public final class ReplicaRebalancer {
       if (block.replicas.size() <= block.targetReplicaCount) {
         continue;
       }
-      List<Replica> replicas =
+      List<WorkerInfo> holders =
           block.replicas.stream()
               .filter(replica -> block.isConfirmed(replica) && replica.worker.isUsable())
-              .sorted(
-                  Comparator.comparingLong(
-                      replica -> replica.worker.getMachine().getChargedRecords()))
+              .map(replica -> replica.worker)
+              .sorted(Comparator.comparingLong(worker -> worker.getMachine().getChargedRecords()))
+              .map(WorkerState::getInfo)
               .toList();
-      Map<MachineLedger, Replica> keptReplicas = new HashMap<>();
-      for (int index = 0;
-          index < replicas.size() && keptReplicas.size() < block.targetReplicaCount;
-          index++) {
-        keptReplicas.putIfAbsent(replicas.get(index).worker.getMachine(), replicas.get(index));
-      }
-      if (keptReplicas.size() == block.targetReplicaCount) {
+      Topology topology = placement.getTopology(block);
+      if (ReplicaPlanner.isSpreadSufficient(topology, holders, block.targetReplicaCount)) {
+        List<WorkerInfo> surplus =
+            ReplicaPlanner.listSurplus(topology, holders, block.targetReplicaCount);
         replicator.deleteSurplus(
             block,
             block.replicas.stream()
                 .filter(
+                    replica -> replica.state == Replica.State.PRESENT && replica.worker.isUsable())
+                .filter(
                     replica ->
-                        replica.state == Replica.State.PRESENT
-                            && replica.worker.isUsable()
-                            && !keptReplicas.containsValue(replica))
+                        !block.isConfirmed(replica) || surplus.contains(replica.worker.getInfo()))
                 .toList());
       }
     }
@@ -100,6 +98,7 @@ public final class ReplicaRebalancer {
                   holder ->
                       placement.isFull(holder)
                           && !blocks.isDeletionPending(holder)
+                          && replicator.canMoveReplica(block, holder, target)
                           && relievedMachines.add(holder.getMachine()))) {
         replicator.copyBlock(block, target);
       }

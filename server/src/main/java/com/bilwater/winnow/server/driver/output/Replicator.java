@@ -6,16 +6,17 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.storage.replication.StoreLatency;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class Replicator {
     REPAIR,
     /** The third replica of a result or a manifest. */
     REDUNDANT,
-    /** The third replica of the input. */
+    /** The third replica of the input, which waits until no block needs a repair. */
     OPTIONAL
   }
 
@@ -80,6 +81,8 @@ public final class Replicator {
 
   private int pendingRequestCount;
   private int reachableReplicaCount;
+  private int minDurableCount = ReplicaCounts.MIN_DURABLE_REPLICAS;
+  private boolean severalZones;
   private boolean thirdReplicasRequired;
   private int moveCount;
   private boolean shortOfCapacity;
@@ -89,7 +92,7 @@ public final class Replicator {
     this.workers = workers;
     this.blocks = blocks;
     this.placement = placement;
-    surplusDeleter = new SurplusDeleter(context, blocks);
+    surplusDeleter = new SurplusDeleter(context, blocks, placement);
     for (Priority priority : Priority.values()) {
       queues.put(priority, new LinkedHashSet<>());
     }
@@ -97,11 +100,40 @@ public final class Replicator {
 
   /** Returns whether {@code block} may be referenced by a log entry. */
   public boolean isReplicated(Block block) {
-    return block.countConfirmedMachines() >= getRequiredCount(block);
+    return isSufficient(block, block.listConfirmedHolders(), getRequiredCount(block));
+  }
+
+  private boolean isSufficient(Block block, List<WorkerInfo> holders, int replicaCount) {
+    return ReplicaPlanner.isSpreadSufficient(placement.getTopology(block), holders, replicaCount);
+  }
+
+  /** Returns whether {@code block} survives the loss of any one machine or zone. */
+  private boolean survivesOneFailure(Block block) {
+    return isSufficient(block, block.listConfirmedHolders(), ReplicaCounts.MIN_DURABLE_REPLICAS);
+  }
+
+  /** Returns whether {@code block} keeps its spread if {@code target} replaces {@code source}. */
+  boolean canMoveReplica(Block block, WorkerState source, WorkerState target) {
+    List<WorkerInfo> holders = block.listConfirmedHolders();
+    holders.remove(source.getInfo());
+    holders.add(target.getInfo());
+    return isSufficient(block, holders, block.targetReplicaCount);
+  }
+
+  /** Sets the replicas that a durable block needs even if machines or capacity are lacking. */
+  public void setMinDurableCount(int replicaCount) {
+    minDurableCount = replicaCount;
+  }
+
+  public int getMinDurableCount() {
+    return minDurableCount;
   }
 
   private int getRequiredCount(Block block) {
-    int minCount = Math.min(block.targetReplicaCount, ReplicaCounts.MIN_DURABLE_REPLICAS);
+    int minCount =
+        Math.min(
+            block.targetReplicaCount,
+            block.durable ? minDurableCount : ReplicaCounts.MIN_DURABLE_REPLICAS);
     return Math.max(minCount, Math.min(block.targetReplicaCount, getReachableReplicaCount()));
   }
 
@@ -160,7 +192,11 @@ public final class Replicator {
     }
     int previousReplicaCount = reachableReplicaCount;
     reachableReplicaCount = getReachableReplicaCount();
+    boolean zoneReturned = !severalZones && workers.getTopology().hasSeveralZones();
+    severalZones = workers.getTopology().hasSeveralZones();
+    placement.relaxZonesIfStalled();
     if (workerLost
+        || zoneReturned
         || reachableReplicaCount > previousReplicaCount
         || workers.getMoveCount() > moveCount) {
       moveCount = workers.getMoveCount();
@@ -186,14 +222,17 @@ public final class Replicator {
     return priority;
   }
 
-  private static Priority getPriority(Block block) {
-    if (block.countConfirmedMachines() >= ReplicaCounts.MIN_DURABLE_REPLICAS) {
+  private Priority getPriority(Block block) {
+    if (survivesOneFailure(block)) {
       return block.accepted ? Priority.OPTIONAL : Priority.REDUNDANT;
     }
     return block.accepted ? Priority.REPAIR : Priority.UNCOMMITTED;
   }
 
   private void replicateBlocks(Priority priority, SequencedSet<Block> queue) {
+    if (priority == Priority.OPTIONAL && !requireNonNull(queues.get(Priority.REPAIR)).isEmpty()) {
+      return;
+    }
     int requestLimit =
         priority == Priority.OPTIONAL
             ? Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY)
@@ -236,12 +275,12 @@ public final class Replicator {
       return;
     }
     long now = context.getTimeMillis();
-    Set<MachineLedger> expectedMachines = new HashSet<>();
-    int slowCount = 0;
+    List<WorkerInfo> expectedHolders = new ArrayList<>();
+    List<WorkerInfo> slowHolders = new ArrayList<>();
     for (Replica replica : block.replicas) {
       WorkerState worker = replica.worker;
       if (block.isRetained(replica)) {
-        expectedMachines.add(worker.getMachine());
+        expectedHolders.add(worker.getInfo());
       } else if (replica.state != Replica.State.DELETING
           && worker.isRetainingReplicas()
           && worker.isResponsive()) {
@@ -255,21 +294,25 @@ public final class Replicator {
           worker.disk.recordSlowStore(now);
         }
         if (replica.syncFailed || worker.isStoringSlowly(now)) {
-          slowCount++;
+          slowHolders.add(worker.getInfo());
         } else {
-          expectedMachines.add(worker.getMachine());
+          expectedHolders.add(worker.getInfo());
         }
       }
     }
-    for (int missingCount = getRequiredCount(block) - expectedMachines.size();
-        missingCount > 0;
-        missingCount--) {
-      WorkerState worker = placement.chooseReplicaWorker(block);
-      if (worker == null && getRequiredCount(block) == ReplicaCounts.FULL_REPLICAS) {
+    int requiredCount = getRequiredCount(block);
+    while (!isSufficient(block, expectedHolders, requiredCount)) {
+      // A slow holder does not count for the spread, so that a hedge can replace it.
+      WorkerState worker = placement.chooseReplicaWorker(block, expectedHolders);
+      if (worker == null && requiredCount == ReplicaCounts.FULL_REPLICAS) {
         worker = placement.chooseFallbackWorker(block);
       }
       // A request to a slow worker is hedged, but only on a healthy one.
-      boolean hedge = missingCount <= slowCount;
+      boolean hedge =
+          isSufficient(
+              block,
+              Stream.concat(expectedHolders.stream(), slowHolders.stream()).toList(),
+              requiredCount);
       shortOfCapacity |= worker == null && !hedge;
       if (worker == null
           || (hedge && worker.isStoringSlowly(now))
@@ -277,6 +320,7 @@ public final class Replicator {
         return;
       }
       copyBlock(block, worker);
+      expectedHolders.add(worker.getInfo());
     }
   }
 
@@ -299,7 +343,8 @@ public final class Replicator {
         .limit(MAX_UNPLACEABLE_BLOCKS)
         .filter(
             block -> {
-              WorkerState worker = placement.chooseReplicaWorker(block);
+              WorkerState worker =
+                  placement.chooseReplicaWorker(block, block.listConfirmedHolders());
               return worker == null || worker.disk.estimateFreeBytes() < block.info.byteCount();
             })
         .toList();

@@ -3,6 +3,9 @@ package com.bilwater.winnow.server.driver.output;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.Topology;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,9 +19,11 @@ final class SurplusDeleter {
 
   private final DriverContext context;
   private final BlockTable blocks;
+  private final Placement placement;
   private int pendingBlockCount;
 
-  SurplusDeleter(DriverContext context, BlockTable blocks) {
+  SurplusDeleter(DriverContext context, BlockTable blocks, Placement placement) {
+    this.placement = placement;
     this.context = context;
     this.blocks = blocks;
   }
@@ -49,10 +54,21 @@ final class SurplusDeleter {
           pendingBlockCount--;
           if (intact
               && block.targetReplicaCount <= targetCount
-              && keptReplicas.stream().allMatch(block::isConfirmed)) {
+              && keptReplicas.stream().allMatch(block::isConfirmed)
+              && keepsSecondZone(block, keptReplicas)) {
             surplusReplicas.forEach(replica -> blocks.deleteSurplusReplica(block, replica));
           }
         });
+  }
+
+  /** A second zone may have returned since the caller chose the surplus. */
+  private boolean keepsSecondZone(Block block, List<Replica> keptReplicas) {
+    Topology topology = placement.getTopology(block);
+    return !topology.hasSeveralZones()
+        || ReplicaPlanner.isSpreadSufficient(
+            topology,
+            keptReplicas.stream().map(replica -> replica.worker.getInfo()).toList(),
+            Math.min(block.targetReplicaCount, ReplicaCounts.MIN_DURABLE_REPLICAS));
   }
 
   private void verifyReplicas(Block block, Iterator<Replica> replicas, Consumer<Boolean> onResult) {
