@@ -10,6 +10,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +42,7 @@ class DriverScenarioTest {
 
   @Test
   void givesALongTaskBatchesOfBlocksAndExtendedPrefetch() {
-    SimulatedCluster fleet = createFleet();
+    SimulatedCluster fleet = createFleet(1);
     SimulatedJob job =
         fleet.submitJob(
             new JobShape(1, 1, 1, 100, false, 8),
@@ -58,9 +59,19 @@ class DriverScenarioTest {
     assertEquals(cap.storedRecords() - cap.blockRecords(), job.maxPrefetchRecords);
   }
 
+  /** One seed gives from 1 to 8 attempts. */
   @Test
   void avoidsAWorkerThatWasSlowInAWideStage() {
-    SimulatedCluster fleet = createFleet();
+    double meanCount =
+        IntStream.rangeClosed(1, 12)
+            .map(DriverScenarioTest::countSlowWorkerAttempts)
+            .average()
+            .orElseThrow();
+    assertTrue(meanCount < 5, meanCount + " attempts per slot in 7 wide stages");
+  }
+
+  private static int countSlowWorkerAttempts(int seed) {
+    SimulatedCluster fleet = createFleet(seed);
     SimulatedWorker slowWorker = fleet.getWorker(fleet.addresses.getLast());
     // Below the factor at which a worker reports itself as slow.
     slowWorker.slowdownFactor = 9;
@@ -71,13 +82,12 @@ class DriverScenarioTest {
         0);
     fleet.checker.checkTermination();
     assertEquals(JobState.SUCCEEDED, fleet.catalog.getJob(1).getState());
-    int attemptsPerSlot = slowWorker.executor.acceptedAttemptCount / slowWorker.info.slotCount();
-    assertTrue(attemptsPerSlot < 5, attemptsPerSlot + " attempts per slot in 7 wide stages");
+    return slowWorker.executor.acceptedAttemptCount / slowWorker.info.slotCount();
   }
 
-  private static SimulatedCluster createFleet() {
+  private static SimulatedCluster createFleet(int seed) {
     return new SimulatedCluster(
-        new EventLoop(1), new SimulatedCluster.Topology(100, 1, 0, 1, 64 * DISK_BYTES));
+        new EventLoop(seed), new SimulatedCluster.Topology(100, 1, 0, 1, 64 * DISK_BYTES));
   }
 
   @ParameterizedTest

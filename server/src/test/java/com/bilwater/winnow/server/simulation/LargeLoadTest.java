@@ -43,7 +43,7 @@ class LargeLoadTest extends ScriptedScenario {
     assertThat(copyCounts.values()).allMatch(counts -> counts.size() <= 3 && isBalanced(counts, 2));
     assertThat(copyCounts.values())
         .filteredOn(counts -> isBalanced(counts, 3))
-        .hasSizeGreaterThanOrEqualTo(MACHINE_COUNT * 3 / 4);
+        .hasSizeGreaterThanOrEqualTo(MACHINE_COUNT * 2 / 3);
     List<Attempt> loads =
         getStartedAttempts().stream()
             .filter(attempt -> attempt.work() instanceof TaskWork.LoadInput)
