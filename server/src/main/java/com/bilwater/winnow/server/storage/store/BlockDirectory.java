@@ -56,6 +56,7 @@ public final class BlockDirectory {
 
   private final Path path;
   private final CatalogTags tags = new CatalogTags();
+  private final CapLedger ledger = new CapLedger();
   private final BlockQuarantine quarantine;
   private final DirectoryGuard guard;
   private final @Nullable Object initialFileKey;
@@ -67,6 +68,9 @@ public final class BlockDirectory {
   private final AtomicLong lastSequenceNumber = new AtomicLong();
   private final Map<Path, StoredBlock> undeletedFiles = new ConcurrentHashMap<>();
 
+  /** The owner of a charge in the ledger. */
+  private record FileId(long blockId, long fileNumber) {}
+
   /** A complete block file. */
   public record BlockFile(Path path, long jobId, BlockInfo info) {}
 
@@ -77,7 +81,7 @@ public final class BlockDirectory {
     Files.createDirectories(path);
     DurableFiles.syncPath(requireNonNull(this.path.getParent()));
     guard.watchPath(this.path);
-    quarantine = new BlockQuarantine(this.path, guard);
+    quarantine = new BlockQuarantine(this.path, guard, block -> setCharge(block, 0));
     initialFileKey = readFileKey(path);
     fileStore = Files.getFileStore(path);
     headroomBytes = Math.min(MAX_HEADROOM_BYTES, fileStore.getTotalSpace() / HEADROOM_DIVISOR);
@@ -106,8 +110,10 @@ public final class BlockDirectory {
             long byteCount = readSizeOfPresentFile(file);
             BlockInfo info =
                 new BlockInfo(Long.parseUnsignedLong(name.group(2), 16), 0, byteCount, false);
-            unreadableBlockConsumer.accept(
-                registerFile(Long.parseLong(name.group(1)), info, Long.parseLong(name.group(3))));
+            StoredBlock block =
+                registerFile(Long.parseLong(name.group(1)), info, Long.parseLong(name.group(3)));
+            setCharge(block, CapLedger.UNKNOWN_RECORDS);
+            unreadableBlockConsumer.accept(block);
           }
         };
     for (BlockFile file : scanFiles(path, invalidFiles::add, unreadableFileConsumer)) {
@@ -139,7 +145,29 @@ public final class BlockDirectory {
   private StoredBlock registerFile(long jobId, BlockInfo info, long fileNumber) {
     usedBytes.addAndGet(info.byteCount());
     lastSequenceNumber.accumulateAndGet(CatalogTags.getSequenceNumber(fileNumber), Math::max);
-    return new StoredBlock(jobId, info, fileNumber, false, false);
+    StoredBlock block = new StoredBlock(jobId, info, fileNumber, false, false);
+    chargeFile(block);
+    return block;
+  }
+
+  public CapLedger getLedger() {
+    return ledger;
+  }
+
+  /** Makes the charge of a file its capped records, until the file is unlinked. */
+  void chargeFile(StoredBlock block) {
+    setCharge(block, block.getInfo().capped() ? block.getInfo().recordCount() : 0);
+  }
+
+  private void setCharge(StoredBlock block, long recordCount) {
+    BlockKey key = block.getKey();
+    ledger.setCharge(key.jobId(), new FileId(key.blockId(), block.getFileNumber()), recordCount);
+  }
+
+  /** Calls {@link CapLedger#reserveRecords} for a file that is being written. */
+  long reserveRecords(BlockKey key, long fileNumber, long minRecords, long maxRecords) {
+    return ledger.reserveRecords(
+        key.jobId(), new FileId(key.blockId(), fileNumber), minRecords, maxRecords);
   }
 
   /** Corrects the usage by the size of a file that was unreadable at start, or absent. */
@@ -210,7 +238,7 @@ public final class BlockDirectory {
   void deleteFile(StoredBlock block) {
     Path file = getFilePath(block);
     try {
-      unlinkFile(file, block.getInfo().byteCount());
+      unlinkFile(file, block);
     } catch (IOException e) {
       LOG.warn("Cannot delete {}, which will be retried: {}", file, e.toString());
       undeletedFiles.put(file, block);
@@ -229,7 +257,7 @@ public final class BlockDirectory {
     undeletedFiles.forEach(
         (file, block) -> {
           try {
-            unlinkFile(file, block.getInfo().byteCount());
+            unlinkFile(file, block);
             undeletedFiles.remove(file);
             onDeleted.run();
           } catch (IOException e) {
@@ -238,7 +266,7 @@ public final class BlockDirectory {
         });
   }
 
-  private void unlinkFile(Path file, long reservedBytes) throws IOException {
+  private void unlinkFile(Path file, StoredBlock block) throws IOException {
     try (DiskPermit _ = DiskPermit.acquirePermit()) {
       guard.requireSameDirectory();
       if (!deleteIfPresent(file)) {
@@ -249,7 +277,8 @@ public final class BlockDirectory {
         guard.requireSameDirectory();
         deleteIfPresent(file);
       }
-      usedBytes.addAndGet(-reservedBytes);
+      usedBytes.addAndGet(-block.getInfo().byteCount());
+      setCharge(block, 0);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,12 +31,15 @@ public final class BlockQuarantine {
   private final ScopedLock lock = new ScopedLock();
   private final Path directory;
   private final DirectoryGuard guard;
+  private final Consumer<StoredBlock> onDeleted;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final AtomicLong byteCount = new AtomicLong();
 
   /** Returns the files that an earlier process has quarantined to {@code blockDirectory}. */
-  BlockQuarantine(Path blockDirectory, DirectoryGuard guard) throws IOException {
+  BlockQuarantine(Path blockDirectory, DirectoryGuard guard, Consumer<StoredBlock> onDeleted)
+      throws IOException {
     this.guard = guard;
+    this.onDeleted = onDeleted;
     directory = blockDirectory.resolve("quarantine");
     if (Files.notExists(directory)) {
       return;
@@ -86,6 +90,7 @@ public final class BlockQuarantine {
       for (Entry entry : entries) {
         if (Files.notExists(entry.path()) && Files.isDirectory(directory.resolveSibling(""))) {
           removeEntry(entry);
+          onDeleted.accept(entry.block());
           forgotten = true;
         }
       }
@@ -101,6 +106,7 @@ public final class BlockQuarantine {
         guard.requireSameDirectory();
         Files.deleteIfExists(entry.path());
         removeEntry(entry);
+        onDeleted.accept(entry.block());
       }
       return purged;
     }

@@ -122,6 +122,7 @@ public final class BlockStore {
         && job.unreadableBlocksByFileNumber.remove(
             unreadableBlock.getFileNumber(), unreadableBlock)) {
       job.blocks.put(key.blockId(), verifiedBlock);
+      directory.chargeFile(verifiedBlock);
       directory.addUsedBytes(
           verifiedBlock.getInfo().byteCount() - unreadableBlock.getInfo().byteCount());
       reportDamage(key.jobId());
@@ -138,6 +139,7 @@ public final class BlockStore {
             key.jobId(), new BlockInfo(key.blockId(), 0, 0, false), fileNumber, false, false);
     if (job != null && job.unreadableBlocksByFileNumber.replace(fileNumber, block, emptyBlock)) {
       directory.addUsedBytes(-block.getInfo().byteCount());
+      directory.chargeFile(emptyBlock);
       if (block.getInfo().byteCount() > 0) {
         reportReleasedFile();
       }
@@ -281,6 +283,12 @@ public final class BlockStore {
     return checkLease(writer, lease);
   }
 
+  /** Returns the writer of an incomplete block, if there is one. */
+  public synchronized @Nullable BlockWriter findWriter(BlockKey key) {
+    JobBlocks job = jobs.get(key.jobId());
+    return job == null ? null : job.writers.get(key.blockId());
+  }
+
   /** Makes the block of {@code writer} visible, unless it was deleted while being written. */
   boolean publishBlock(BlockWriter writer, StoredBlock block) {
     StoredBlock previous;
@@ -403,6 +411,7 @@ public final class BlockStore {
 
   /** Deletes everything of a job except the replicas of the ascending {@code retainedBlockIds}. */
   public void retireJob(long jobId, List<Long> retainedBlockIds) {
+    directory.getLedger().removeShare(jobId);
     removeMatching(
             new JobLease(jobId, Integer.MAX_VALUE),
             id -> Collections.binarySearch(retainedBlockIds, id) < 0,

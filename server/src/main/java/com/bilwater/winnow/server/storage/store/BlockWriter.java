@@ -48,6 +48,9 @@ public final class BlockWriter implements BlockSink {
   private boolean aborted;
   private boolean capped;
 
+  /** The records that the ledger has admitted, or 0 if it was not asked. */
+  private long reservedRecords;
+
   BlockWriter(BlockStore store, JobLease lease, long blockId, boolean cacheOnly) {
     this.store = store;
     this.cacheOnly = cacheOnly;
@@ -70,6 +73,23 @@ public final class BlockWriter implements BlockSink {
   public void setCapped(boolean capped) {
     try (var _ = lock.acquireLock()) {
       this.capped = capped;
+    }
+  }
+
+  /**
+   * Declares the block's records capped, and returns how many it may have after asking the ledger
+   * for {@code minRecords} to {@code maxRecords} in total.
+   */
+  public long reserveRecords(long minRecords, long maxRecords) {
+    try (var _ = lock.acquireLock()) {
+      if (aborted) {
+        throw createAbortFailure();
+      }
+      if (finishedBlock == null) {
+        capped = true;
+        reservedRecords = directory.reserveRecords(key, fileNumber, minRecords, maxRecords);
+      }
+      return reservedRecords;
     }
   }
 
@@ -113,6 +133,12 @@ public final class BlockWriter implements BlockSink {
           indexEntries.add(BlockTrailer.createEntry(record, byteCount + offset - repeatedBytes));
         }
       }
+      if (reservedRecords > 0 && record > reservedRecords) {
+        close();
+        throw new WinnowException(
+            ErrorCode.INTERNAL_ERROR,
+            "%s has %d records, but only %d are reserved".formatted(key, record, reservedRecords));
+      }
       if (record > recordCount) {
         // A write that fails may leave some of its records in the file.
         recordCount = record;
@@ -145,8 +171,9 @@ public final class BlockWriter implements BlockSink {
           throw abortAfterFailure(e);
         }
         BlockInfo info = trailer.getInfo().withChecksum(checksum.getValue());
-        if (!store.publishBlock(
-            this, new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly))) {
+        StoredBlock block = new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly);
+        directory.chargeFile(block);
+        if (!store.publishBlock(this, block)) {
           close();
           throw createAbortFailure();
         }
@@ -171,7 +198,11 @@ public final class BlockWriter implements BlockSink {
         LOG.debug("Cannot close the abandoned file of {}", key, e);
       }
       var info = new BlockInfo(key.blockId(), capped ? recordCount : 0, byteCount, capped);
-      directory.deleteFile(new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly));
+      StoredBlock block = new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly);
+      directory.chargeFile(block);
+      if (byteCount > 0) {
+        directory.deleteFile(block);
+      }
       store.removeWriter(this);
     }
   }
