@@ -9,6 +9,7 @@ import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
@@ -245,6 +246,21 @@ public final class JobDriver {
   public void pollAttempt(long attemptId) {
     job.scheduler.pollAttempt(attemptId);
     job.context.requestAdvance();
+  }
+
+  /** Applies a one-way message that carries this driver's lease. */
+  public void handleReport(DriverMessage.Report report) {
+    job.context.requestAdvance();
+    job.context.runAction(
+        () -> {
+          switch (report) {
+            case ListingMessage.WorkerListing listing ->
+                job.context
+                    .listingConsumers
+                    .getOrDefault(listing.queryId(), _ -> {})
+                    .accept(listing);
+          }
+        });
   }
 
   /** Returns the reply to a request that carries this driver's lease. */

@@ -10,9 +10,11 @@ import com.bilwater.winnow.protocol.message.DispatchMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.MigrationMessage;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -48,6 +50,7 @@ import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
+import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import com.bilwater.winnow.server.worker.task.DiskInspector;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import com.bilwater.winnow.server.worker.task.RemotePartSource;
@@ -91,6 +94,7 @@ public final class WorkerNode implements AutoCloseable {
   private final StorageService storage;
   private final TaskService tasks;
   private final DriverHost drivers;
+  private final ControlRouter control;
   private final PartLister partLister;
   private final WorkExecutor executor;
   private final MarkerChecker markerChecker;
@@ -175,11 +179,9 @@ public final class WorkerNode implements AutoCloseable {
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
       tasks.populateMemory();
     }
+    control = createControlRouter(client);
     DriverSettings settings = createDriverSettings(configuration, requestLimits);
-    drivers =
-        resources.add(
-            new DriverHost(
-                workerInfo, algorithms, settings, dispatch, coordinators, membership, fences));
+    drivers = resources.add(createDriverHost(algorithms, settings));
     fences.addListener(tasks::cancelStaleAttempts);
     fences.addListener(drivers::stopStaleDrivers);
     directoryId = DataDirectory.readDirectoryId(directory);
@@ -366,6 +368,29 @@ public final class WorkerNode implements AutoCloseable {
     return tasks.getActivity(lease);
   }
 
+  private ControlRouter createControlRouter(RpcClient<Message> client) {
+    return new ControlRouter(
+        workerInfo,
+        RelayLimits.DEFAULTS,
+        resources.add(new ControlNode(client, membership, executor, this::postReport)));
+  }
+
+  private DriverHost createDriverHost(AlgorithmRegistry algorithms, DriverSettings settings) {
+    return new DriverHost(
+        workerInfo,
+        algorithms,
+        settings,
+        dispatch,
+        control.getTree(),
+        coordinators,
+        membership,
+        fences);
+  }
+
+  private void postReport(DriverMessage.Report report, int encodedBytes) {
+    drivers.postReport(report, encodedBytes);
+  }
+
   private void sendReadiness(HttpCall call) throws IOException {
     if (isReady()) {
       call.sendText(200, "ready\n");
@@ -428,6 +453,11 @@ public final class WorkerNode implements AutoCloseable {
         case TaskMessage.ListParts listing -> {
           workerInfo.requireIncarnation(listing.workerIncarnation());
           yield Reply.of(partLister.listParts(listing));
+        }
+        case ListingMessage call -> Reply.of(control.startCall(call).get());
+        case RelayMessage message -> {
+          control.getTree().handleMessage(message);
+          yield Reply.of(new Message.Ack());
         }
         case TaskMessage.ReadPart read ->
             RemotePartSource.readPart(partLister.inputs(), partLister.calls(), read);

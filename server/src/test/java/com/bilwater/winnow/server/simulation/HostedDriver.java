@@ -4,6 +4,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.JobDriver;
@@ -13,6 +14,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.policy.ClusterView;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -69,6 +71,10 @@ final class HostedDriver implements DriverEnvironment {
     Message[] reply = new Message[1];
     host.cluster.driverExecutor.accept(() -> reply[0] = driver.handleRequest(request));
     onReply.accept(reply[0]);
+  }
+
+  void handleReport(DriverMessage.Report report) {
+    host.cluster.driverExecutor.accept(() -> driver.handleReport(report));
   }
 
   private Consumer<Message> registerCallback(Consumer<Message> callback) {
@@ -135,6 +141,11 @@ final class HostedDriver implements DriverEnvironment {
                     host.health.prober.recordFailedCall(worker.address());
                   }
                 }));
+  }
+
+  @Override
+  public void sendToWorkers(List<RelayMessage.Envelope> envelopes) {
+    host.control.router.getTree().scatterMessages(getClusterView(), envelopes);
   }
 
   @Override

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobState;
-import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import java.util.List;
@@ -48,7 +48,7 @@ class ListingFailoverTest {
     String silentAddress = getHolders(0).getFirst().address;
     cluster.network.interceptor =
         (_, target, message) -> {
-          if (message instanceof TaskMessage.ListParts && target.equals(silentAddress)) {
+          if (message instanceof ListingMessage.ListLocations && target.equals(silentAddress)) {
             cluster.getWorker(target).pauseProcess(PAUSE_MILLIS);
           }
           return message;

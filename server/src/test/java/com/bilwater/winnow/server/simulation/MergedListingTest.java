@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import java.time.Duration;
@@ -65,11 +66,7 @@ class MergedListingTest {
   void waitsAgainIfAWorkerDiesDuringTheListing(boolean restarted) {
     input.inputWait = Duration.ofMinutes(10);
     SimulatedWorker worker = cluster.getWorker(cluster.addresses.getFirst());
-    cluster.launchListener =
-        (_, _) -> {
-          cluster.launchListener = (_, _) -> {};
-          loop.scheduleAction(0, worker::killProcess);
-        };
+    runAtFirstListing(worker::killProcess);
     cluster
         .submitJob(SHAPE, input, 1, 0)
         .allowedRefusals
@@ -92,11 +89,7 @@ class MergedListingTest {
     input.setHolders(List.of(holder.address));
     input.inputWait = inputWait;
     input.minRecords = input.rows.recordCount();
-    cluster.launchListener =
-        (_, _) -> {
-          cluster.launchListener = (_, _) -> {};
-          loop.scheduleAction(0, holder::killProcess);
-        };
+    runAtFirstListing(holder::killProcess);
     cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
 
     assertThat(
@@ -119,9 +112,9 @@ class MergedListingTest {
     input.minRecords = input.rows.recordCount();
     input.sideInput = "/centers";
     List<TaskWork.InspectInput> inspections = new ArrayList<>();
-    cluster.launchListener =
-        (_, _) -> {
-          loop.scheduleAction(0, holder::killProcess);
+    runAtFirstListing(
+        () -> {
+          holder.killProcess();
           loop.scheduleAction(15_000, () -> cluster.restartWorker(holder));
           cluster.launchListener =
               (_, attempt) -> {
@@ -129,7 +122,7 @@ class MergedListingTest {
                   inspections.add(work);
                 }
               };
-        };
+        });
     cluster.submitJob(SHAPE, input, 1, 0);
 
     if (!loop.runUntil(
@@ -179,6 +172,17 @@ class MergedListingTest {
     runJob();
 
     assertThat(sums).containsExactly(input.createUploadOffer().changeTimeSum());
+  }
+
+  /** Runs {@code action} after the first listing query is sent, and before it arrives. */
+  private void runAtFirstListing(Runnable action) {
+    cluster.network.requestListener =
+        request -> {
+          if (request instanceof ListingMessage.ListLocations) {
+            cluster.network.requestListener = _ -> {};
+            loop.scheduleAction(0, action);
+          }
+        };
   }
 
   private JobEntry runJob() {

@@ -27,21 +27,25 @@ class RequestBudgetTest {
   /** The mean requests of the batch by type, for each of {@link #WORKER_COUNTS}. */
   private static final Map<String, List<Integer>> EXPECTED_COUNTS =
       Map.ofEntries(
-          Map.entry("Ack", List.of(13, 7, 6)),
-          Map.entry("AttemptFinished", List.of(965, 1433, 1968)),
-          Map.entry("CommitBatch", List.of(19, 20, 18)),
-          Map.entry("DeleteBlocks", List.of(114, 101, 73)),
-          Map.entry("Heartbeat", List.of(442, 874, 1197)),
-          Map.entry("ListParts", List.of(0, 192, 600)),
-          Map.entry("QuotaReplicated", List.of(317, 326, 410)),
+          Map.entry("Ack", List.of(13, 8, 6)),
+          Map.entry("AttemptFinished", List.of(920, 1238, 1368)),
+          Map.entry("CommitBatch", List.of(20, 20, 18)),
+          Map.entry("DeleteBlocks", List.of(127, 93, 70)),
+          Map.entry("Gather", List.of(6, 7, 28)),
+          Map.entry("Heartbeat", List.of(430, 873, 1149)),
+          Map.entry("ListLocations", List.of(18, 94, 240)),
+          Map.entry("Listings", List.of(18, 94, 241)),
+          Map.entry("QuotaReplicated", List.of(318, 325, 413)),
           Map.entry("RecordListing", List.of(3, 3, 3)),
-          Map.entry("RequestQuota", List.of(0, 321, 438)),
+          Map.entry("RequestListing", List.of(3, 3, 3)),
+          Map.entry("RequestQuota", List.of(0, 317, 424)),
           Map.entry("ReserveDisk", List.of(6, 6, 6)),
+          Map.entry("Scatter", List.of(0, 0, 8)),
           Map.entry("StartDriver", List.of(6, 6, 6)),
-          Map.entry("StoreBlock", List.of(132, 511, 755)),
-          Map.entry("StoreOutput", List.of(596, 598, 760)),
-          Map.entry("UpdateAttempts", List.of(969, 1415, 1846)),
-          Map.entry("WritePages", List.of(0, 63, 144)));
+          Map.entry("StoreBlock", List.of(132, 518, 780)),
+          Map.entry("StoreOutput", List.of(599, 594, 763)),
+          Map.entry("UpdateAttempts", List.of(897, 1213, 1232)),
+          Map.entry("WritePages", List.of(0, 66, 154)));
 
   private static final int MAX_ROUND_TRIPS = 32;
   private static final int SEED_COUNT = 4;

@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
+import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -38,6 +39,8 @@ final class SimulatedCluster {
 
   DriverSettings driverSettings = HostedDriver.SETTINGS;
 
+  final RelayLimits relayLimits;
+
   /** Sees each attempt when a driver sends its start request. */
   BiConsumer<JobLease, Attempt> launchListener = (_, _) -> {};
 
@@ -61,6 +64,11 @@ final class SimulatedCluster {
 
   /** Starts a cluster, and runs it until all workers have registered. */
   SimulatedCluster(EventLoop loop, Topology topology) {
+    this(loop, topology, RelayLimits.DEFAULTS);
+  }
+
+  SimulatedCluster(EventLoop loop, Topology topology, RelayLimits relayLimits) {
+    this.relayLimits = relayLimits;
     this.loop = loop;
     this.topology = topology;
     network = new SimulatedNetwork(loop);

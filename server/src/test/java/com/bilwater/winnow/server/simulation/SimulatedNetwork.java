@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -104,6 +105,45 @@ final class SimulatedNetwork {
     if (loop.drawBoolean(degradation.probability())) {
       call.transmitMessage(source.address, target, request, call::deliverRequest);
     }
+  }
+
+  /** Sends a one-way message. Its sender learns of no failure. */
+  void sendMessage(SimulatedProcess source, String target, Message message) {
+    Call call = new Call(source, target, null);
+    Message payload = findOnlyPayload(message);
+    requestListener.accept(payload);
+    Consumer<Message> receiver =
+        delivered -> {
+          SimulatedProcess process = processes.get(target);
+          process.runAction(
+              () -> process.handleRequest(replacePayload(message, delivered), _ -> {}));
+        };
+    call.transmitMessage(source.address, target, payload, receiver);
+    if (loop.drawBoolean(degradation.probability())) {
+      call.transmitMessage(source.address, target, payload, receiver);
+    }
+  }
+
+  /** Listeners and rules see a message that carries one payload as that payload. */
+  private static Message findOnlyPayload(Message message) {
+    return switch (message) {
+      case RelayMessage.Delivery delivery -> Message.decodeMessage(delivery.payload());
+      case RelayMessage.Gather gather when gather.payloads().size() == 1 ->
+          Message.decodeMessage(gather.payloads().getFirst());
+      default -> message;
+    };
+  }
+
+  private static Message replacePayload(Message message, Message payload) {
+    return switch (message) {
+      case RelayMessage.Delivery delivery ->
+          new RelayMessage.Delivery(
+              delivery.route(), delivery.incarnation(), Message.encodeMessage(payload));
+      case RelayMessage.Gather gather when gather.payloads().size() == 1 ->
+          new RelayMessage.Gather(
+              gather.route(), gather.maxDelayMillis(), List.of(Message.encodeMessage(payload)));
+      default -> payload;
+    };
   }
 
   private final class Call {

@@ -7,8 +7,10 @@ import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
@@ -34,6 +36,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   final EpochFences fences = new EpochFences();
   final SimulatedStorage storage;
   final SimulatedExecutor executor;
+  final SimulatedControl control;
   final SimulatedHealth health = new SimulatedHealth(this, this::requestHeartbeat);
   final OutputReplicator replicator = new OutputReplicator(this);
   final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
@@ -63,6 +66,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
                         .count());
     storage = new SimulatedStorage(this);
     executor = new SimulatedExecutor(this);
+    control = new SimulatedControl(this);
     fences.addListener(this::stopStaleDrivers);
     fences.addListener(
         (jobId, minEpoch) ->
@@ -128,6 +132,10 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
       case TaskMessage.CheckMarker _ ->
           onReply.accept(new TaskMessage.MarkerReport(SimulatedInput.MARKER));
       case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));
+      case RelayMessage message -> control.router.getTree().handleMessage(message);
+      case ListingMessage call -> {
+        var _ = control.router.startCall(call).thenAccept(onReply);
+      }
       case DriverMessage.StartDriver start -> onReply.accept(startDriver(start));
       case DriverMessage.Request message -> {
         HostedDriver driver = drivers.get(message.lease());
@@ -186,7 +194,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
         });
   }
 
-  private void requestHeartbeat() {
+  void requestHeartbeat() {
     if (awaitingHeartbeat) {
       scheduleHeartbeat(0);
     }
@@ -207,12 +215,13 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
 
   private void sendHeartbeat() {
     List<HostedDriver> reportedDrivers = List.copyOf(drivers.values());
+    int viewActionCount = control.viewActions.size();
     List<Long> damagedJobIds = List.copyOf(storage.damagedJobIds);
     callCoordinator(
         new MembershipMessage.Heartbeat(
             info.id(),
             info.incarnation(),
-            reportedDrivers.isEmpty() ? null : view.membershipVersion(),
+            reportedDrivers.isEmpty() && viewActionCount == 0 ? null : view.membershipVersion(),
             executor.hasFreeSlot(),
             slowdownFactor >= 10,
             new MembershipMessage.WorkerUsage(
@@ -237,8 +246,13 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
                 .forEach(lease -> stopStaleDrivers(lease.jobId(), lease.epoch() + 1));
             reply.retiredJobs().forEach(this::retireJob);
             reportedDrivers.forEach(HostedDriver::startDriver);
+            for (int index = 0; index < viewActionCount; index++) {
+              control.viewActions.removeFirst().accept(view.cluster());
+            }
             scheduleHeartbeat(
-                reportedDrivers.containsAll(drivers.values()) ? reply.intervalMillis() : 0);
+                reportedDrivers.containsAll(drivers.values()) && control.viewActions.isEmpty()
+                    ? reply.intervalMillis()
+                    : 0);
           } else if (message instanceof Message.Failure) {
             scheduleAction(RETRY_MILLIS, this::registerWorker);
           } else {

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import java.util.Collection;
 import java.util.List;
 
@@ -100,7 +101,9 @@ final class Simulation {
               default -> LARGE_DISK_BYTES;
             });
     loop.logEvent(scenario.name(), topology);
-    cluster = new SimulatedCluster(loop, topology);
+    cluster =
+        new SimulatedCluster(
+            loop, topology, loop.drawBoolean(0.3) ? RelayLimits.MINIMAL : RelayLimits.DEFAULTS);
     faults = new FaultInjector(cluster);
   }
 

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingDigest;
+import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.HashMap;
@@ -46,6 +47,9 @@ public final class DriverContext {
 
   /** The listings that this driver and its predecessors have logged, by location. */
   public final Map<String, ListingDigest> loggedListings;
+
+  /** The receivers of the workers' listings, by query id. */
+  public final Map<Long, Consumer<ListingMessage.WorkerListing>> listingConsumers = new HashMap<>();
 
   private long taskCount;
   private long rerunTaskCount;

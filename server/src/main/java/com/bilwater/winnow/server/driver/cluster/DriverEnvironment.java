@@ -2,8 +2,10 @@ package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.ClusterView;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +32,12 @@ public interface DriverEnvironment {
   /** Calls a worker. A timeout or a connection failure is a {@link Message.Unreachable} reply. */
   void callWorker(
       WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply);
+
+  /**
+   * Sends one-way messages, which may be lost. Their reports arrive as {@link
+   * DriverMessage.Report}s.
+   */
+  void sendToWorkers(List<RelayMessage.Envelope> envelopes);
 
   /**
    * Calls the leading coordinator. If none answers within a few seconds, the reply is {@link

@@ -212,6 +212,9 @@ public final class SourceLocator {
   void discardListing() {
     stage.tasks.forEach(scheduler::withdrawTask);
     stage.tasks.clear();
+    if (workerListing != null) {
+      workerListing.cancelRequests();
+    }
     workerListing = null;
   }
 

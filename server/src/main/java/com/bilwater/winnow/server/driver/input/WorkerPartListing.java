@@ -3,6 +3,8 @@ package com.bilwater.winnow.server.driver.input;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -62,7 +64,7 @@ final class WorkerPartListing {
   private final ListingPurpose purpose;
   private final WorkerPartMode mode;
   private final WorkerPartTable table;
-  private final WorkerPartCollector collector;
+  private final ListingRequests requests;
   private final ListingEvidence evidence;
   private final Set<WorkerState> skippedWorkers = new LinkedHashSet<>();
   private final Set<String> unprovenWorkerIds = new TreeSet<>();
@@ -76,7 +78,7 @@ final class WorkerPartListing {
   private boolean finished;
   private boolean logPending;
 
-  /** Starts to run {@code work} on every worker; {@code stage} shows the progress. */
+  /** Starts to run {@code work} on every worker; {@code stage} shows the comparison's progress. */
   WorkerPartListing(
       DriverContext context,
       WorkerTable workers,
@@ -101,9 +103,20 @@ final class WorkerPartListing {
             location,
             purpose == ListingPurpose.RELOAD ? null : context.loggedListings.get(location));
     table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, work.maxListingBytes());
-    collector =
-        new WorkerPartCollector(context, workers, scheduler, stage, work, table, evidence, markers);
+    requests = new ListingRequests(context, workers, work, this::addParts);
     stepStartMillis = context.getTimeMillis();
+  }
+
+  private void addParts(
+      WorkerState worker, List<InputFile> files, @Nullable MarkerIdentity marker) {
+    table.addFiles(worker, files);
+    evidence.addList(worker.getInfo().id(), worker.getInfo().diskChanges(), files);
+    markers.addWorkerMarker(worker.getInfo(), marker);
+  }
+
+  /** Ignores the workers that have not answered yet. */
+  void cancelRequests() {
+    requests.cancelRequests();
   }
 
   /** Returns the parts once every worker has answered or is skipped. */
@@ -117,10 +130,13 @@ final class WorkerPartListing {
   }
 
   private boolean finishListing() {
-    List<Task> pendingTasks = collector.findPendingTasks();
-    if (pendingTasks == null || !skipWorkers(pendingTasks, () -> true)) {
+    table.checkLists();
+    markers.requireUnconsumed();
+    List<PendingWorker> pendingWorkers = requests.findPendingWorkers();
+    if (pendingWorkers == null || !skipWorkers(pendingWorkers, () -> true)) {
       return false;
     }
+    requests.cancelRequests();
     SourceSet sources = table.getSources();
     if (purpose == ListingPurpose.RELOAD) {
       return true;
@@ -177,28 +193,37 @@ final class WorkerPartListing {
       return true;
     }
     List<Task> pendingTasks = comparison.findPendingTasks();
-    if (!skipWorkers(pendingTasks, comparison::hasComparedCopies)) {
+    List<PendingWorker> pendingWorkers =
+        pendingTasks.stream()
+            .map(task -> new PendingWorker(CopyComparison.getHolder(task), task.getFailure()))
+            .toList();
+    if (!skipWorkers(pendingWorkers, comparison::hasComparedCopies)) {
       return false;
     }
+    pendingTasks.forEach(scheduler::withdrawTask);
+    stage.tasks.clear();
     comparison.findUncomparedWorkers().forEach(table::removeCopies);
     return true;
   }
 
-  /** Ends the current step if the workers of all {@code pendingTasks} can be skipped. */
-  private boolean skipWorkers(List<Task> pendingTasks, BooleanSupplier isRedundant) {
-    Set<WorkerState> holders = getHolders(pendingTasks);
+  /** Ends the current step if all {@code pendingWorkers}, which may repeat, can be skipped. */
+  private boolean skipWorkers(List<PendingWorker> pendingWorkers, BooleanSupplier isRedundant) {
+    Set<WorkerState> holders =
+        pendingWorkers.stream()
+            .map(PendingWorker::worker)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     long elapsedMillis = context.getTimeMillis() - stepStartMillis;
     if (stepTimeoutMillis == Long.MAX_VALUE
         && 2 * holders.size() <= workers.getRing().size()
-        && 2 * pendingTasks.size() <= Math.max(stage.tasks.size(), 2 * holders.size())) {
+        && 2 * pendingWorkers.size() <= Math.max(stage.tasks.size(), 2 * holders.size())) {
       stepTimeoutMillis =
           Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis)
               * (comparison == null ? 1 : COMPARISON_WAIT_FACTOR);
     }
     boolean skippable = true;
-    for (Task task : pendingTasks) {
-      if (!canSkipWorker(task, elapsedMillis)) {
-        reportPendingTask(task);
+    for (PendingWorker pending : pendingWorkers) {
+      if (!canSkipWorker(pending, elapsedMillis)) {
+        reportPendingWorker(pending);
         skippable = false;
       }
     }
@@ -206,11 +231,9 @@ final class WorkerPartListing {
       return false;
     }
     if (!isRedundant.getAsBoolean()) {
-      pendingTasks.forEach(this::reportPendingTask);
+      pendingWorkers.forEach(this::reportPendingWorker);
       return false;
     }
-    pendingTasks.forEach(scheduler::withdrawTask);
-    stage.tasks.clear();
     skippedWorkers.addAll(holders);
     holders.stream()
         .filter(worker -> !isProvenRedundant(worker))
@@ -218,9 +241,9 @@ final class WorkerPartListing {
     return true;
   }
 
-  private boolean canSkipWorker(Task task, long elapsedMillis) {
-    WorkerState worker = CopyComparison.getHolder(task);
-    Reason failure = task.getFailure();
+  private boolean canSkipWorker(PendingWorker pending, long elapsedMillis) {
+    WorkerState worker = pending.worker();
+    Reason failure = pending.failure();
     if (failure != null
         && (!SourceAccess.isAccessFailure(failure.code())
             || (failure.code() == ErrorCode.INPUT_NOT_READY
@@ -231,7 +254,7 @@ final class WorkerPartListing {
     long degradedTimeoutMillis =
         comparison == null ? stepTimeoutMillis / DEGRADED_WAIT_DIVISOR : -1;
     boolean late =
-        task.getFailure() != null
+        failure != null
             || elapsedMillis
                 > (worker.isDegraded() && table.hasCopies()
                     ? degradedTimeoutMillis
@@ -253,10 +276,10 @@ final class WorkerPartListing {
         || evidence.isProvenByLog(worker.getInfo().id(), table.getSha256());
   }
 
-  private void reportPendingTask(Task task) {
-    WorkerState worker = CopyComparison.getHolder(task);
-    if (task.getFailure() != null) {
-      throw new WinnowException(task.getFailure());
+  private void reportPendingWorker(PendingWorker pending) {
+    WorkerState worker = pending.worker();
+    if (pending.failure() != null) {
+      throw new WinnowException(pending.failure());
     }
     if (!worker.isResponsive() || worker.isDegraded()) {
       String workerId = worker.getInfo().id();
@@ -277,12 +300,6 @@ final class WorkerPartListing {
             : timeout;
       }
     }
-  }
-
-  private static Set<WorkerState> getHolders(List<Task> tasks) {
-    return tasks.stream()
-        .map(CopyComparison::getHolder)
-        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /** Loading waits for the entry, whose events name the skipped and the removed workers. */

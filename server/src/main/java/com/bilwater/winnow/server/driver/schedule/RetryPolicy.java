@@ -5,7 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 
 /** Decides how often a task is retried. Each failure uses up a share of a fixed budget. */
-final class RetryPolicy {
+public final class RetryPolicy {
   /** A task waits for disk space after this many consecutive failures on full disks. */
   static final int MIN_DISK_FAILURES = 5;
 
@@ -57,6 +57,12 @@ final class RetryPolicy {
     }
   }
 
+  /** Returns how many failures with {@code code} use up the budget. */
+  public static int getMaxFailureCount(ErrorCode code) {
+    int weight = getFailureWeight(code);
+    return weight == 0 ? Integer.MAX_VALUE : FAILURE_BUDGET / weight;
+  }
+
   /** Returns the share of {@link #FAILURE_BUDGET} that a failure with {@code code} uses. */
   private static int getFailureWeight(ErrorCode code) {
     return switch (code) {
@@ -76,7 +82,7 @@ final class RetryPolicy {
     };
   }
 
-  private static long getBackoffMillis(int failureCount) {
+  public static long getBackoffMillis(int failureCount) {
     return Math.min(MAX_BACKOFF_MILLIS, 25L * (failureCount - 1) * (failureCount - 1));
   }
 }

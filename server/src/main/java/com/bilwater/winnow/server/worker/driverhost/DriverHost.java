@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker.driverhost;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.MemoryAccount;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -10,6 +11,7 @@ import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
@@ -25,6 +27,7 @@ import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.worker.dispatch.DispatchService;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
+import com.bilwater.winnow.server.worker.relay.RelayTree;
 import com.bilwater.winnow.stores.listing.InputPattern;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +55,7 @@ public final class DriverHost implements AutoCloseable {
   private final AlgorithmRegistry algorithms;
   private final DriverSettings settings;
   private final DispatchService dispatch;
+  private final RelayTree relays;
   private final CoordinatorClient coordinators;
   private final MembershipAgent membership;
   private final EpochFences fences;
@@ -60,6 +64,8 @@ public final class DriverHost implements AutoCloseable {
       new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   private final ColumnBudget columnBudget = new ColumnBudget(Runtime.getRuntime().maxMemory() / 5);
   private final ScheduledExecutorService eventLoop = runtime.startEventLoop("driver");
+  private final MemoryAccount reportAccount =
+      new MemoryAccount("driver reports", Runtime.getRuntime().maxMemory() / 12);
   private final NotificationQueue notifications =
       new NotificationQueue(eventLoop, Runtime.getRuntime().maxMemory());
 
@@ -68,6 +74,7 @@ public final class DriverHost implements AutoCloseable {
       AlgorithmRegistry algorithms,
       DriverSettings settings,
       DispatchService dispatch,
+      RelayTree relays,
       CoordinatorClient coordinators,
       MembershipAgent membership,
       EpochFences fences) {
@@ -75,6 +82,7 @@ public final class DriverHost implements AutoCloseable {
     this.algorithms = algorithms;
     this.settings = settings;
     this.dispatch = dispatch;
+    this.relays = relays;
     this.coordinators = coordinators;
     this.membership = membership;
     this.fences = fences;
@@ -113,6 +121,18 @@ public final class DriverHost implements AutoCloseable {
     return hosted != null && request instanceof DriverMessage.QuotaReplicated
         ? CompletableFuture.completedFuture(new Message.Ack())
         : reply;
+  }
+
+  /** Passes {@code report} to its driver, unless too many wait for the drivers' thread. */
+  public void postReport(DriverMessage.Report report, int encodedBytes) {
+    HostedDriver hosted = drivers.get(report.lease());
+    if (hosted != null && reportAccount.tryReserve(encodedBytes)) {
+      eventLoop.execute(
+          () -> {
+            reportAccount.releaseBytes(encodedBytes);
+            hosted.runEvent(() -> hosted.handleReport(report));
+          });
+    }
   }
 
   /** Stops the job's drivers with an epoch below {@code minEpoch}. */
@@ -263,6 +283,11 @@ public final class DriverHost implements AutoCloseable {
     }
 
     @Override
+    public void sendToWorkers(List<RelayMessage.Envelope> envelopes) {
+      relays.scatterMessages(getClusterView(), envelopes);
+    }
+
+    @Override
     public void callCoordinator(Message request, Consumer<Message> onReply) {
       runtime.startVirtualThread(
           () -> {
@@ -293,6 +318,12 @@ public final class DriverHost implements AutoCloseable {
 
     void postEvent(Runnable event) {
       eventLoop.execute(() -> runEvent(event));
+    }
+
+    void handleReport(DriverMessage.Report report) {
+      if (driver != null) {
+        driver.handleReport(report);
+      }
     }
 
     void pollAttempt(long attemptId) {

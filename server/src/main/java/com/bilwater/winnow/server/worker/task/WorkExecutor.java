@@ -27,6 +27,7 @@ import com.bilwater.winnow.stores.source.ByteSourceOpener;
 import com.bilwater.winnow.stores.source.InputStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Executes each kind of {@link TaskWork} against the worker's storage and input stores. */
 public final class WorkExecutor implements AttemptExecutor {
@@ -63,6 +64,11 @@ public final class WorkExecutor implements AttemptExecutor {
   /** Lists {@code location} within the heap limits that the listing tasks share. */
   public TaskMessage.InputDigest digestInput(TaskMessage.DigestInput request) {
     return lister.digestInput(request);
+  }
+
+  /** Lists outside a task. See {@link InputCallExecutor} for {@code urgent}. */
+  public byte[] listInput(TaskWork.ListInput work, BooleanSupplier urgent) {
+    return lister.listInput(work, urgent);
   }
 
   @Override
