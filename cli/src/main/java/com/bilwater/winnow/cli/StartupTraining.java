@@ -125,7 +125,7 @@ public final class StartupTraining {
             new UploadChunk(input.toAbsolutePath().toString(), 0, 1, url + "/chunk");
         body = ApiJson.GSON.toJson(new UploadList(List.of(chunk))).getBytes(UTF_8);
       } else if (path.endsWith("/parts")) {
-        ResultPartList.Part part = new ResultPartList.Part(0, 1, List.of(url));
+        ResultPartList.Part part = new ResultPartList.Part(0, 1, List.of(url), 0);
         body = ApiJson.GSON.toJson(new ResultPartList(List.of(part))).getBytes(UTF_8);
       } else {
         boolean isSubmission = exchange.getRequestMethod().equals("POST") && path.endsWith("/jobs");

@@ -93,7 +93,12 @@ public final class JobText {
     }
     if (job.result() != null) {
       appendLine(text, "  Result    " + formatResult(job.result()));
-      appendLine(text, "  SHA-256   " + job.result().digest());
+      boolean segmented =
+          job.result().tables().stream()
+              .limit(1)
+              .anyMatch(table -> !table.segmentByteCounts().isEmpty());
+      appendLine(
+          text, "  SHA-256   " + job.result().digest() + (segmented ? " (of segments)" : ""));
       job.result().tables().stream()
           .filter(table -> table.location() != null)
           .forEach(table -> appendLine(text, "  Object    " + table.location()));

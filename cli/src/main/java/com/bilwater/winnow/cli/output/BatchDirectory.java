@@ -6,7 +6,7 @@ import com.bilwater.winnow.client.download.InputMatcher;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.result.DigestSink;
+import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -267,7 +267,7 @@ public final class BatchDirectory implements BatchOutput {
       Path file = ResultFiles.getTableFile(getResultFile(outcome.spec()), table.name());
       Path savedFile = previous.getSavedFile(file);
       if (Files.exists(file)
-          ? isReplaced(file) && !computeDigest(file).equals(table.digest())
+          ? isReplaced(file) && !computeDigest(file, table).equals(table.digest())
           : Files.exists(savedFile) && !isReplaced(savedFile)) {
         return outcome.withError(
             new Reason(
@@ -284,8 +284,8 @@ public final class BatchDirectory implements BatchOutput {
         .equals(versionsByFile.get(String.valueOf(file.getFileName())));
   }
 
-  private static String computeDigest(Path file) throws IOException {
-    DigestSink digest = new DigestSink();
+  private static String computeDigest(Path file, JobStatus.Table table) throws IOException {
+    TableDigestSink digest = new TableDigestSink(table.segmentByteCounts());
     Files.copy(file, digest);
     return digest.finishDigest();
   }

@@ -47,7 +47,9 @@ public record OutputManifest(int version, String requestId, List<Entry> jobs) {
         return Objects.requireNonNullElse(tables, List.of());
       }
       return ResultFiles.listLocations(type, file).stream()
-          .map(location -> new Table(location, location.equals(file) ? digest : null, null, null))
+          .map(
+              location ->
+                  new Table(location, location.equals(file) ? digest : null, null, null, null))
           .toList();
     }
   }
@@ -57,12 +59,14 @@ public record OutputManifest(int version, String requestId, List<Entry> jobs) {
    *
    * @param fileVersion identifies a file that the client wrote
    * @param immutableFile the object of an extra table that only one export writes
+   * @param segmentByteCounts present if the digest combines those of segments
    */
   public record Table(
       String file,
       @Nullable String digest,
       @Nullable String fileVersion,
-      @Nullable String immutableFile) {
+      @Nullable String immutableFile,
+      @Nullable List<Long> segmentByteCounts) {
     public Table {
       Objects.requireNonNull(file);
     }
@@ -149,7 +153,8 @@ public record OutputManifest(int version, String requestId, List<Entry> jobs) {
                   file,
                   table.digest(),
                   versionsByFile.get(file),
-                  immutableFileFinder.apply(job, table).orElse(null)));
+                  immutableFileFinder.apply(job, table).orElse(null),
+                  table.segmentByteCounts().isEmpty() ? null : table.segmentByteCounts()));
         }
       }
       entries.add(

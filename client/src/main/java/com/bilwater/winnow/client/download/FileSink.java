@@ -1,6 +1,5 @@
 package com.bilwater.winnow.client.download;
 
-import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -11,9 +10,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
- * Writes a download to a file. Full buffers are written in background threads, past the page cache,
- * so that writing overlaps the transfer and leaves nothing for the final fsync. A download of one
- * buffer starts no thread.
+ * Writes a download, or one of its segments, to a file. Full buffers are written in background
+ * threads, past the page cache, so that writing overlaps the transfer and leaves nothing for the
+ * final fsync. A download of one buffer starts no thread.
  */
 final class FileSink extends OutputStream {
   static final Executor THREADS =
@@ -28,10 +27,10 @@ final class FileSink extends OutputStream {
   private ByteBuffer buffer;
   private long bufferOffset;
 
-  /** Discards the contents of {@code file}. {@code expectedBytes} only sizes the buffers. */
-  FileSink(AtomicFile file, long expectedBytes) throws IOException {
-    file.truncate();
+  /** Writes from {@code offset} on. {@code expectedBytes} only sizes the buffers. */
+  FileSink(AtomicFile file, long offset, long expectedBytes) {
     this.file = file;
+    bufferOffset = offset;
     long alignedBytes =
         (expectedBytes / AtomicFile.ALIGNMENT_BYTES + 1) * AtomicFile.ALIGNMENT_BYTES;
     bufferBytes = (int) Math.min(MAX_BUFFER_BYTES, alignedBytes);
@@ -55,7 +54,11 @@ final class FileSink extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
-    for (int copiedBytes = 0; copiedBytes < length; ) {
+    // Another sink may write the bytes before this one's first aligned offset.
+    int unalignedBytes = Math.min(length, Math.floorMod(-bufferOffset, AtomicFile.ALIGNMENT_BYTES));
+    file.writeBytes(ByteBuffer.wrap(bytes, offset, unalignedBytes), bufferOffset);
+    bufferOffset += unalignedBytes;
+    for (int copiedBytes = unalignedBytes; copiedBytes < length; ) {
       if (!buffer.hasRemaining()) {
         submitBuffer(buffer.flip(), bufferOffset);
       }

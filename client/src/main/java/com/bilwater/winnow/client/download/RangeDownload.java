@@ -6,7 +6,6 @@ import com.bilwater.winnow.client.http.CoordinatorConnection.Request;
 import com.bilwater.winnow.client.http.HttpTransport;
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.result.PageStream;
-import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
 import com.bilwater.winnow.protocol.api.ResultPartList.Part;
@@ -69,7 +68,6 @@ final class RangeDownload implements PartFetch.Source {
   private final WorkerRanking ranking;
   private final String jobPath;
   private final String tableQuery;
-  private final List<Long> segmentByteCounts;
   private final boolean usesPageStreams;
   private final Queue<PartBuffer> textBuffers = new ConcurrentLinkedQueue<>();
   private final Queue<PartBuffer> responseBuffers = new ConcurrentLinkedQueue<>();
@@ -93,7 +91,6 @@ final class RangeDownload implements PartFetch.Source {
     this.ranking = ranking;
     jobPath = ApiPaths.getJobPath(jobId);
     tableQuery = "?table=" + ApiPaths.encodeComponent(table.name());
-    segmentByteCounts = table.segmentByteCounts();
     this.usesPageStreams = usesPageStreams;
     parts = listParts();
     // Rows differ in length, so a buffer has a margin.
@@ -107,11 +104,24 @@ final class RangeDownload implements PartFetch.Source {
     return (usesPageStreams ? 2L : 1L) * partBytes;
   }
 
-  /** Passes each range to {@code consumer}, and returns the digest of the table as CSV. */
-  String readTable(DownloadMemory memory, RowsConsumer consumer)
+  List<Part> getParts() {
+    return parts;
+  }
+
+  /**
+   * Writes the CSV text of {@code selectedParts} to {@code digest}, and passes each to {@code
+   * consumer}.
+   *
+   * @param readerCount the threads that call this method at once, and so share the requests
+   */
+  void readParts(
+      List<Part> selectedParts,
+      int readerCount,
+      DownloadMemory memory,
+      OutputStream digest,
+      RowsConsumer consumer)
       throws IOException, InterruptedException {
-    Deque<Part> pendingParts = new ArrayDeque<>(parts);
-    TableDigestSink digest = new TableDigestSink(segmentByteCounts);
+    Deque<Part> pendingParts = new ArrayDeque<>(selectedParts);
     Deque<PartFetch> fetches = new ArrayDeque<>();
     Deque<CompletableFuture<Void>> consumptions = new ArrayDeque<>();
     CompletableFuture<Void> lastConsumption = CompletableFuture.completedFuture(null);
@@ -122,7 +132,7 @@ final class RangeDownload implements PartFetch.Source {
           FileSink.awaitResult(consumptions.removeFirst());
         }
         while (!pendingParts.isEmpty()
-            && canStartFetch(fetches)
+            && canStartFetch(fetches, readerCount)
             && memory.tryAddPart(fetches.size() + consumptions.size())) {
           fetches.addLast(new PartFetch(pendingParts.removeFirst(), this, ranking));
         }
@@ -140,16 +150,17 @@ final class RangeDownload implements PartFetch.Source {
         fetches.removeFirst();
       }
       FileSink.awaitResult(lastConsumption);
-      return digest.finishDigest();
     } finally {
       fetches.forEach(PartFetch::close);
       lastConsumption.handle((_, _) -> true).join();
     }
   }
 
-  private boolean canStartFetch(Deque<PartFetch> fetches) {
-    return fetches.size() < (usesPageStreams ? MAX_FETCHED_PAGE_PARTS : MAX_FETCHED_TEXT_PARTS)
-        && fetches.stream().filter(fetch -> !fetch.isReceived()).count() < MAX_CONCURRENT_REQUESTS;
+  private boolean canStartFetch(Deque<PartFetch> fetches, int readerCount) {
+    return fetches.size()
+            < (usesPageStreams ? MAX_FETCHED_PAGE_PARTS / readerCount : MAX_FETCHED_TEXT_PARTS)
+        && fetches.stream().filter(fetch -> !fetch.isReceived()).count()
+            < MAX_CONCURRENT_REQUESTS / readerCount;
   }
 
   /**

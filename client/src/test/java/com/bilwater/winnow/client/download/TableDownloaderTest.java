@@ -69,6 +69,7 @@ class TableDownloaderTest {
   private int rowCount = 40 * PART_ROW_COUNT + 7;
   private boolean sendsPages;
   private List<Long> segmentByteCounts = List.of();
+  private int segmentRowCount = Integer.MAX_VALUE;
 
   @BeforeEach
   void createCredentials() throws IOException {
@@ -167,22 +168,42 @@ class TableDownloaderTest {
     assertThat(directory.resolve(fileName)).doesNotExist();
   }
 
-  @Test
-  void checksATableThatWasHashedInSegments() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"8007, false", "120001, false", "120001, true"})
+  void checksATableThatWasHashedInSegments(int rowCount, boolean sendsPages) throws Exception {
+    this.rowCount = rowCount;
+    this.sendsPages = sendsPages;
     startWorker(TableDownloaderTest::sendWholeBody);
+    String digest = divideIntoSegments();
+    assertThat(downloadFile("result.csv", digest)).hasBinaryContent(formatCsv(0, rowCount));
+    if (sendsPages) {
+      assertThat(downloadFile("result.parquet", digest)).hasBinaryContent(formatParquet());
+    }
+  }
+
+  @Test
+  void rejectsSegmentsThatWouldOverlapInTheFile() throws Exception {
+    startWorker(TableDownloaderTest::sendWholeBody);
+    String digest = divideIntoSegments();
+    segmentByteCounts = segmentByteCounts.stream().map(count -> count - 1).toList();
+    assertThatThrownBy(() -> downloadFile("result.csv", digest))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_LOST);
+    assertThat(directory.resolve("result.csv")).doesNotExist();
+  }
+
+  /** Returns the digest of the table in segments of 7 parts. */
+  private String divideIntoSegments() {
+    segmentRowCount = 7 * getPartRowCount();
     List<byte[]> segments =
-        List.of(
-            formatCsv(0, 1),
-            formatCsv(1, PART_ROW_COUNT - 1),
-            formatCsv(PART_ROW_COUNT, 3),
-            formatCsv(PART_ROW_COUNT + 3, rowCount - PART_ROW_COUNT - 3));
+        IntStream.iterate(0, row -> row < rowCount, row -> row + segmentRowCount)
+            .mapToObj(row -> formatCsv(row, Math.min(segmentRowCount, rowCount - row)))
+            .toList();
     segmentByteCounts = segments.stream().map(segment -> (long) segment.length).toList();
     String lines =
         segments.stream()
             .map(segment -> computeDigest(segment) + "\n")
             .collect(Collectors.joining());
-    assertThat(downloadFile("result.csv", computeDigest(lines.getBytes(UTF_8))))
-        .hasBinaryContent(formatCsv(0, rowCount));
+    return computeDigest(lines.getBytes(UTF_8));
   }
 
   @Test
@@ -252,14 +273,21 @@ class TableDownloaderTest {
     workerUrls.add("http://127.0.0.1:" + server.getAddress().getPort());
   }
 
+  private int getPartRowCount() {
+    return Math.max(PART_ROW_COUNT, rowCount / 30);
+  }
+
   private ResultPartList listParts() {
-    int partRowCount = Math.max(PART_ROW_COUNT, rowCount / 30);
+    int partRowCount = getPartRowCount();
     return new ResultPartList(
         IntStream.iterate(0, row -> row == 0 || row < rowCount, row -> row + partRowCount)
             .mapToObj(
                 row ->
                     new ResultPartList.Part(
-                        row, Math.min(partRowCount, rowCount - row), workerUrls))
+                        row,
+                        Math.min(partRowCount, rowCount - row),
+                        workerUrls,
+                        row / segmentRowCount))
             .toList());
   }
 

@@ -134,7 +134,7 @@ public record JobStatus(
    * A downloadable table.
    *
    * @param digest the SHA-256 of its CSV form, or of the digests of that text's segments
-   * @param segmentByteCounts the size of each segment; empty except for a very large extra table
+   * @param segmentByteCounts the size of each segment; empty except for a very large table
    * @param location the object that the workers have written, or null
    * @param immutableLocation for an extra table with a {@code location}, the object that only this
    *     job writes. It is deleted when another job replaces the result.

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockSlice;
@@ -257,9 +258,12 @@ final class InvariantChecker {
       addEssentialBlock("P5", block, Math.clamp(minUpMachineCount, 2, getFullReplicaCount()));
       checksum += block.records.sliceRange(slice.firstRecord(), slice.recordCount()).getChecksum();
     }
-    long expected = SequentialExecution.computeResultChecksum(job.shape, job.input.rows);
+    List<Long> segments = SequentialExecution.computeResultChecksums(job.shape, job.input.rows);
+    long expected = segments.stream().mapToLong(Long::longValue).sum();
+    String digest =
+        TableDigestSink.combineDigests(segments.stream().map(Long::toHexString).toList());
     checkInvariant(
-        checksum == expected && table.digest().equals(Long.toHexString(expected)),
+        checksum == expected && table.digest().equals(digest),
         "P2: job %d publishes checksum %x with digest %s; expected %x",
         job.id,
         checksum,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,21 @@ class ResultPrefixTest extends ScriptedScenario {
     long discardedId = listDigests().getFirst().savedCheckpointId();
     assertJobSucceeds();
     assertThat(listDigests()).noneMatch(digest -> digest.resumedCheckpointId() == discardedId);
+  }
+
+  @Test
+  void hashesALongTableInSegmentsOnSeveralWorkers() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    submitJob(new JobShape(1, 2, 3, 100, true, 8), 40_000_000, 1);
+    assertJobSucceeds();
+    List<TaskWork.DigestTable> segments =
+        listDigests().stream().filter(digest -> digest.savedCheckpointId() == 0).toList();
+    assertThat(segments)
+        .extracting(
+            digest -> digest.runs().stream().mapToLong(run -> run.run().recordCount()).sum())
+        .containsExactlyInAnyOrder(13_333_334L, 13_333_333L, 13_333_333L);
+    assertThat(segments).filteredOn(TaskWork.DigestTable::hasHeader).hasSize(1);
+    assertThat(Set.copyOf(listDigestWorkers())).hasSizeGreaterThan(1);
   }
 
   private List<TaskWork.DigestTable> listDigests() {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.simulation;
 
+import com.bilwater.winnow.core.result.TableSegments;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
@@ -21,7 +22,8 @@ final class SequentialExecution {
 
   private SequentialExecution() {}
 
-  static long computeResultChecksum(JobShape shape, RecordRange input) {
+  /** Returns the checksum of each segment of the result. */
+  static List<Long> computeResultChecksums(JobShape shape, RecordRange input) {
     SequentialExecution execution = new SequentialExecution();
     List<Run> inputRuns =
         execution.addStream(0, new TaskResult.OutputStream(OutputKind.ROUND_RECORDS, input, 1));
@@ -33,7 +35,10 @@ final class SequentialExecution {
           program.planNextStep(
               mapOutput, execution.runStage(program.planReduceTasks(mapOutput), round.broadcast()));
     }
-    return execution.readRuns(((Step.Finish) step).tables().getFirst().runs());
+    List<Run> runs = ((Step.Finish) step).tables().getFirst().runs();
+    return Runs.splitInOrder(runs, TableSegments.countSegments(Runs.countRecords(runs))).stream()
+        .map(execution::readRuns)
+        .toList();
   }
 
   private StageOutput runStage(List<TaskPlan> tasks, List<Run> broadcast) {

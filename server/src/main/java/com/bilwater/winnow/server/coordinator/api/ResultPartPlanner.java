@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.api;
 
+import com.bilwater.winnow.core.result.TableSegments;
 import com.bilwater.winnow.protocol.api.ResultPartList;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.PackedRows;
@@ -41,16 +42,13 @@ final class ResultPartPlanner {
     PackedRows.View<ResultManifest.Replicas> blocks = manifest.blocks();
     Map<String, String> urlsByMachineId = new HashMap<>();
     workers.forEach(worker -> urlsByMachineId.put(worker.machineId(), worker.httpUrl()));
-    long partCount = Math.clamp(Math.ceilDiv(table.csvBytes(), PART_BYTES), 1, MAX_PART_COUNT);
-    long partRowCount = Math.max(1, Math.ceilDiv(table.recordCount(), partCount));
 
     List<ResultPartList.Part> parts = new ArrayList<>();
     Iterator<BlockSlice> slices = table.slices().iterator();
     long sliceEndRow = 0;
     List<String> holderIds = List.of();
-    for (long row = 0; row == 0 || row < table.recordCount(); row += partRowCount) {
-      long rowCount = Math.min(partRowCount, table.recordCount() - row);
-      while (sliceEndRow <= row + rowCount / 2 && slices.hasNext()) {
+    for (ResultPartList.Part range : divideRows(table)) {
+      while (sliceEndRow <= range.firstRow() + range.rowCount() / 2 && slices.hasNext()) {
         BlockSlice slice = slices.next();
         sliceEndRow += slice.recordCount();
         holderIds = blocks.getByKey(slice.blockId()).workerIds();
@@ -67,8 +65,29 @@ final class ResultPartPlanner {
               .distinct()
               .limit(WORKERS_PER_PART)
               .toList();
-      parts.add(new ResultPartList.Part(row, rowCount, urls));
+      parts.add(
+          new ResultPartList.Part(range.firstRow(), range.rowCount(), urls, range.segmentIndex()));
     }
     return new ResultPartList(parts);
+  }
+
+  /** Returns the parts without their workers. */
+  static List<ResultPartList.Part> divideRows(ResultManifest.Table table) {
+    long partCount = Math.clamp(Math.ceilDiv(table.csvBytes(), PART_BYTES), 1, MAX_PART_COUNT);
+    long partRowCount = Math.max(1, Math.ceilDiv(table.recordCount(), partCount));
+    List<Long> segmentRowCounts =
+        TableSegments.listRowCounts(
+            table.recordCount(), Math.max(1, table.segmentByteCounts().size()));
+    List<ResultPartList.Part> parts = new ArrayList<>();
+    long row = 0;
+    for (int segmentIndex = 0; segmentIndex < segmentRowCounts.size(); segmentIndex++) {
+      long endRow = row + segmentRowCounts.get(segmentIndex);
+      do {
+        long rowCount = Math.min(partRowCount, endRow - row);
+        parts.add(new ResultPartList.Part(row, rowCount, List.of(), segmentIndex));
+        row += rowCount;
+      } while (row < endRow);
+    }
+    return parts;
   }
 }

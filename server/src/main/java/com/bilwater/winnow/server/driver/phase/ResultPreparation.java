@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.core.result.TableSegments;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -22,12 +23,6 @@ import org.jspecify.annotations.Nullable;
  * during its later rounds, so that only the remainder follows the last one.
  */
 final class ResultPreparation {
-  /**
-   * A longer extra table is hashed in segments, by one task each. This limit and the even division
-   * are part of the definition of its digest.
-   */
-  private static final long MAX_SEGMENT_ROW_COUNT = 1 << 24;
-
   private final JobServices job;
   private final Map<String, PrefixHasher> hashersByTable = new LinkedHashMap<>();
   private final Map<String, Stage> digestStagesByTable = new HashMap<>();
@@ -62,7 +57,10 @@ final class ResultPreparation {
           runs.addAll(job.lineage.readPartialOutput(stage).getRuns(OutputKind.ROUND_RECORDS));
           tables.put(table.name(), new ResultTable(table.name(), table.columns(), runs));
         });
-    tables.values().forEach(table -> getHasher(table).hashPrefix(table));
+    // The segments of a longer table depend on its final row count, and are hashed in parallel.
+    tables.values().stream()
+        .filter(table -> Runs.countRecords(table.runs()) <= TableSegments.MAX_ROW_COUNT)
+        .forEach(table -> getHasher(table).hashPrefix(table));
   }
 
   private PrefixHasher getHasher(ResultTable table) {
@@ -81,11 +79,15 @@ final class ResultPreparation {
   @Nullable Stage ensureDigestStage(ResultTable table) {
     Stage stage = digestStagesByTable.get(table.name());
     PrefixHasher hasher = getHasher(table);
-    if (stage != null || hasher.awaitsRunningTask(table)) {
+    if (stage != null) {
       return stage;
     }
+    List<ResultTable> segments = divideTable(table);
+    if (hasher.awaitsRunningTask(segments.getFirst())) {
+      return null;
+    }
     stage = DigestTask.createStage();
-    for (ResultTable segment : divideTable(table)) {
+    for (ResultTable segment : segments) {
       DigestTask.Checkpoint start = stage.tasks.isEmpty() ? hasher.findCheckpoint(segment) : null;
       var _ = new DigestTask(stage, job.lineage, segment, job.storage.placement.getCap(), start, 0);
     }
@@ -95,9 +97,8 @@ final class ResultPreparation {
   }
 
   private static List<ResultTable> divideTable(ResultTable table) {
-    int segmentCount =
-        Math.toIntExact(Math.ceilDiv(Runs.countRecords(table.runs()), MAX_SEGMENT_ROW_COUNT));
-    return table.name().equals(ResultTable.PRIMARY_NAME) || segmentCount <= 1
+    int segmentCount = TableSegments.countSegments(Runs.countRecords(table.runs()));
+    return segmentCount == 1
         ? List.of(table)
         : Runs.splitInOrder(table.runs(), segmentCount).stream()
             .map(runs -> new ResultTable(table.name(), table.columns(), runs))
