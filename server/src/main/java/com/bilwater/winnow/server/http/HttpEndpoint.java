@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.security.TlsSettings;
 import com.bilwater.winnow.protocol.transport.Addresses;
+import com.bilwater.winnow.server.node.ProcessInfo;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * runs on its own virtual thread.
  */
 public final class HttpEndpoint implements AutoCloseable {
+  private static final String VERSION = ProcessInfo.getVersion();
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpEndpoint.class);
   private static final int ACCEPT_BACKLOG = 1024;
 
@@ -124,6 +126,7 @@ public final class HttpEndpoint implements AutoCloseable {
     deadline.disarm();
     HttpCall call = new HttpCall(exchange, deadline);
     call.setHeader(ApiHeaders.NODE_SCHEME, getScheme());
+    call.setHeader(ApiHeaders.VERSION, VERSION);
     try {
       dispatchCall(call);
     } catch (ResultAbsentException e) {

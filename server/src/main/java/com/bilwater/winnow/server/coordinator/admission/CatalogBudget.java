@@ -76,8 +76,12 @@ public final class CatalogBudget {
     requireFreeBytes(2 * (CatalogHeap.estimateBytes(request) + QUEUED_GROWTH_BYTES));
   }
 
-  /** Appends the start of a batch, or throws like {@link #requireRoom}. */
-  public void appendBatchStart(BatchRun run, Consumer<@Nullable Reason> onApplied) {
+  /**
+   * Charges the start of a batch, or throws like {@link #requireRoom}.
+   *
+   * @return the bytes for {@link #appendCharged}, or 0 if {@code run} need not be logged
+   */
+  public long chargeBatchRun(BatchRun run) {
     // An entry has a hash in place of each name, so it grows by less than the record.
     long byteCount = CatalogHeap.estimateBytes(run) + BATCH_BYTES;
     try {
@@ -88,10 +92,9 @@ public final class CatalogBudget {
         throw rejection;
       }
       // A run that only attaches to jobs can download their results from a full catalog.
-      onApplied.accept(null);
-      return;
+      return 0;
     }
-    appendCharged(new CatalogRecord.StartBatch(run), byteCount, onApplied);
+    return chargeBytes(byteCount);
   }
 
   private void requireFreeBytes(long requiredBytes) {
@@ -104,10 +107,18 @@ public final class CatalogBudget {
     }
   }
 
-  /** Appends a submission that has passed {@link #requireRoom}. */
-  public void appendSubmission(
-      CatalogRecord.SubmitJob record, Consumer<@Nullable Reason> onApplied) {
-    appendCharged(record, CatalogHeap.estimateBytes(record) + QUEUED_GROWTH_BYTES, onApplied);
+  /**
+   * Charges a submission that has passed {@link #requireRoom}.
+   *
+   * @return the bytes for {@link #appendCharged}
+   */
+  public long chargeSubmission(CatalogRecord.SubmitJob record) {
+    return chargeBytes(CatalogHeap.estimateBytes(record) + QUEUED_GROWTH_BYTES);
+  }
+
+  private long chargeBytes(long byteCount) {
+    pendingBytes += byteCount;
+    return byteCount;
   }
 
   /**
@@ -141,7 +152,7 @@ public final class CatalogBudget {
     acceptingJobIds.add(job.id());
     appendCharged(
         record,
-        addedBytes,
+        chargeBytes(addedBytes),
         rejection -> {
           acceptingJobIds.remove(Long.valueOf(job.id()));
           onApplied.accept(rejection);
@@ -153,9 +164,9 @@ public final class CatalogBudget {
     return measureUsage().manifestBytes() < marginBytes;
   }
 
-  private void appendCharged(
+  /** Appends {@code record}, and releases its charge of {@code byteCount} once it is applied. */
+  public void appendCharged(
       CatalogRecord record, long byteCount, Consumer<@Nullable Reason> onApplied) {
-    pendingBytes += byteCount;
     appender.appendRecord(
         record,
         rejection -> {

@@ -57,7 +57,7 @@ final class AttachmentCheck {
   private static final Duration LISTING_RESTART_DELAY = Duration.ofSeconds(1);
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DRIVER_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(25);
+  static final Duration REPLY_TIMEOUT = Duration.ofSeconds(25);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   /** What the check needs of one submission, without its lists of files. */
@@ -101,8 +101,14 @@ final class AttachmentCheck {
     this.workerClient = workerClient;
   }
 
-  /** Throws {@code INPUT_CHANGED}, or {@code CLUSTER_UNAVAILABLE} while that cannot be decided. */
-  void requireSameInputs(Attachment attachment) {
+  /**
+   * Returns {@code INPUT_CHANGED}, {@code CLUSTER_UNAVAILABLE} if that is not decided within {@code
+   * timeout}, or empty if the inputs are the same.
+   */
+  Optional<Reason> waitForRefusal(Attachment attachment, Duration timeout) {
+    if (!timeout.isPositive()) {
+      return Optional.of(describePendingListing(attachment.jobId()));
+    }
     CompletableFuture<Optional<Reason>> check =
         pendingChecks.computeIfAbsent(
             attachment,
@@ -110,12 +116,8 @@ final class AttachmentCheck {
                 CompletableFuture.supplyAsync(
                     () -> findRefusal(attachment), runtime::startVirtualThread));
     var _ = check.whenComplete((_, _) -> pendingChecks.remove(attachment, check));
-    Optional<Reason> refusal =
-        waitForValue(check, REPLY_TIMEOUT)
-            .orElseGet(() -> Optional.of(describePendingListing(attachment.jobId())));
-    if (refusal.isPresent()) {
-      throw new WinnowException(refusal.get());
-    }
+    return waitForValue(check, timeout)
+        .orElseGet(() -> Optional.of(describePendingListing(attachment.jobId())));
   }
 
   private static Reason describePendingListing(long jobId) {

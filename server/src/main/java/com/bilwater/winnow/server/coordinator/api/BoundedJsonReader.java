@@ -29,7 +29,9 @@ final class BoundedJsonReader extends JsonReader {
   /** Includes the document itself. */
   private int valueCount = 1;
 
-  private final boolean uploadTyped;
+  /** The depth of the objects whose member {@code upload} is parsed into records, or 0. */
+  private final int submissionDepth;
+
   private long treeBytes;
   private int objectDepth;
   private boolean inUpload;
@@ -37,7 +39,7 @@ final class BoundedJsonReader extends JsonReader {
 
   BoundedJsonReader(byte[] document, Class<?> type) {
     super(new InputStreamReader(new ByteArrayInputStream(document), StandardCharsets.UTF_8));
-    uploadTyped = type == Submission.class;
+    submissionDepth = type == Submission.class ? 1 : type == BatchBody.class ? 2 : 0;
     checkStringLengths(document);
   }
 
@@ -81,7 +83,9 @@ final class BoundedJsonReader extends JsonReader {
   @Override
   public String nextName() throws IOException {
     String name = super.nextName();
-    inUpload = objectDepth == 1 ? name.equals("upload") && uploadTyped : inUpload;
+    if (objectDepth <= submissionDepth) {
+      inUpload = objectDepth == submissionDepth && name.equals("upload");
+    }
     // A repeated member replaces its value.
     chargeBytes(
         name.equals(previousName)

@@ -68,8 +68,12 @@ public final class CoordinatorApi {
 
   /** Adds every route to the endpoint. */
   public void addRoutes(RpcClient<Message> workerClient, ManifestEntryParser entryParser) {
-    JobRoutes jobs = new JobRoutes(service, workerClient, entryParser);
-    addLeaderRoute("POST", "/v1/jobs", guardAgainstLoss(jobs::submitJob));
+    SubmissionRoutes submissions = new SubmissionRoutes(service, workerClient, entryParser);
+    addLeaderRoute("POST", "/v1/jobs", guardAgainstLoss(submissions::submitJob));
+    addLeaderRoute("POST", "/v1/batches/submit", guardAgainstLoss(submissions::submitBatch));
+
+    JobRoutes jobs = new JobRoutes(service, workerClient);
+    addLeaderRoute("POST", "/v1/jobs/wait", jobs::waitForJobs);
     addLeaderRoute("GET", "/v1/jobs", jobs::listJobs);
     addLeaderRoute("GET", "/v1/jobs/{job}", jobs::getStatus);
     addLeaderRoute("DELETE", "/v1/jobs/{job}", guardAgainstLoss(jobs::deleteJob));

@@ -2,24 +2,21 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
-import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
-import com.bilwater.winnow.protocol.api.ManifestEntryParser;
-import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.JobWait;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
-import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -28,113 +25,36 @@ import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** The requests that create, inspect and end jobs. Every answer is linearizable. */
+/** The requests that inspect and end jobs. Every answer is linearizable. */
 final class JobRoutes {
-  private static final int MAX_SUBMISSION_ATTEMPTS = 3;
   private static final long MAX_WAIT_MILLIS = 60_000;
   private static final Duration DRIVER_TIMEOUT = Duration.ofSeconds(3);
 
   private final CoordinatorService service;
   private final RpcClient<Message> workerClient;
-  private final ManifestEntryParser entryParser;
-  private final AttachmentCheck attachmentCheck;
 
-  /** {@code attachment} is present if another submission has created the job. */
-  private record SubmittedJob(JobStatus status, Optional<AttachmentCheck.Attachment> attachment) {}
-
-  JobRoutes(
-      CoordinatorService service,
-      RpcClient<Message> workerClient,
-      ManifestEntryParser entryParser) {
-    this.entryParser = entryParser;
+  JobRoutes(CoordinatorService service, RpcClient<Message> workerClient) {
     this.service = service;
-    attachmentCheck = new AttachmentCheck(service, workerClient);
     this.workerClient = workerClient;
   }
 
   static long getJobId(HttpCall call) {
-    String text = call.getPathParameter("job");
+    return parseJobId(call.getPathParameter("job"));
+  }
+
+  private static long parseJobId(String text) {
     if (!text.matches("[0-9]{1,18}")) {
       throw new WinnowException(
           ErrorCode.JOB_NOT_FOUND,
           "Job '%s' does not exist; a job id is a decimal number".formatted(text));
     }
     return Long.parseLong(text);
-  }
-
-  void submitJob(HttpCall call) throws IOException {
-    SubmittedJob job =
-        JsonBodies.processBody(
-            call,
-            Submission.class,
-            body -> body.toRequest(entryParser),
-            JobRoutes::estimateBytes,
-            this::commitSubmission);
-    if (job.attachment().isEmpty()) {
-      JsonBodies.sendValue(call, job.status());
-    } else {
-      // The request's heap is released by now, because a listing may be slow.
-      attachmentCheck.requireSameInputs(job.attachment().get());
-      long jobId = job.attachment().get().jobId();
-      JsonBodies.sendValue(
-          call,
-          service
-              .readLinearizable(
-                  leader ->
-                      Optional.ofNullable(leader.getCatalog().findJob(jobId))
-                          .map(leader::getJobStatus))
-              .orElseThrow(() -> createDeletionError(job.status().requestId())));
-    }
-  }
-
-  /** Counts the options as they were parsed, which is before their validation and compression. */
-  private static long estimateBytes(SubmitRequest request) {
-    JobSpec job = request.job();
-    return RecordCodec.encode(JobSpec.class, job).length
-        + CatalogHeap.estimateBytes(
-            Arrays.asList(
-                request.requestId(),
-                request.batchRunId(),
-                request.upload(),
-                job.inputOptions(),
-                job.parameters()));
-  }
-
-  private SubmittedJob commitSubmission(SubmitRequest request) {
-    // Logged options have passed through the codec, which replaces unpaired surrogates.
-    JobSpec spec =
-        RecordCodec.decode(JobSpec.class, RecordCodec.encode(JobSpec.class, request.job()));
-    for (int attempt = 0; attempt < MAX_SUBMISSION_ATTEMPTS; attempt++) {
-      service.commitChange((leader, onApplied) -> leader.submitJob(request, onApplied));
-      // Later log entries may have deleted the job, and given its request id to another.
-      Optional<SubmittedJob> submitted =
-          service.callLeader(
-              leader ->
-                  leader
-                      .getCatalog()
-                      .findSubmittedJob(request.requestId(), spec)
-                      .map(
-                          job ->
-                              new SubmittedJob(
-                                  leader.getJobStatus(job),
-                                  AttachmentCheck.Attachment.find(request, job))));
-      if (submitted.isPresent()) {
-        return submitted.get();
-      }
-    }
-    throw createDeletionError(request.requestId());
-  }
-
-  private static WinnowException createDeletionError(String requestId) {
-    return new WinnowException(
-        ErrorCode.CLUSTER_UNAVAILABLE,
-        "The job of request id '%s' was deleted during its submission; retry".formatted(requestId));
   }
 
   void listJobs(HttpCall call) throws IOException {
@@ -184,6 +104,43 @@ final class JobRoutes {
           Duration.ofMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)));
     }
     sendStatus(call, jobId);
+  }
+
+  void waitForJobs(HttpCall call) throws IOException {
+    JobWait wait = JsonBodies.readBody(call, JobWait.class);
+    List<String> texts = Objects.requireNonNullElse(wait.jobIds(), List.of());
+    requireValid(
+        !texts.isEmpty() && texts.size() <= BatchSubmission.MAX_JOB_COUNT,
+        "The length of job_ids",
+        texts.size(),
+        "from 1 to " + BatchSubmission.MAX_JOB_COUNT);
+    requireValid(wait.waitMillis() >= 0, "wait_millis", wait.waitMillis(), "at least 0");
+    List<Long> jobIds = texts.stream().map(text -> parseJobId(String.valueOf(text))).toList();
+    if (wait.waitMillis() > 0) {
+      service.waitUntil(
+          leader -> jobIds.stream().anyMatch(jobId -> isWaitOver(leader, jobId, false)),
+          Duration.ofMillis(Math.min(wait.waitMillis(), MAX_WAIT_MILLIS)));
+    }
+    JsonBodies.sendListing(
+        call,
+        () -> service.readLinearizable(leader -> listStatuses(leader, jobIds, wait.waitMillis())),
+        statuses -> statuses.jobs().size());
+  }
+
+  private static JobWait.Statuses listStatuses(Leader leader, List<Long> jobIds, long waitMillis) {
+    List<Long> readyIds =
+        jobIds.stream().filter(jobId -> isWaitOver(leader, jobId, false)).toList();
+    List<JobStatus> jobs = new ArrayList<>();
+    List<String> absentIds = new ArrayList<>();
+    for (long jobId : waitMillis == 0 || readyIds.isEmpty() ? jobIds : readyIds) {
+      JobEntry job = leader.getCatalog().findJob(jobId);
+      if (job == null) {
+        absentIds.add(Long.toString(jobId));
+      } else {
+        jobs.add(leader.getJobStatus(job));
+      }
+    }
+    return new JobWait.Statuses(jobs, absentIds);
   }
 
   private static boolean isWaitOver(Leader leader, long jobId, boolean untilAccepted) {

@@ -40,9 +40,35 @@ record Submission(
 
   /** Validates the members and gives the absent ones their defaults. */
   SubmitRequest toRequest(ManifestEntryParser entryParser) {
-    return new SubmitRequest(
+    return createRequest(
         Objects.requireNonNullElseGet(requestId, () -> UUID.randomUUID().toString()),
         resolveJob(entryParser),
+        batchRunId,
+        UUID.randomUUID().toString());
+  }
+
+  /** Like {@link #toRequest} for a job of a batch, whose ids follow from those of its run. */
+  SubmitRequest toBatchRequest(ManifestEntryParser entryParser, String batchId, String runId) {
+    JobSpec spec = resolveJob(entryParser);
+    String expectedId = batchId + "/" + spec.name();
+    requireValid(
+        requestId == null || requestId.equals(expectedId),
+        "request_id",
+        "'" + requestId + "'",
+        "absent or '" + expectedId + "'");
+    requireValid(
+        batchRunId == null || batchRunId.equals(runId),
+        "batch_run_id",
+        "'" + batchRunId + "'",
+        "absent or equal to run_id");
+    return createRequest(expectedId, spec, runId, runId);
+  }
+
+  private SubmitRequest createRequest(
+      String id, JobSpec spec, @Nullable String runId, String defaultSubmissionId) {
+    return new SubmitRequest(
+        id,
+        spec,
         upload == null
             ? null
             : CatalogHeap.packOffer(
@@ -54,8 +80,8 @@ record Submission(
                     upload.changeTimeSum(),
                     upload.sideChangeTimeSum(),
                     checkMarker(upload.marker()))),
-        batchRunId,
-        Objects.requireNonNullElseGet(submissionId, () -> UUID.randomUUID().toString()),
+        runId,
+        Objects.requireNonNullElse(submissionId, defaultSubmissionId),
         sideInputResultJobId,
         filesWithheld);
   }

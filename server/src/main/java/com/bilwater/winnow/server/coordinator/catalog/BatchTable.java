@@ -3,7 +3,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import java.util.ArrayList;
@@ -94,18 +94,29 @@ public final class BatchTable {
     return true;
   }
 
-  /** Records the creation of a job, or throws {@code CANCELLED} if its run is cancelled. */
-  void admitJob(SubmitRequest request) {
+  private @Nullable BatchEntry findEntry(SubmitRequest request) {
     String batchId = SubmitRequest.findBatchId(request.requestId(), request.job().name());
-    BatchEntry entry = batchId == null ? null : findEntry(batchId);
+    return batchId == null ? null : findEntry(batchId);
+  }
+
+  /** Returns {@code CANCELLED} if the run of {@code request} may create no more jobs, or null. */
+  @Nullable Reason findCancellation(SubmitRequest request) {
+    BatchEntry entry = findEntry(request);
+    return entry != null
+            && request.batchRunId() != null
+            && isRunCancelled(entry, request.batchRunId())
+        ? new Reason(
+            ErrorCode.CANCELLED,
+            "Batch '%s' was cancelled before this job was submitted; run the batch again"
+                .formatted(entry.id()))
+        : null;
+  }
+
+  /** Records the creation of a job. */
+  void admitJob(SubmitRequest request) {
+    BatchEntry entry = findEntry(request);
     if (entry == null) {
       return;
-    }
-    if (request.batchRunId() != null && isRunCancelled(entry, request.batchRunId())) {
-      throw new WinnowException(
-          ErrorCode.CANCELLED,
-          "Batch '%s' was cancelled before this job was submitted; run the batch again"
-              .formatted(batchId));
     }
     Long name = hashName(request.job().name());
     putEntry(

@@ -125,6 +125,7 @@ public final class Catalog {
         requestRepairs(workerIds, mode == WorkerEntry.Mode.ACTIVE);
       }
       case CatalogRecord.SubmitJob submit -> submitJob(submit, time);
+      case CatalogRecord.SubmitBatch batch -> submitBatch(batch, time);
       case CatalogRecord.ReleaseJob(long jobId, String observer) ->
           updateJob(
               jobId,
@@ -304,7 +305,36 @@ public final class Catalog {
     return offer == null ? 0 : offer.getListingBytes();
   }
 
+  private void submitBatch(CatalogRecord.SubmitBatch batch, LogTime time) {
+    if (batch.run() != null) {
+      batches.startRun(batch.run(), listBatchJobs(batch.run().batchId()), time);
+    }
+    for (CatalogRecord.SubmitJob submit : batch.submissions()) {
+      if (findRejection(submit.request()) == null) {
+        submitJob(submit, time);
+      }
+    }
+  }
+
+  /** Returns why {@code request} can neither create a job nor attach to one, or null. */
+  public @Nullable Reason findRejection(SubmitRequest request) {
+    JobEntry existing = findJobByRequestId(request.requestId());
+    if (existing == null) {
+      return batches.findCancellation(request);
+    }
+    return existing.submission().spec().equals(request.job())
+        ? null
+        : new Reason(
+            ErrorCode.REQUEST_ID_CONFLICT,
+            "Request id '%s' belongs to job %d, which has other parameters; use a new request id"
+                .formatted(request.requestId(), existing.id()));
+  }
+
   private void submitJob(CatalogRecord.SubmitJob submit, LogTime time) {
+    Reason rejection = findRejection(submit.request());
+    if (rejection != null) {
+      throw new WinnowException(rejection);
+    }
     JobEntry existing = findJobByRequestId(submit.request().requestId());
     if (existing == null) {
       batches.admitJob(submit.request());
@@ -315,11 +345,6 @@ public final class Catalog {
       if (refusal != null) {
         updateJob(job.id(), created -> JobTransitions.endJob(created, refusal, time));
       }
-    } else if (!existing.submission().spec().equals(submit.request().job())) {
-      throw new WinnowException(
-          ErrorCode.REQUEST_ID_CONFLICT,
-          "Request id '%s' belongs to job %d, which has other parameters; use a new request id"
-              .formatted(submit.request().requestId(), existing.id()));
     } else {
       updateJob(
           existing.id(),

@@ -189,7 +189,7 @@ public sealed interface CatalogRecord {
     }
   }
 
-  /** Declares the jobs that a client is going to submit. */
+  /** Declares the jobs that a client is going to submit; only before release 4.0.0. */
   record StartBatch(BatchRun run) implements CatalogRecord {}
 
   /**
@@ -213,4 +213,12 @@ public sealed interface CatalogRecord {
 
   /** Makes an export that release 2.0.0 began keep its uploads if it fails. */
   record RetainUploads(long jobId) implements CatalogRecord {}
+
+  /**
+   * Starts a run and applies its submissions in order. A rejected one does not affect the others.
+   *
+   * @param run null if the catalog is full, and the run only attaches to jobs
+   */
+  record SubmitBatch(@Nullable BatchRun run, List<SubmitJob> submissions)
+      implements CatalogRecord {}
 }

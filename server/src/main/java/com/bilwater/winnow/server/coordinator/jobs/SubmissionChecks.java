@@ -33,15 +33,19 @@ public final class SubmissionChecks {
 
   private SubmissionChecks() {}
 
-  /** Throws if {@code request} exceeds a limit that is independent of the {@code CatalogBudget}. */
-  public static void requireStorable(SubmitRequest request, Catalog catalog) {
+  /**
+   * Throws if {@code request} exceeds a limit that is independent of the {@code CatalogBudget}.
+   *
+   * @param precedingJobCount the jobs that its log record creates before this one
+   */
+  static void requireStorable(SubmitRequest request, Catalog catalog, int precedingJobCount) {
     int idLength = request.requestId().codePointCount(0, request.requestId().length());
     requireValid(
         idLength > 0 && idLength <= 2 * MAX_NAME_LENGTH,
         "The length of request_id",
         idLength,
         "from 1 to " + 2 * MAX_NAME_LENGTH);
-    requireLength("name", request.job().name(), MAX_NAME_LENGTH);
+    requireValidName(request.job().name());
     requireLength("submission_id", Objects.toString(request.submissionId(), ""), MAX_RUN_ID_LENGTH);
     requireLength(
         "side_input_result_job_id",
@@ -67,7 +71,7 @@ public final class SubmissionChecks {
     }
     long unsuccessfulCount =
         Math.min(JobExpiry.MAX_UNSUCCESSFUL_JOBS, JobExpiry.countUnsuccessfulJobs(catalog));
-    if (catalog.getJobs().size() - unsuccessfulCount - MAX_QUEUED_JOBS
+    if (catalog.getJobs().size() + precedingJobCount - unsuccessfulCount - MAX_QUEUED_JOBS
         >= catalog.getSettings().maxRetainedJobs()) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
@@ -76,7 +80,7 @@ public final class SubmissionChecks {
   }
 
   /** Throws if {@code run} exceeds a limit that is independent of the {@code CatalogBudget}. */
-  public static void requireStorable(BatchRun run) {
+  static void requireStorable(BatchRun run) {
     requireLength("batch_id", run.batchId(), 2 * MAX_NAME_LENGTH);
     requireLength("run_id", run.runId(), MAX_RUN_ID_LENGTH);
     requireValid(
@@ -85,6 +89,10 @@ public final class SubmissionChecks {
         run.jobNames().size(),
         "at most " + BatchTable.MAX_NAME_COUNT);
     run.jobNames().forEach(name -> requireLength("a name in job_names", name, MAX_NAME_LENGTH));
+  }
+
+  public static void requireValidName(String jobName) {
+    requireLength("name", jobName, MAX_NAME_LENGTH);
   }
 
   private static void requireLength(String memberName, String text, int maxLength) {

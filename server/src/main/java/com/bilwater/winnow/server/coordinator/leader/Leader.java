@@ -1,9 +1,7 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.BatchStatus;
@@ -25,13 +23,14 @@ import com.bilwater.winnow.server.coordinator.jobs.ExportCleaner;
 import com.bilwater.winnow.server.coordinator.jobs.ExportLeaseQueue;
 import com.bilwater.winnow.server.coordinator.jobs.InputMonitor;
 import com.bilwater.winnow.server.coordinator.jobs.JobExpiry;
-import com.bilwater.winnow.server.coordinator.jobs.SubmissionChecks;
+import com.bilwater.winnow.server.coordinator.jobs.JobSubmitter;
 import com.bilwater.winnow.server.coordinator.progress.JobReporter;
 import com.bilwater.winnow.server.coordinator.repair.RepairSupervisor;
 import com.bilwater.winnow.server.coordinator.repair.ReplicaAudit;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +48,10 @@ public final class Leader {
 
   private final Catalog catalog;
   private final LeaderSettings settings;
-  private final AlgorithmRegistry algorithms;
   private final LeaderEnvironment environment;
   private final RecordAppender appender;
-  private final CatalogBudget budget;
+  private final JobSubmitter submitter;
   private final FailureDetector detector;
-  private final DriverPlacement placement;
   private final DriverSupervisor supervisor;
   private final RepairSupervisor repairs;
   private final JobExpiry expiry;
@@ -72,20 +69,20 @@ public final class Leader {
       LeaderEnvironment environment) {
     this.catalog = catalog;
     this.settings = settings;
-    this.algorithms = algorithms;
     this.environment = environment;
     appender = new RecordAppender(catalog, environment);
-    budget = new CatalogBudget(catalog, appender, settings.maxCatalogBytes());
+    CatalogBudget budget = new CatalogBudget(catalog, appender, settings.maxCatalogBytes());
     detector =
         new FailureDetector(
             catalog.getWorkers(),
             environment,
             appender,
             () -> catalog.getSettings().workerTimeoutMillis());
-    placement = new DriverPlacement(catalog, detector);
+    DriverPlacement placement = new DriverPlacement(catalog, detector);
     DiskQueue diskQueue = new DiskQueue(catalog, appender, detector);
     supervisor =
         new DriverSupervisor(catalog, environment, appender, detector, placement, diskQueue);
+    submitter = new JobSubmitter(catalog, algorithms, budget, placement, supervisor);
     repairs = new RepairSupervisor(catalog, environment, appender, supervisor, detector);
     expiry = new JobExpiry(catalog, appender, supervisor);
     crashes = new CrashCounter(catalog, appender);
@@ -151,61 +148,23 @@ public final class Leader {
     }
   }
 
-  /**
-   * Logs a job, which is REFUSED at once if its parameters are invalid, and starts its driver. If
-   * {@code onApplied} receives null, {@link Catalog#findJobByRequestId} returns the job.
-   *
-   * @throws WinnowException if the request exceeds a limit or the cluster is not ready
-   */
-  public void submitJob(SubmitRequest submission, Consumer<@Nullable Reason> onApplied) {
-    SubmitRequest request = catalog.getConsumedMarkers().removeConsumedFiles(submission);
-    if (!catalog.isInitialized()) {
-      throw new WinnowException(
-          ErrorCode.CLUSTER_UNAVAILABLE, "The cluster is initializing; retry");
-    }
-    SubmissionChecks.requireStorable(request, catalog);
-    budget.requireRoom(request);
-    int algorithmVersion;
-    try {
-      Algorithm algorithm = algorithms.getAlgorithm(request.job().type());
-      SubmissionChecks.validateSpec(request.job(), algorithm, catalog.getMaxInputFraction());
-      SubmissionChecks.validateDeclarations(request.job(), catalog.getSettings());
-      algorithmVersion = algorithm.getVersion();
-    } catch (WinnowException refusal) {
-      budget.appendSubmission(
-          new CatalogRecord.SubmitJob(request, 0, refusal.getReason(), null), onApplied);
-      return;
-    }
-    boolean othersQueued =
-        catalog.getJobs().stream()
-            .anyMatch(
-                job ->
-                    !job.isFinished() && !job.isWaitingForInput() && job.driver().host() == null);
-    DriverPlacement.Slot slot =
-        othersQueued || request.job().waitForInputSeconds() != null
-            ? null
-            : placement.reserveSlot(DriverPlacement.measureOffer(request.upload()));
-    budget.appendSubmission(
-        new CatalogRecord.SubmitJob(
-            request, algorithmVersion, null, slot == null ? null : slot.host()),
-        rejection -> {
-          placement.releaseSlot(slot);
-          JobEntry job = catalog.findJobByRequestId(request.requestId());
-          if (job != null) {
-            supervisor.startDriver(job.id());
-          }
-          onApplied.accept(rejection);
-        });
+  /** See {@link JobSubmitter#submitJob}. */
+  public void submitJob(SubmitRequest request, Consumer<@Nullable Reason> onApplied) {
+    submitter.submitJob(request, onApplied);
   }
 
-  /**
-   * Logs the start of a batch's run.
-   *
-   * @throws WinnowException if {@code run} exceeds a limit
-   */
+  /** See {@link JobSubmitter#submitBatch}. */
+  public void submitBatch(
+      BatchRun run,
+      List<SubmitRequest> requests,
+      BiConsumer<Integer, Reason> onOmitted,
+      Consumer<@Nullable Reason> onApplied) {
+    submitter.submitBatch(run, requests, onOmitted, onApplied);
+  }
+
+  /** Logs the start of a run whose jobs are all submitted separately. */
   public void startBatch(BatchRun run, Consumer<@Nullable Reason> onApplied) {
-    SubmissionChecks.requireStorable(run);
-    budget.appendBatchStart(run, onApplied);
+    submitBatch(run, List.of(), (_, _) -> {}, onApplied);
   }
 
   /** Appends a record that needs no decision of the leader, such as a client's EndJob. */

@@ -14,8 +14,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends the records that list a result's blocks, and that exceed one log entry, as {@link
- * CatalogRecord.Fragment}s. It has one entry in flight, so others wait for one fragment at most.
+ * Appends the records that list a result's blocks or a batch's jobs, and that exceed one log entry,
+ * as {@link CatalogRecord.Fragment}s. It has one entry in flight, so others wait for one fragment
+ * at most.
  */
 public final class FragmentWriter {
   static final int FRAGMENT_BYTES = 500_000;
@@ -34,12 +35,17 @@ public final class FragmentWriter {
 
   /** Appends {@code record}, which takes effect with its last entry or not at all. */
   public void appendRecord(CatalogRecord record, Consumer<@Nullable Reason> onApplied) {
-    byte[] bytes = listsBlocks(record) ? RecordCodec.encode(CatalogRecord.class, record) : null;
+    byte[] bytes =
+        record instanceof CatalogRecord.SubmitBatch || listsBlocks(record)
+            ? RecordCodec.encode(CatalogRecord.class, record)
+            : null;
     if (bytes == null || bytes.length <= FRAGMENT_BYTES) {
       entryAppender.accept(record, onApplied);
     } else if (queue.size() == MAX_QUEUED_RECORDS) {
       onApplied.accept(
-          new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "Other large results are being logged; retry"));
+          new Reason(
+              ErrorCode.CLUSTER_UNAVAILABLE,
+              "Other large results or batches are being logged; retry"));
     } else if (queue.add(new QueuedRecord(bytes, onApplied)) && queue.size() == 1) {
       appendFragment(0);
     }

@@ -1,0 +1,193 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.BatchSubmission;
+import com.bilwater.winnow.protocol.api.BatchSubmission.Outcome;
+import com.bilwater.winnow.protocol.api.ManifestEntryParser;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.http.HttpCall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** The requests that create jobs, or attach to those of earlier submissions. */
+final class SubmissionRoutes {
+  private static final int MAX_SUBMISSION_ATTEMPTS = 3;
+  private static final int MAX_CONCURRENT_CHECKS = 128;
+
+  /** One slow listing delays the reply for the other jobs of its batch by at most this. */
+  private static final Duration BATCH_CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+  private final CoordinatorService service;
+  private final ManifestEntryParser entryParser;
+  private final AttachmentCheck attachmentCheck;
+
+  /** {@code attachment} is present if another submission has created the job. */
+  private record SubmittedJob(Outcome outcome, Optional<AttachmentCheck.Attachment> attachment) {
+    static SubmittedJob createRejected(Reason reason) {
+      return new SubmittedJob(new Outcome(null, reason), Optional.empty());
+    }
+  }
+
+  SubmissionRoutes(
+      CoordinatorService service,
+      RpcClient<Message> workerClient,
+      ManifestEntryParser entryParser) {
+    this.service = service;
+    this.entryParser = entryParser;
+    attachmentCheck = new AttachmentCheck(service, workerClient);
+  }
+
+  void submitJob(HttpCall call) throws IOException {
+    SubmittedJob job =
+        JsonBodies.processBody(
+            call,
+            Submission.class,
+            body -> body.toRequest(entryParser),
+            SubmissionRoutes::estimateBytes,
+            this::commitSubmission);
+    // The request's heap is released by now, because a listing may be slow.
+    Outcome outcome = checkAttachment(job, AttachmentCheck.REPLY_TIMEOUT);
+    if (outcome.error() != null) {
+      throw new WinnowException(outcome.error());
+    }
+    JsonBodies.sendValue(call, Objects.requireNonNull(outcome.job()));
+  }
+
+  void submitBatch(HttpCall call) throws IOException {
+    List<SubmittedJob> jobs =
+        JsonBodies.processBody(
+            call,
+            BatchBody.class,
+            body -> body.toBatch(entryParser),
+            batch ->
+                CatalogHeap.estimateBytes(batch.run())
+                    + batch.requests().values().stream()
+                        .mapToLong(SubmissionRoutes::estimateBytes)
+                        .sum(),
+            this::commitBatch);
+    NodeRuntime runtime = NodeRuntime.getCurrent();
+    long deadlineNanos = runtime.getTimeNanos() + BATCH_CHECK_TIMEOUT.toNanos();
+    Function<SubmittedJob, Outcome> check =
+        job -> checkAttachment(job, Duration.ofNanos(deadlineNanos - runtime.getTimeNanos()));
+    Stream<Outcome> outcomes =
+        jobs.stream().anyMatch(job -> job.attachment().isPresent())
+            ? jobs.stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CHECKS, check))
+            : jobs.stream().map(SubmittedJob::outcome);
+    JsonBodies.sendValue(call, new BatchSubmission.Outcomes(outcomes.toList()));
+  }
+
+  private Outcome checkAttachment(SubmittedJob job, Duration timeout) {
+    AttachmentCheck.Attachment attachment = job.attachment().orElse(null);
+    if (attachment == null) {
+      return job.outcome();
+    }
+    Optional<Reason> refusal = attachmentCheck.waitForRefusal(attachment, timeout);
+    if (refusal.isPresent()) {
+      return new Outcome(null, refusal.get());
+    }
+    return service.readLinearizable(
+        leader -> {
+          JobEntry entry = leader.getCatalog().findJob(attachment.jobId());
+          return entry == null
+              ? new Outcome(
+                  null, describeDeletion(Objects.requireNonNull(job.outcome().job()).requestId()))
+              : new Outcome(leader.getJobStatus(entry), null);
+        });
+  }
+
+  /** Counts the options as they were parsed, which is before their validation and compression. */
+  private static long estimateBytes(SubmitRequest request) {
+    JobSpec job = request.job();
+    return RecordCodec.encode(JobSpec.class, job).length
+        + CatalogHeap.estimateBytes(
+            Arrays.asList(
+                request.requestId(),
+                request.batchRunId(),
+                request.upload(),
+                job.inputOptions(),
+                job.parameters()));
+  }
+
+  private SubmittedJob commitSubmission(SubmitRequest request) {
+    for (int attempt = 0; attempt < MAX_SUBMISSION_ATTEMPTS; attempt++) {
+      service.commitChange((leader, onApplied) -> leader.submitJob(request, onApplied));
+      Optional<SubmittedJob> submitted = findSubmittedJob(request);
+      if (submitted.isPresent()) {
+        return submitted.get();
+      }
+    }
+    return SubmittedJob.createRejected(describeDeletion(request.requestId()));
+  }
+
+  /** Returns the jobs in the order of the body. */
+  private List<SubmittedJob> commitBatch(BatchBody.Batch batch) {
+    List<Integer> indexes = List.copyOf(batch.requests().keySet());
+    Map<Integer, SubmittedJob> jobs = new ConcurrentSkipListMap<>();
+    batch.errors().forEach((index, error) -> jobs.put(index, SubmittedJob.createRejected(error)));
+    service.commitChange(
+        (leader, onApplied) ->
+            leader.submitBatch(
+                batch.run(),
+                List.copyOf(batch.requests().values()),
+                (index, error) -> jobs.put(indexes.get(index), SubmittedJob.createRejected(error)),
+                onApplied));
+    batch
+        .requests()
+        .forEach((index, request) -> jobs.computeIfAbsent(index, _ -> describeBatchJob(request)));
+    return List.copyOf(jobs.values());
+  }
+
+  private SubmittedJob describeBatchJob(SubmitRequest request) {
+    return findSubmittedJob(request)
+        .orElseGet(
+            () ->
+                SubmittedJob.createRejected(
+                    service.callLeader(
+                        leader ->
+                            Objects.requireNonNullElseGet(
+                                leader.getCatalog().findRejection(request),
+                                () -> describeDeletion(request.requestId())))));
+  }
+
+  /** Later log entries may have deleted the job, and given its request id to another. */
+  private Optional<SubmittedJob> findSubmittedJob(SubmitRequest request) {
+    // Logged options have passed through the codec, which replaces unpaired surrogates.
+    JobSpec spec =
+        RecordCodec.decode(JobSpec.class, RecordCodec.encode(JobSpec.class, request.job()));
+    return service.callLeader(
+        leader ->
+            leader
+                .getCatalog()
+                .findSubmittedJob(request.requestId(), spec)
+                .map(
+                    job ->
+                        new SubmittedJob(
+                            new Outcome(leader.getJobStatus(job), null),
+                            AttachmentCheck.Attachment.find(request, job))));
+  }
+
+  private static Reason describeDeletion(String requestId) {
+    return new Reason(
+        ErrorCode.CLUSTER_UNAVAILABLE,
+        "The job of request id '%s' was deleted during its submission; retry".formatted(requestId));
+  }
+}
