@@ -9,6 +9,7 @@ const NODE_COLUMNS = [
   ["Address", (node) => node.address, "name"],
   ["Machine", (node) => node.machine_id, "name"],
   ["Rack", (node) => node.rack, "name"],
+  ["Zone", (node) => node.zone, "name"],
   ["Version", (node) => node.version],
   ["Peak memory", hideIfDown((node) => `${formatBytes(node.peak_resident_bytes)} of ${formatBytes(node.memory_bytes)}`), "number"],
   ["", hideIfDown((node) => createBar(node.memory_bytes, ["value", node.peak_resident_bytes]))],
@@ -23,7 +24,7 @@ export async function renderFleet(api, matchesFilter) {
   document.title = "Fleet - Winnow";
   const workers = cluster.nodes.filter((node) => node.role === "worker");
   const listedWorkers = workers
-    .filter((node) => matchesFilter(node.id, node.machine_id, node.rack, node.state, node.address))
+    .filter((node) => matchesFilter(node.id, node.machine_id, node.rack, node.zone, node.state, node.address))
     .sort((left, right) => (left.state === "UP") - (right.state === "UP"));
   return [
     createFigures({

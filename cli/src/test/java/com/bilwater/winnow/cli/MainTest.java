@@ -95,6 +95,9 @@ class MainTest {
           5 | list --cluster DIR | not a cluster directory
           3 | plan msf --records 30000000000 --vertices 4000000 --workers 2000 --memory 256m --max-rounds 1 | Refused
           0 | cluster drain --help | --rack
+          2 | cluster drain --rack a --zone b | exactly one
+          2 | cluster up DIR/zones --racks 2 --zones 3 | --zones is 3
+          2 | plan msf --records 100 --vertices 10 --workers 4 --memory 1g --input-replicas 4 | 2 or 3
           """)
   void reportsStatusAndCause(int expectedStatus, String arguments, String expectedText) {
     assertThat(runCommand(expectedStatus, arguments))

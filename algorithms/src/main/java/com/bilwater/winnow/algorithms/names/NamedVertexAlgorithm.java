@@ -285,7 +285,8 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         limits.taskMemoryBytes() - GraphTask.EXTRA_MEMORY_BYTES,
         Math.max(1, limits.slotMemoryBytes() - GraphTask.EXTRA_MEMORY_BYTES),
         limits.maxInputFraction(),
-        limits.reservedMachineCount());
+        limits.reservedMachineCount(),
+        limits.extraInputCopyCount());
   }
 
   private static InputStatistics getGraphStatistics(InputStatistics statistics, boolean hasNames) {

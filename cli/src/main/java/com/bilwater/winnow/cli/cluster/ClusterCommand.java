@@ -38,7 +38,7 @@ public final class ClusterCommand {
   private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(5);
   private static final int DRAIN_POLL_MILLIS = 250;
 
-  /** Selects one worker or a rack. */
+  /** Selects one worker, a rack or a zone. */
   static final class WorkerOptions {
     @Parameters(paramLabel = "WORKER", arity = "0..1", description = "A worker id.")
     private @Nullable String workerId;
@@ -46,11 +46,15 @@ public final class ClusterCommand {
     @Option(names = "--rack", paramLabel = "NAME", description = "Select every worker of a rack.")
     private @Nullable String rack;
 
+    @Option(names = "--zone", paramLabel = "NAME", description = "Select every worker of a zone.")
+    private @Nullable String zone;
+
     WorkerSelector getSelector() {
-      if ((workerId == null) == (rack == null)) {
-        throw new UsageException("Give either a WORKER id or --rack NAME");
+      WorkerSelector selector = new WorkerSelector(workerId, rack, zone);
+      if (!selector.isValid()) {
+        throw new UsageException("Give exactly one of a WORKER id, --rack NAME and --zone NAME");
       }
-      return new WorkerSelector(workerId, rack);
+      return selector;
     }
   }
 
@@ -203,6 +207,7 @@ public final class ClusterCommand {
                   "STATE",
                   "ADDRESS",
                   "RACK",
+                  "ZONE",
                   "VERSION",
                   ">PID",
                   ">PEAK RSS",
@@ -217,6 +222,7 @@ public final class ClusterCommand {
                 node.state() + (node.leader() ? " (leader)" : ""),
                 node.address(),
                 node.rack(),
+                node.zone(),
                 node.version(),
                 Long.toString(node.pid()),
                 Units.formatSize(node.peakResidentBytes()),

@@ -56,6 +56,12 @@ final class ClusterConfigureCommand implements Callable<Integer> {
       description = "Whether every job needs --input-version, --columns and, for text, --header.")
   private @Nullable Boolean inputStrict;
 
+  @Option(
+      names = "--input-replicas",
+      paramLabel = "2|3",
+      description = "The machines that store every job's input before it is accepted.")
+  private @Nullable Integer inputReplicas;
+
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
@@ -67,7 +73,8 @@ final class ClusterConfigureCommand implements Callable<Integer> {
             retention == null ? null : retention.toMillis(),
             maxRetainedJobs,
             workerTimeout == null ? null : workerTimeout.toMillis(),
-            inputStrict);
+            inputStrict,
+            inputReplicas);
     try {
       var _ = overrides.applyTo(ReplicatedSettings.DEFAULT);
     } catch (WinnowException e) {

@@ -10,6 +10,7 @@ import java.util.List;
  * @param rackCount workers are assigned to racks in turn; 0 for no racks
  * @param workerOptions further {@code key=value} settings of each worker
  * @param coordinatorOptions further {@code key=value} settings of each coordinator
+ * @param zoneCount racks, or else workers, are assigned to zones in turn; 0 for no zones
  */
 public record ClusterSettings(
     int workerCount,
@@ -20,10 +21,35 @@ public record ClusterSettings(
     int rackCount,
     boolean tls,
     List<String> workerOptions,
-    List<String> coordinatorOptions) {
+    List<String> coordinatorOptions,
+    int zoneCount) {
   static final int DEFAULT_WORKER_COUNT = 4;
   static final long DEFAULT_MEMORY_BYTES = 256L << 20;
   private static final int MAX_WORKER_COUNT = 2_000;
+
+  /** Creates settings without zones. */
+  public ClusterSettings(
+      int workerCount,
+      int coordinatorCount,
+      long memoryBytes,
+      int coreCount,
+      double maxInputFraction,
+      int rackCount,
+      boolean tls,
+      List<String> workerOptions,
+      List<String> coordinatorOptions) {
+    this(
+        workerCount,
+        coordinatorCount,
+        memoryBytes,
+        coreCount,
+        maxInputFraction,
+        rackCount,
+        tls,
+        workerOptions,
+        coordinatorOptions,
+        0);
+  }
 
   /** Returns the defaults for {@code workerCount} workers, which share this machine's cores. */
   public static ClusterSettings createDefault(int workerCount, long memoryBytes) {

@@ -70,6 +70,12 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(names = "--racks", paramLabel = "N", description = "Spread the workers over N racks.")
   private @Nullable Integer rackCount;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Spread the racks, or else the workers, over N zones.")
+  private @Nullable Integer zoneCount;
+
   @Option(names = "--tls", description = "Encrypt all traffic.")
   private @Nullable Boolean tls;
 
@@ -142,6 +148,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     requireUnchanged("--cores", coreCount, saved.coreCount());
     requireUnchanged("--max-input-fraction", maxInputFraction, saved.maxInputFraction());
     requireUnchanged("--racks", rackCount, saved.rackCount());
+    requireUnchanged("--zones", zoneCount, saved.zoneCount());
     requireUnchanged("--tls", tls, saved.tls());
     return applyOptions(saved);
   }
@@ -164,7 +171,8 @@ final class ClusterUpCommand implements Callable<Integer> {
         requireNonNullElse(rackCount, base.rackCount()),
         requireNonNullElse(tls, base.tls()),
         options,
-        requireNonNullElse(coordinatorOptions, listReusableOptions(base)));
+        requireNonNullElse(coordinatorOptions, listReusableOptions(base)),
+        requireNonNullElse(zoneCount, base.zoneCount()));
   }
 
   /** A backup is restored once. */
@@ -193,6 +201,15 @@ final class ClusterUpCommand implements Callable<Integer> {
           "--max-input-fraction is "
               + settings.maxInputFraction()
               + " but must be above 0 and at most 1");
+    }
+    int maxZoneCount =
+        settings.rackCount() > 0
+            ? Math.min(settings.rackCount(), settings.workerCount())
+            : settings.workerCount();
+    if (settings.zoneCount() < 0 || settings.zoneCount() > maxZoneCount) {
+      throw new UsageException(
+          "--zones is %d but must be from 0 to %d, so that each zone has a worker and no rack spans zones"
+              .formatted(settings.zoneCount(), maxZoneCount));
     }
     try {
       MemoryBudget.create(settings.memoryBytes(), settings.coreCount(), settings.tls());

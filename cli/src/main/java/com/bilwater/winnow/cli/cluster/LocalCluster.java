@@ -149,7 +149,8 @@ public final class LocalCluster {
             saved.workerOptions(),
             saved.coordinatorOptions().stream()
                 .filter(option -> !keys.contains(NodeSettings.getKey(option)))
-                .toList()));
+                .toList(),
+            saved.zoneCount()));
   }
 
   public List<URI> getCoordinatorUrls() {
@@ -241,8 +242,13 @@ public final class LocalCluster {
       settings.setValue(NodeOption.CORES, cluster.coreCount());
       settings.setValue(NodeOption.INPUT_ROOTS, "/,s3://");
       settings.setValue(NodeOption.OUTPUT_ROOTS, "s3://");
+      int rackIndex = node.index();
       if (cluster.rackCount() > 0) {
-        settings.setValue(NodeOption.RACK, "rack-" + node.index() % cluster.rackCount());
+        rackIndex %= cluster.rackCount();
+        settings.setValue(NodeOption.RACK, "rack-" + rackIndex);
+      }
+      if (cluster.zoneCount() > 0) {
+        settings.setValue(NodeOption.ZONE, "zone-" + rackIndex % cluster.zoneCount());
       }
       settings.setValue(NodeOption.WARM_UP, false);
       cluster.workerOptions().forEach(settings::applyAssignment);

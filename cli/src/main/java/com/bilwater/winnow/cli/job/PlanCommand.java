@@ -127,7 +127,7 @@ public final class PlanCommand implements Callable<Integer> {
         algorithm.getInputShape() == InputShape.EDGES
             ? describeGraph(spec.inputOptions())
             : describePoints(spec.inputOptions());
-    ClusterLimits limits = createLimits(spec);
+    ClusterLimits limits = createLimits(spec).withExtraInputCopies(spec.countExtraInputReplicas());
     JobPlan plan = new JobPlan(List.of(), 0, 0, 0);
     Reason reason = null;
     try {

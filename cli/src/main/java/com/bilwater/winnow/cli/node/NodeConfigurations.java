@@ -46,7 +46,8 @@ final class NodeConfigurations {
             settings
                 .findValue(
                     NodeOption.STRICT_INPUT, _ -> settings.isEnabled(NodeOption.STRICT_INPUT))
-                .orElse(null)),
+                .orElse(null),
+            settings.findValue(NodeOption.INPUT_REPLICAS, Integer::valueOf).orElse(null)),
         settings.findValue(NodeOption.RESTORE, Path::of).orElse(null));
   }
 
@@ -83,6 +84,7 @@ final class NodeConfigurations {
             .findValue(NodeOption.MACHINE_ID, NodeConfigurations::parseName)
             .orElseGet(NodeConfigurations::getHostName),
         settings.findValue(NodeOption.RACK, String::strip).orElse(""),
+        settings.findValue(NodeOption.ZONE, String::strip).orElse(""),
         memoryBytes,
         settings
             .findValue(NodeOption.CORES, Integer::valueOf)

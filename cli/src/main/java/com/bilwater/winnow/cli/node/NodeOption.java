@@ -58,6 +58,12 @@ public enum NodeOption {
       null,
       "Whether every job needs --input-version, --columns and, for text, --header. Default: the"
           + " cluster's, initially false."),
+  INPUT_REPLICAS(
+      NodeRole.COORDINATOR,
+      "2|3",
+      null,
+      "The machines that store every job's input before it is accepted. Default: the cluster's,"
+          + " initially 2."),
   RESTORE(
       NodeRole.COORDINATOR,
       "FILE",
@@ -72,6 +78,11 @@ public enum NodeOption {
       "A unique id that is stable across restarts. Default: the host name."),
   MACHINE_ID(NodeRole.WORKER, "ID", null, "The failure domain. Default: the host name."),
   RACK(NodeRole.WORKER, "NAME", null, "Replicas are placed in different racks."),
+  ZONE(
+      NodeRole.WORKER,
+      "NAME",
+      null,
+      "A failure domain above racks. With several, jobs survive the loss of any one."),
   ADVERTISE(
       NodeRole.WORKER,
       "HOST",

@@ -2,6 +2,7 @@ package com.bilwater.winnow.cli.options;
 
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +83,12 @@ public final class JobOptions {
   private boolean inputStrict;
 
   @Option(
+      names = "--input-replicas",
+      paramLabel = "2|3",
+      description = "The machines that store the input before acceptance; at least the cluster's.")
+  private @Nullable Integer inputReplicas;
+
+  @Option(
       names = "--initial-centers",
       paramLabel = "PATH",
       description = "k-means: start from these k centers, such as an earlier result.")
@@ -96,6 +103,11 @@ public final class JobOptions {
     if (maxInputFraction != null && !(maxInputFraction > 0 && maxInputFraction <= 1)) {
       throw new UsageException(
           "--max-input-fraction is " + maxInputFraction + " but must be above 0 and at most 1");
+    }
+    try {
+      JobSpec.validateInputReplicas("--input-replicas", inputReplicas);
+    } catch (WinnowException e) {
+      throw new UsageException(e.getReason().message(), e);
     }
     return JobSpec.builder(type, resolveLocation(input, baseDirectory))
         .name(name)
@@ -112,6 +124,7 @@ public final class JobOptions {
         .reuseInput(inputReused)
         .inputVersion(inputVersion)
         .strictInput(inputStrict)
+        .inputReplicas(inputReplicas)
         .parameters(parameters.collectParameters())
         .build();
   }

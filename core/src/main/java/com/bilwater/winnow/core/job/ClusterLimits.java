@@ -7,6 +7,7 @@ package com.bilwater.winnow.core.job;
  * @param taskMemoryBytes the largest reservation of one task, reader buffers included
  * @param slotMemoryBytes the largest reservation that still lets every core run a task
  * @param reservedMachineCount the machines, of {@code machineCount}, whose capacity no plan counts
+ * @param extraInputCopyCount the replicas of the input beyond two, whose capacity no plan counts
  */
 public record ClusterLimits(
     int workerCount,
@@ -15,7 +16,8 @@ public record ClusterLimits(
     long taskMemoryBytes,
     long slotMemoryBytes,
     double maxInputFraction,
-    int reservedMachineCount) {
+    int reservedMachineCount,
+    int extraInputCopyCount) {
   /** Creates limits without a reserved machine. */
   public ClusterLimits(
       int workerCount,
@@ -31,12 +33,22 @@ public record ClusterLimits(
         taskMemoryBytes,
         slotMemoryBytes,
         maxInputFraction,
+        0,
         0);
   }
 
   /** Returns the input-fraction cap of an input of {@code recordCount} records. */
   public RecordCap getRecordCap(long recordCount) {
-    return RecordCap.create(maxInputFraction, recordCount, machineCount, reservedMachineCount);
+    RecordCap cap =
+        RecordCap.create(maxInputFraction, recordCount, machineCount, reservedMachineCount);
+    return maxInputFraction >= 1
+        ? cap
+        : new RecordCap(
+            cap.bufferedRecords(),
+            cap.writeBufferRecords(),
+            cap.storedRecords(),
+            cap.blockRecords(),
+            cap.clusterStoredRecords() - extraInputCopyCount * recordCount);
   }
 
   public NetworkModel getNetworkModel() {
@@ -58,7 +70,8 @@ public record ClusterLimits(
         bytes,
         slotBytes,
         maxInputFraction,
-        reservedMachineCount);
+        reservedMachineCount,
+        extraInputCopyCount);
   }
 
   /** Returns these limits with at most {@code count} slots, on at most as many workers. */
@@ -70,7 +83,8 @@ public record ClusterLimits(
         taskMemoryBytes,
         slotMemoryBytes,
         maxInputFraction,
-        reservedMachineCount);
+        reservedMachineCount,
+        extraInputCopyCount);
   }
 
   /** Returns these limits with at most {@code count} machines. */
@@ -82,7 +96,8 @@ public record ClusterLimits(
         taskMemoryBytes,
         slotMemoryBytes,
         maxInputFraction,
-        reservedMachineCount);
+        reservedMachineCount,
+        extraInputCopyCount);
   }
 
   /** Returns these limits with another input fraction. */
@@ -94,7 +109,8 @@ public record ClusterLimits(
         taskMemoryBytes,
         slotMemoryBytes,
         fraction,
-        reservedMachineCount);
+        reservedMachineCount,
+        extraInputCopyCount);
   }
 
   /** Returns these limits with {@code count} reserved machines. */
@@ -106,6 +122,20 @@ public record ClusterLimits(
         taskMemoryBytes,
         slotMemoryBytes,
         maxInputFraction,
+        count,
+        extraInputCopyCount);
+  }
+
+  /** Returns these limits with room for {@code count} replicas of the input beyond two. */
+  public ClusterLimits withExtraInputCopies(int count) {
+    return new ClusterLimits(
+        workerCount,
+        machineCount,
+        slotCount,
+        taskMemoryBytes,
+        slotMemoryBytes,
+        maxInputFraction,
+        reservedMachineCount,
         count);
   }
 }

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.core.job;
 
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.statistics.InputStatistics;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputVersion the token that the input's seal must have; null to require no seal
  * @param strictInput whether the input's version, columns and header must be declared
  * @param reuseInput whether a wait for input accepts an export that another batch has consumed
+ * @param inputReplicas the machines that store the input before it is accepted, unless the cluster
+ *     requires more; null for the cluster's setting
  */
 public record JobSpec(
     String name,
@@ -40,8 +44,19 @@ public record JobSpec(
     @Nullable String output,
     @Nullable String inputVersion,
     boolean strictInput,
-    boolean reuseInput) {
+    boolean reuseInput,
+    @Nullable Integer inputReplicas) {
   public static final int DEFAULT_MAX_ROUNDS = 6;
+  public static final int DEFAULT_INPUT_REPLICAS = 2;
+
+  /** Throws unless {@code replicaCount}, the value of {@code option}, is null, 2 or 3. */
+  public static void validateInputReplicas(String option, @Nullable Integer replicaCount) {
+    requireValid(
+        replicaCount == null || replicaCount == 2 || replicaCount == 3,
+        option,
+        replicaCount,
+        "2 or 3");
+  }
 
   /** Returns a builder of a job that is named after its type and has the default options. */
   public static JobSpecBuilder builder(String type, String input) {
@@ -71,6 +86,11 @@ public record JobSpec(
         input,
         Objects.requireNonNull(statistics.omittedRows()).skippedCount(),
         statistics.countSourceRows());
+  }
+
+  /** Returns the replicas that the job asks for beyond the default. */
+  public int countExtraInputReplicas() {
+    return inputReplicas == null ? 0 : inputReplicas - DEFAULT_INPUT_REPLICAS;
   }
 
   /** Returns this job with another round limit. */

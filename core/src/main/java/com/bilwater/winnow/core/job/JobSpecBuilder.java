@@ -27,6 +27,7 @@ public final class JobSpecBuilder {
   private @Nullable String inputVersion;
   private boolean strictInput;
   private boolean reuseInput;
+  private @Nullable Integer inputReplicas;
 
   JobSpecBuilder(String type, String input) {
     this.type = type;
@@ -52,6 +53,7 @@ public final class JobSpecBuilder {
     inputVersion = spec.inputVersion();
     strictInput = spec.strictInput();
     reuseInput = spec.reuseInput();
+    inputReplicas = spec.inputReplicas();
   }
 
   /** Sets the name in lists and logs. Default: the type. */
@@ -139,6 +141,15 @@ public final class JobSpecBuilder {
   }
 
   /**
+   * With 3, the job is accepted only once its input survives the loss of any two machines. Default:
+   * the cluster's setting, which is also the minimum.
+   */
+  public JobSpecBuilder inputReplicas(@Nullable Integer inputReplicas) {
+    this.inputReplicas = inputReplicas;
+    return this;
+  }
+
+  /**
    * Has the workers write the result to {@code s3://BUCKET/KEY}: as Parquet if the key ends in
    * {@code .parquet}, else as CSV. Default: the result is only downloaded.
    */
@@ -179,7 +190,8 @@ public final class JobSpecBuilder {
         output,
         inputVersion,
         strictInput,
-        reuseInput);
+        reuseInput,
+        inputReplicas);
   }
 
   private static @Nullable Long roundUpToSeconds(@Nullable Duration duration) {

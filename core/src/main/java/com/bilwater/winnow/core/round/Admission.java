@@ -68,11 +68,20 @@ public final class Admission {
                   limits.machineCount(),
                   capacity,
                   limits.maxInputFraction(),
-                  limits.reservedMachineCount() == 0
-                      ? ""
-                      : ", with one in reserve because machines have several workers"));
+                  describeReserves(limits)));
     }
     return plan;
+  }
+
+  private static String describeReserves(ClusterLimits limits) {
+    int machineCount = limits.reservedMachineCount();
+    return (limits.extraInputCopyCount() == 0
+            ? ""
+            : " beside the third replica of --input-replicas 3")
+        + (machineCount == 0
+            ? ""
+            : ", with %s in reserve because machines have several workers, or because one zone has more machines than all others"
+                .formatted(machineCount == 1 ? "one" : Integer.toString(machineCount)));
   }
 
   private Optional<JobPlan> findPlan(JobSpec spec, ClusterLimits limits) {

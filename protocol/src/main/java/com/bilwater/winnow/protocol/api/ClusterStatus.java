@@ -13,6 +13,7 @@ public record ClusterStatus(
    * @param state UP, CATCHING_UP, DEGRADED, DRAINING, DRAINED or DOWN
    * @param reason why the node is DEGRADED, or a fault of a worker that stays in use
    * @param credentialsId a fingerprint of the credentials that it has loaded; empty if unknown
+   * @param zone empty if not configured
    */
   public record Node(
       String id,
@@ -31,5 +32,6 @@ public record ClusterStatus(
       long freeDiskBytes,
       double heartbeatAgeSeconds,
       @Nullable String reason,
-      String credentialsId) {}
+      String credentialsId,
+      String zone) {}
 }

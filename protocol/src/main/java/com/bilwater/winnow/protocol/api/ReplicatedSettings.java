@@ -2,6 +2,7 @@ package com.bilwater.winnow.protocol.api;
 
 import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
+import com.bilwater.winnow.core.job.JobSpec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,15 @@ import java.util.concurrent.TimeUnit;
  * @param maxRetainedJobs beyond this count, finished jobs are deleted early, oldest first
  * @param workerTimeoutMillis how long a worker may be silent before it is declared down
  * @param strictInput whether every job is treated as if it had {@code --strict-input}
+ * @param inputReplicas the machines that store every job's input before it is accepted
  */
 public record ReplicatedSettings(
     double maxInputFraction,
     long retentionMillis,
     int maxRetainedJobs,
     long workerTimeoutMillis,
-    boolean strictInput) {
+    boolean strictInput,
+    int inputReplicas) {
   /** What a new cluster uses where its first leader has no value. */
   public static final ReplicatedSettings DEFAULT =
       new ReplicatedSettings(1, 7 * 86_400_000L, 1_000, 10_000);
@@ -30,6 +33,8 @@ public record ReplicatedSettings(
   private static final long MAX_WORKER_TIMEOUT_MILLIS = 1L << 40;
 
   public ReplicatedSettings {
+    // Absent from the settings of releases before 4.0.0.
+    inputReplicas = inputReplicas == 0 ? JobSpec.DEFAULT_INPUT_REPLICAS : inputReplicas;
     requireValid(
         maxInputFraction > 0 && maxInputFraction <= 1,
         "max-input-fraction",
@@ -44,13 +49,19 @@ public record ReplicatedSettings(
         "from 1 to " + MAX_WORKER_TIMEOUT_MILLIS + " ms");
   }
 
-  /** Creates settings without {@code strictInput}. */
+  /** Creates settings with the default {@code strictInput} and {@code inputReplicas}. */
   public ReplicatedSettings(
       double maxInputFraction,
       long retentionMillis,
       int maxRetainedJobs,
       long workerTimeoutMillis) {
-    this(maxInputFraction, retentionMillis, maxRetainedJobs, workerTimeoutMillis, false);
+    this(
+        maxInputFraction,
+        retentionMillis,
+        maxRetainedJobs,
+        workerTimeoutMillis,
+        false,
+        JobSpec.DEFAULT_INPUT_REPLICAS);
   }
 
   /** Returns the values by option name, in the syntax of the command line. */
@@ -61,6 +72,7 @@ public record ReplicatedSettings(
     options.put("max-retained-jobs", Integer.toString(maxRetainedJobs));
     options.put("worker-timeout", formatDuration(workerTimeoutMillis));
     options.put("strict-input", Boolean.toString(strictInput));
+    options.put("input-replicas", Integer.toString(inputReplicas));
     return options;
   }
 

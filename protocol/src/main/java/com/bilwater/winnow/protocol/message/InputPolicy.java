@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.job.JobSpec;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param lastListing whether an incomplete export refuses the job, instead of returning it to its
  *     wait
  * @param consumedExports the exports that cannot end the job's wait
+ * @param replicaCount the larger of the job's and the cluster's {@code input-replicas}
  */
 public record InputPolicy(
-    boolean strict, boolean lastListing, List<ConsumedExport> consumedExports) {
-  public static final InputPolicy DEFAULT = new InputPolicy(false, true, List.of());
+    boolean strict, boolean lastListing, List<ConsumedExport> consumedExports, int replicaCount) {
+  public static final InputPolicy DEFAULT =
+      new InputPolicy(false, true, List.of(), JobSpec.DEFAULT_INPUT_REPLICAS);
 
   /**
    * The markers of an export that a job has accepted.

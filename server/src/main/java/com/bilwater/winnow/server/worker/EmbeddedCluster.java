@@ -103,6 +103,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 tlsEnabled,
                 id,
                 "",
+                "",
                 WORKER_MEMORY_BYTES,
                 1,
                 Long.MAX_VALUE,

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param port the port of the node transport; 0 selects a free one
  * @param httpPort the port for uploads, downloads and metrics; 0 selects a free one
  * @param rack empty if not configured
+ * @param zone empty if not configured
  * @param memoryBytes the limit on the process's peak resident memory; see {@link MemoryBudget}
  * @param coreCount the number of tasks that compute at once
  * @param maxDiskBytes the limit on stored blocks; {@link Long#MAX_VALUE} allows the whole disk
@@ -39,6 +40,7 @@ public record WorkerConfiguration(
     boolean tlsEnabled,
     String machineId,
     String rack,
+    String zone,
     long memoryBytes,
     int coreCount,
     long maxDiskBytes,

@@ -158,6 +158,7 @@ public final class CoordinatorCluster implements AutoCloseable {
             false,
             "machine",
             "",
+            "",
             256L << 20,
             1,
             Long.MAX_VALUE,

@@ -79,6 +79,7 @@ final class SimulatedCluster {
       startWorker(
           addresses.getLast(),
           topology.rackCount() == 0 ? "" : "rack-" + machineIndex % topology.rackCount(),
+          "",
           new SimulatedDisk(checker, "machine-" + machineIndex, topology.diskBytes()),
           topology.slotCount());
     }
@@ -86,19 +87,21 @@ final class SimulatedCluster {
     loop.advanceTime(200);
   }
 
-  private void startWorker(String address, String rack, SimulatedDisk disk, int slotCount) {
+  private void startWorker(
+      String address, String rack, String zone, SimulatedDisk disk, int slotCount) {
     WorkerInfo info =
         new WorkerInfo(
-            address,
-            ++lastIncarnation,
-            address,
-            "http://" + address,
-            disk.machineId,
-            rack,
-            slotCount,
-            taskMemoryBytes,
-            disk.capacityBytes,
-            WorkerInfo.State.UP);
+                address,
+                ++lastIncarnation,
+                address,
+                "http://" + address,
+                disk.machineId,
+                rack,
+                slotCount,
+                taskMemoryBytes,
+                disk.capacityBytes,
+                WorkerInfo.State.UP)
+            .withZone(zone);
     workers.put(address, new SimulatedWorker(this, info, disk));
   }
 
@@ -109,11 +112,16 @@ final class SimulatedCluster {
 
   void restartInRack(SimulatedWorker worker, String rack) {
     worker.killProcess();
-    startWorker(worker.address, rack, worker.disk, worker.info.slotCount());
+    startWorker(worker.address, rack, worker.info.zone(), worker.disk, worker.info.slotCount());
+  }
+
+  void restartInZone(SimulatedWorker worker, String zone) {
+    worker.killProcess();
+    startWorker(worker.address, worker.info.rack(), zone, worker.disk, worker.info.slotCount());
   }
 
   void restartWorker(SimulatedWorker worker, int slotCount) {
-    startWorker(worker.address, worker.info.rack(), worker.disk, slotCount);
+    startWorker(worker.address, worker.info.rack(), worker.info.zone(), worker.disk, slotCount);
   }
 
   /** Returns the latest process at {@code address}. */

@@ -47,6 +47,7 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
             false,
             name,
             "",
+            "",
             MEMORY_BYTES,
             1,
             Long.MAX_VALUE,

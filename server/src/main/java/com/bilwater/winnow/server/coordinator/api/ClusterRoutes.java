@@ -86,22 +86,18 @@ final class ClusterRoutes {
 
   void setWorkerMode(HttpCall call, WorkerEntry.Mode mode) throws IOException {
     WorkerSelector selector = JsonBodies.readBody(call, WorkerSelector.class);
-    if ((selector.workerId() == null) == (selector.rack() == null) || "".equals(selector.rack())) {
+    if (!selector.isValid()) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
-          "Exactly one of worker_id and rack must be set, and not be empty");
+          "Exactly one of worker_id, rack and zone must be set, and not be empty");
     }
-    Predicate<ClusterStatus.Node> selected =
-        worker -> worker.id().equals(selector.workerId()) || worker.rack().equals(selector.rack());
+    Predicate<ClusterStatus.Node> selected = selector::matchesWorker;
     ClusterStatus previousStatus = readStatus(List.of(), selected);
     if (previousStatus.nodes().isEmpty()) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
           "No worker has %s; the cluster status lists the workers"
-              .formatted(
-                  selector.rack() == null
-                      ? "id '" + selector.workerId() + "'"
-                      : "rack '" + selector.rack() + "'"));
+              .formatted(selector.describeSelection()));
     }
     boolean removing = mode == WorkerEntry.Mode.REMOVED;
     for (ClusterStatus.Node worker : previousStatus.nodes()) {

@@ -187,9 +187,10 @@ public final class InputMonitor {
     return new InputPolicy(
         submission.spec().strictInput() || catalog.getSettings().strictInput(),
         submission.isWaitExpired(submission.getStartTime().clusterMillis()),
-        catalog
-            .getConsumedMarkers()
-            .listConsumedExports(submission.requestId(), submission.spec()));
+        catalog.getConsumedMarkers().listConsumedExports(submission.requestId(), submission.spec()),
+        Math.max(
+            Objects.requireNonNullElse(submission.spec().inputReplicas(), 0),
+            catalog.getSettings().inputReplicas()));
   }
 
   /** Returns what a waiting job waits for. */

@@ -94,7 +94,8 @@ public final class FleetView {
         usage.freeDiskBytes(),
         worker.down() ? -1 : detector.getSilenceMillis(worker) / 1e3,
         worker.down() ? null : findReason(info),
-        usage.credentialsId());
+        usage.credentialsId(),
+        info.zone());
   }
 
   private @Nullable String findReason(WorkerInfo info) {

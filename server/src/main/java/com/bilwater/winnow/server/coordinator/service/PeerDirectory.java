@@ -148,7 +148,8 @@ public final class PeerDirectory implements AutoCloseable {
         node.freeDiskBytes(),
         reachable ? 0 : -1,
         problem,
-        node.credentialsId());
+        node.credentialsId(),
+        "");
   }
 
   @Override

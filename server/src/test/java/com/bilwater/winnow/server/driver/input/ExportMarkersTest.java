@@ -20,7 +20,7 @@ class ExportMarkersTest {
     var markers =
         new ExportMarkers(
             JobSpec.builder("msf", "/edges").build(),
-            new InputPolicy(false, true, List.of(consumed)));
+            new InputPolicy(false, true, List.of(consumed), 2));
     markers.addSharedMarker(new MarkerIdentity("0:2", null, false));
     markers.requireUnconsumed();
     markers.addSharedMarker(UNSEALED);
