@@ -3,7 +3,6 @@ package com.bilwater.winnow.formats.compression;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.bilwater.winnow.stores.source.SourceInputStream;
-import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
@@ -13,13 +12,12 @@ import org.jspecify.annotations.Nullable;
  * Decompresses one raw Snappy block of any size in 144 KiB of workspace.
  *
  * <p>Snappy compressors encode each 64 KiB of their input independently. This class finds the end
- * of each such fragment from the element tags, and passes the fragment to the library as a block of
- * its own. A block that refers across fragments is reported as corrupt.
+ * of each such fragment from the element tags, and decodes each alone. A block that refers across
+ * fragments is reported as corrupt.
  */
 public final class SnappyInputStream extends BlockInputStream {
   private static final int FRAGMENT_BYTES = 64 * 1024;
   private static final int INPUT_BYTES = 80 * 1024;
-  private static final int LENGTH_PREFIX_BYTES = 3;
   private static final int FIRST_EXTENDED_LITERAL = 60;
 
   /**
@@ -29,14 +27,15 @@ public final class SnappyInputStream extends BlockInputStream {
       IntStream.range(0, 256).map(SnappyInputStream::getElementSizes).toArray();
 
   private final SourceInputStream source;
-  private final SnappyDecompressor decompressor = SnappyDecompressor.create();
+  private final MemorySegment memory;
   private final MemorySegment input;
   private final MemorySegment output;
-  private int inputLimit = LENGTH_PREFIX_BYTES;
+  private int inputLimit;
   private long remainingBytes;
 
   public SnappyInputStream(SourceInputStream source, Workspace workspace) {
     this.source = source;
+    memory = workspace.getMemory();
     input = workspace.allocateBytes(INPUT_BYTES);
     output = workspace.allocateBytes(FRAGMENT_BYTES);
     int value = 0x80;
@@ -65,23 +64,16 @@ public final class SnappyInputStream extends BlockInputStream {
     int outputBytes = (int) Math.min(remainingBytes, FRAGMENT_BYTES);
     inputLimit += source.fillSegment(input.asSlice(inputLimit));
     int end = findFragmentEnd(outputBytes);
-    int start =
-        LENGTH_PREFIX_BYTES
-            - Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(outputBytes), 7);
-    int length = outputBytes;
-    for (int position = start; position < LENGTH_PREFIX_BYTES; position++, length >>>= 7) {
-      input.set(JAVA_BYTE, position, (byte) (length < 0x80 ? length : length | 0x80));
-    }
     MemorySegment block = output.asSlice(0, outputBytes);
-    decompressor.decompress(input.asSlice(start, (long) end - start), block);
-    MemorySegment.copy(input, end, input, LENGTH_PREFIX_BYTES, (long) inputLimit - end);
-    inputLimit -= end - LENGTH_PREFIX_BYTES;
+    SnappyDecoder.decodeElements(memory, input.asSlice(0, end), block);
+    MemorySegment.copy(input, end, input, 0, (long) inputLimit - end);
+    inputLimit -= end;
     remainingBytes -= outputBytes;
     return block;
   }
 
   private int findFragmentEnd(int outputBytes) throws IOException {
-    long position = LENGTH_PREFIX_BYTES;
+    long position = 0;
     long decodedBytes = 0;
     while (decodedBytes < outputBytes && position < inputLimit) {
       int tag = input.get(JAVA_BYTE, position) & 0xff;

@@ -40,6 +40,11 @@ public final class Workspace {
     return errorFactory.apply(allocatedBytes + byteCount);
   }
 
+  /** Returns the segment of which all allocations are slices. */
+  public MemorySegment getMemory() {
+    return memory;
+  }
+
   public long getAvailableBytes() {
     return memory.byteSize() - allocatedBytes;
   }

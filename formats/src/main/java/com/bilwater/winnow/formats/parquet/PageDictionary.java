@@ -50,11 +50,37 @@ final class PageDictionary {
     return (ValueDecoder.Words)
         (target, count) -> {
           indexes.readWords(target, count);
-          for (int row = 0; row < count; row++) {
-            target[row] =
-                PageInput.getWord(values, checkIndex(target[row]) * valueBytes, valueBytes);
+          checkIndex(findMaximum(target, count));
+          if (valueBytes == Long.BYTES) {
+            lookUpLongs(values, target, count);
+          } else if (valueBytes == Integer.BYTES) {
+            lookUpInts(values, target, count);
+          } else {
+            for (int row = 0; row < count; row++) {
+              target[row] = PageInput.getWord(values, target[row] * valueBytes, valueBytes);
+            }
           }
         };
+  }
+
+  private static long findMaximum(long[] indexes, int count) {
+    long maximum = -1;
+    for (int row = 0; row < count; row++) {
+      maximum = Math.max(maximum, indexes[row]);
+    }
+    return maximum;
+  }
+
+  private static void lookUpLongs(MemorySegment values, long[] indexes, int count) {
+    for (int row = 0; row < count; row++) {
+      indexes[row] = values.get(PageInput.LONG, indexes[row] * Long.BYTES);
+    }
+  }
+
+  private static void lookUpInts(MemorySegment values, long[] indexes, int count) {
+    for (int row = 0; row < count; row++) {
+      indexes[row] = values.get(PageInput.INT, indexes[row] * Integer.BYTES);
+    }
   }
 
   private long checkIndex(long index) {

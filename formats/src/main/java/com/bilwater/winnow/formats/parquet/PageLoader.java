@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.parquet;
 
 import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
+import com.bilwater.winnow.formats.compression.SnappyDecoder;
 import com.bilwater.winnow.formats.compression.SnappyInputStream;
 import com.bilwater.winnow.formats.compression.Workspace;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
@@ -10,7 +11,6 @@ import com.bilwater.winnow.stores.source.OpenFile;
 import com.bilwater.winnow.stores.source.SourceInputStream;
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
-import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import java.io.IOException;
 import java.io.InputStream;
@@ -127,11 +127,13 @@ final class PageLoader implements AutoCloseable {
     }
   }
 
-  private static int decompressPage(
-      CompressionCodec codec, MemorySegment stored, MemorySegment body) {
+  private int decompressPage(CompressionCodec codec, MemorySegment stored, MemorySegment body) {
     try {
       return switch (codec) {
-        case SNAPPY -> SnappyDecompressor.create().decompress(stored, body);
+        case SNAPPY -> {
+          SnappyDecoder.decodeBlock(workspace.getMemory(), stored, body);
+          yield (int) body.byteSize();
+        }
         case ZSTD -> ZstdDecompressor.create().decompress(stored, body);
         case LZ4_RAW -> Lz4Decompressor.create().decompress(stored, body);
         default -> throw createCodecError(codec);

@@ -44,6 +44,7 @@ public final class InputCallExecutor implements AutoCloseable {
   private final Semaphore permits;
   private final ExecutorService threads;
   private final BlockedInputCalls blockedCalls = new BlockedInputCalls();
+  private final ReadBufferPool readBuffers;
 
   public InputCallExecutor(int coreCount) {
     this(coreCount, Duration.ofSeconds(5));
@@ -51,6 +52,7 @@ public final class InputCallExecutor implements AutoCloseable {
 
   InputCallExecutor(int coreCount, Duration shortTimeout) {
     this.shortTimeout = shortTimeout;
+    readBuffers = new ReadBufferPool(coreCount + 1);
     permits = new Semaphore(MAX_TASKS_PER_CORE * coreCount + REQUEST_CALL_COUNT, true);
     ThreadFactory factory = runtime.createThreadFactory("input-");
     threads =
@@ -63,6 +65,10 @@ public final class InputCallExecutor implements AutoCloseable {
                       }
                     }),
             Duration.ofMinutes(1));
+  }
+
+  ReadBufferPool getReadBuffers() {
+    return readBuffers;
   }
 
   static boolean isLocal(String location) {

@@ -5,21 +5,37 @@ import static java.util.Objects.requireNonNull;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.ByteSourceOpener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a local file through an {@link InputCallExecutor}. Reads go to a buffer of its own, because
  * an abandoned one may complete when the task's memory belongs to another task.
+ *
+ * <p>A call costs two thread switches, so sequential reads are served from a window that doubles
+ * with each call. The buffer has one window for each announced range, such as a Parquet column.
  */
 final class IsolatedSource implements ByteSource {
   /** The largest read for which the JDK keeps a thread's native buffer. */
-  private static final int MAX_READ_BYTES = 128 << 10;
+  private static final int MAX_HEAP_BUFFER_BYTES = 128 << 10;
+
+  private static final int MIN_POOLED_READ_BYTES = 64 << 10;
+  private static final int MAX_WINDOW_COUNT = 4;
+
+  /** A part of the buffer, whose limit is the count of bytes that it has from {@code startByte}. */
+  private record Window(long startByte, ByteBuffer bytes) {
+    long getEndByte() {
+      return startByte + bytes.limit();
+    }
+  }
 
   private interface FileAction {
     void run() throws IOException;
@@ -28,11 +44,17 @@ final class IsolatedSource implements ByteSource {
   private final InputCallExecutor executor;
   private final CallTarget callTarget;
   private final BooleanSupplier urgent;
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
-  private @Nullable ByteSource source;
-  private boolean endOfFile;
 
-  /** Set once a call is abandoned. The executor then closes {@link #source}. */
+  /** The least recently used one is first. */
+  private final List<Window> windows = new ArrayList<>();
+
+  /** Direct if it is from the executor's pool. */
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+
+  private int windowCount = 1;
+  private @Nullable ByteSource source;
+
+  /** Set once a call is abandoned. The executor then owns the source and the buffer. */
   private @Nullable WinnowException timeout;
 
   private IsolatedSource(InputCallExecutor executor, String location, BooleanSupplier urgent) {
@@ -55,16 +77,79 @@ final class IsolatedSource implements ByteSource {
 
   @Override
   public int readBytes(long position, ByteBuffer target) throws IOException {
-    int byteCount = Math.min(target.remaining(), MAX_READ_BYTES);
-    if (buffer.capacity() < byteCount) {
-      buffer = ByteBuffer.allocate(byteCount);
+    requireNoTimeout();
+    Window window = removeWindow(position);
+    if (window == null || position == window.getEndByte()) {
+      int readAheadBytes = window == null ? 0 : 2 * window.bytes().limit();
+      window = readWindow(window, position, Math.max(target.remaining(), readAheadBytes));
     }
-    runAction(
-        () ->
-            endOfFile =
-                requireNonNull(source).readBytes(position, buffer.clear().limit(byteCount)) < 0);
-    target.put(buffer.flip());
-    return endOfFile ? -1 : buffer.limit();
+    windows.add(window);
+    int offset = (int) (position - window.startByte());
+    int byteCount = Math.min(target.remaining(), window.bytes().limit() - offset);
+    target.put(window.bytes().slice(offset, byteCount));
+    return window.bytes().limit() == 0 ? -1 : byteCount;
+  }
+
+  /** Removes the window that has the byte at {@code position}, or else one that ends there. */
+  private @Nullable Window removeWindow(long position) {
+    int foundIndex = -1;
+    for (int index = 0; index < windows.size(); index++) {
+      Window window = windows.get(index);
+      if (position >= window.startByte()
+          && position < window.getEndByte() + (foundIndex < 0 ? 1 : 0)) {
+        foundIndex = index;
+      }
+    }
+    return foundIndex < 0 ? null : windows.remove(foundIndex);
+  }
+
+  /** Reads up to {@code byteCount} bytes over {@code previous}, or over the oldest window. */
+  private Window readWindow(@Nullable Window previous, long position, int byteCount)
+      throws IOException {
+    boolean divided = growBuffer(byteCount) || (previous == null && windows.isEmpty());
+    if (divided) {
+      divideBuffer();
+    }
+    ByteBuffer bytes = (divided || previous == null ? windows.removeFirst() : previous).bytes();
+    bytes.clear().limit(Math.min(byteCount, bytes.capacity()));
+    runAction(() -> requireNonNull(source).readBytes(position, bytes));
+    return new Window(position, bytes.flip());
+  }
+
+  /** Returns whether it replaced the buffer. Small reads leave the pool to other sources. */
+  private boolean growBuffer(int byteCount) {
+    if (buffer.isDirect() || byteCount <= buffer.capacity()) {
+      return false;
+    }
+    ByteBuffer pooled =
+        byteCount >= MIN_POOLED_READ_BYTES || windowCount > 1
+            ? executor.getReadBuffers().tryAcquireBuffer()
+            : null;
+    if (pooled == null && buffer.capacity() == MAX_HEAP_BUFFER_BYTES) {
+      return false;
+    }
+    buffer =
+        pooled == null ? ByteBuffer.allocate(Math.min(byteCount, MAX_HEAP_BUFFER_BYTES)) : pooled;
+    return true;
+  }
+
+  /** Replaces the windows with empty ones. A heap buffer is too small for several. */
+  private void divideBuffer() {
+    int count = buffer.isDirect() ? windowCount : 1;
+    int capacity = buffer.capacity() / count;
+    windows.clear();
+    for (int index = 0; index < count; index++) {
+      windows.add(new Window(-1, buffer.slice(index * capacity, capacity).limit(0)));
+    }
+  }
+
+  @Override
+  public void announceRanges(List<ByteRange> ranges) {
+    int count = ranges.size() > MAX_WINDOW_COUNT ? 1 : Math.max(1, ranges.size());
+    if (timeout == null && count != windowCount) {
+      windowCount = count;
+      windows.clear();
+    }
   }
 
   @Override
@@ -75,14 +160,19 @@ final class IsolatedSource implements ByteSource {
   @Override
   public void close() throws IOException {
     if (timeout == null) {
+      releaseBuffer();
       runAction(() -> requireNonNull(source).close());
     }
   }
 
-  private void runAction(FileAction action) throws IOException {
+  private void requireNoTimeout() {
     if (timeout != null) {
       throw timeout;
     }
+  }
+
+  private void runAction(FileAction action) throws IOException {
+    requireNoTimeout();
     try {
       executor.runCall(callTarget, urgent, () -> runUnchecked(action), this::closeAbandonedSource);
     } catch (UncheckedIOException e) {
@@ -93,7 +183,16 @@ final class IsolatedSource implements ByteSource {
     }
   }
 
+  private void releaseBuffer() {
+    if (buffer.isDirect()) {
+      executor.getReadBuffers().releaseBuffer(buffer);
+    }
+    buffer = ByteBuffer.allocate(0);
+    windows.clear();
+  }
+
   private void closeAbandonedSource() {
+    releaseBuffer();
     if (source != null) {
       runUnchecked(source::close);
     }

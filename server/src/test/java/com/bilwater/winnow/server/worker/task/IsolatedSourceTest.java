@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class IsolatedSourceTest {
@@ -44,6 +51,94 @@ class IsolatedSourceTest {
       assertThat(source.readBytes(0, target)).isOne();
     }
     assertThat(target.get(0)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void servesInterleavedSequentialReadsWithFewCalls(int rangeCount) throws IOException {
+    ArraySource file = new ArraySource();
+    int rangeBytes = file.bytes.length / rangeCount;
+    try (ByteSource source = IsolatedSource.openFile(executor, _ -> file, FILE, () -> false)) {
+      source.announceRanges(Collections.nCopies(rangeCount, new ByteRange(0, 1)));
+      for (int offset = 0; offset + 4096 <= rangeBytes; offset += 4096) {
+        for (int range = 0; range < rangeCount; range++) {
+          file.checkRead(source, range * rangeBytes + offset, 4096);
+        }
+      }
+    }
+
+    assertThat(file.callCount).isLessThan(16 + 16 * rangeCount);
+  }
+
+  @Test
+  void returnsTheBytesOfRandomReadsWithAndWithoutAPooledBuffer() throws IOException {
+    ArraySource file = new ArraySource();
+    List<ByteSource> sources = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      sources.add(IsolatedSource.openFile(executor, _ -> file, FILE, () -> false));
+    }
+    Random random = new Random(5);
+    int position = 0;
+    for (int step = 0; step < 3000; step++) {
+      ByteSource source = sources.get(step / 20 % sources.size());
+      if (random.nextInt(30) == 0) {
+        source.announceRanges(Collections.nCopies(random.nextInt(7), new ByteRange(0, 1)));
+      }
+      position = random.nextInt(4) == 0 ? random.nextInt(file.bytes.length) : position;
+      int byteCount =
+          Math.min(1 + random.nextInt(2 << random.nextInt(18)), file.bytes.length - position);
+      file.checkRead(source, position, byteCount);
+      position += byteCount;
+    }
+
+    for (ByteSource source : sources) {
+      assertThat(source.readBytes(file.bytes.length, ByteBuffer.allocate(1))).isEqualTo(-1);
+      source.close();
+    }
+  }
+
+  @Test
+  void keepsTheBufferOfAnAbandonedReadOutOfThePoolUntilTheReadReturns() throws Exception {
+    ReadBufferPool pool = executor.getReadBuffers();
+    assertThat(pool.tryAcquireBuffer()).isNotNull();
+
+    try (ByteSource source = openSource()) {
+      assertThatThrownBy(() -> source.readBytes(0, ByteBuffer.allocate(1 << 17)))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_UNRESPONSIVE);
+    }
+    assertThat(pool.tryAcquireBuffer()).isNull();
+    readPermits.release();
+    closed.await();
+
+    assertThat(pool.tryAcquireBuffer()).isNotNull();
+  }
+
+  private static final class ArraySource implements ByteSource {
+    final byte[] bytes = new byte[4 << 20];
+    int callCount;
+
+    ArraySource() {
+      new Random(3).nextBytes(bytes);
+    }
+
+    void checkRead(ByteSource source, int position, int byteCount) throws IOException {
+      ByteBuffer target = ByteBuffer.allocate(byteCount);
+      while (target.hasRemaining()) {
+        assertThat(source.readBytes((long) position + target.position(), target)).isPositive();
+      }
+      assertThat(target.flip().mismatch(ByteBuffer.wrap(bytes, position, byteCount))).isEqualTo(-1);
+    }
+
+    @Override
+    public int readBytes(long position, ByteBuffer target) {
+      callCount++;
+      int byteCount = (int) Math.min(target.remaining(), bytes.length - position);
+      target.put(bytes, (int) position, byteCount);
+      return byteCount == 0 ? -1 : byteCount;
+    }
+
+    @Override
+    public void close() {}
   }
 
   private ByteSource openSource() throws IOException {

@@ -1,0 +1,177 @@
+package com.bilwater.winnow.formats.compression;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import io.airlift.compress.v3.MalformedInputException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
+
+/**
+ * Decompresses a raw Snappy block.
+ *
+ * <p>A column of numbers compresses to short literals and copies in no predictable order. The input
+ * and the output are therefore ranges of one segment, so that both kinds of element are the same
+ * move of words, without a branch. See journal/input-read-path.md.
+ */
+public final class SnappyDecoder {
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final int SHORT_BYTES = 64;
+  private static final int FIRST_EXTENDED_LITERAL = 60;
+
+  /** Bounds one call of the inner loop, which C2 compiles only after several calls. */
+  private static final int STEP_BYTES = 4096;
+
+  /**
+   * Per tag, the mask of the distance bytes, then the distance bits of the tag, then the length.
+   */
+  private static final int[] ELEMENTS =
+      IntStream.range(0, 256).map(SnappyDecoder::describeElement).toArray();
+
+  private final MemorySegment memory;
+  private final long inputEnd;
+  private final long outputStart;
+  private final long outputEnd;
+  private long inputPosition;
+  private long outputPosition;
+
+  private SnappyDecoder(MemorySegment memory, MemorySegment input, MemorySegment output) {
+    this.memory = memory;
+    inputPosition = input.address() - memory.address();
+    inputEnd = inputPosition + input.byteSize();
+    outputStart = output.address() - memory.address();
+    outputPosition = outputStart;
+    outputEnd = outputStart + output.byteSize();
+  }
+
+  /** An element with a longer header than 3 bytes gets a length that is not short. */
+  private static int describeElement(int tag) {
+    int length = (tag >>> 2) + 1;
+    return switch (tag & 3) {
+      case 0 -> length > FIRST_EXTENDED_LITERAL ? 0xff : length;
+      case 1 -> 0xff0000 | ((tag >>> 5) << Byte.SIZE) | (4 + ((tag >>> 2) & 7));
+      case 2 -> 0xffff0000 | length;
+      default -> 0xff;
+    };
+  }
+
+  /**
+   * Fills {@code output} from the elements in {@code input}, which follow the block's length. Both
+   * are slices of {@code memory}.
+   *
+   * @throws MalformedInputException unless the elements are valid and have the size of the output
+   */
+  static void decodeElements(MemorySegment memory, MemorySegment input, MemorySegment output) {
+    new SnappyDecoder(memory, input, output).decodeElements();
+  }
+
+  /** As {@link #decodeElements}, for a whole block. */
+  public static void decodeBlock(MemorySegment memory, MemorySegment input, MemorySegment output) {
+    SnappyDecoder decoder = new SnappyDecoder(memory, input, output);
+    long length = 0;
+    for (long value = 0x80, shift = 0; value >= 0x80 && shift < Integer.SIZE; shift += 7) {
+      value = decoder.readInteger(1);
+      length |= (value & 0x7f) << shift;
+    }
+    decoder.checkFormat(length == output.byteSize(), "does not have its declared size");
+    decoder.decodeElements();
+  }
+
+  private void decodeElements() {
+    while (inputPosition < inputEnd) {
+      decodeElement();
+      decodeShortElements(
+          Math.min(inputEnd - SHORT_BYTES - 1, inputPosition + STEP_BYTES),
+          outputEnd - SHORT_BYTES);
+    }
+    checkFormat(outputPosition == outputEnd, "does not have its declared size");
+  }
+
+  /**
+   * Stops at a limit, or before an element that is long, invalid or overlaps its source in one
+   * word.
+   */
+  private void decodeShortElements(long inputLimit, long outputLimit) {
+    MemorySegment bytes = memory;
+    long start = outputStart;
+    long input = inputPosition;
+    long output = outputPosition;
+    while (input < inputLimit && output < outputLimit) {
+      long word = bytes.get(WORD, input);
+      int element = ELEMENTS[(int) word & 0xff];
+      long length = element & 0xff;
+      long type = word & 3;
+      long literalMask = (type - 1) >> 63;
+      long distance = ((word >>> Byte.SIZE) & (element >>> 16)) | (element & 0x700);
+      long copySource = output - distance;
+      long overlap = (distance - length) & (distance - Long.BYTES) & ~literalMask;
+      if (((SHORT_BYTES - length) | (copySource - start) | overlap) < 0) {
+        break;
+      }
+      long source = copySource + ((input + 1 - copySource) & literalMask);
+      long offset = 0;
+      do {
+        bytes.set(WORD, output + offset, bytes.get(WORD, source + offset));
+        offset += Long.BYTES;
+      } while (offset < length);
+      output += length;
+      input += type + 1 + ((((word & 0xff) >>> 2) + 1) & literalMask);
+    }
+    inputPosition = input;
+    outputPosition = output;
+  }
+
+  private void decodeElement() {
+    int tag = (int) readInteger(1);
+    long length = (tag >>> 2) + 1L;
+    switch (tag & 3) {
+      case 0 ->
+          copyLiteral(
+              length > FIRST_EXTENDED_LITERAL
+                  ? readInteger((int) length - FIRST_EXTENDED_LITERAL) + 1
+                  : length);
+      case 1 -> copyOutput((ELEMENTS[tag] & 0x700) | readInteger(1), ELEMENTS[tag] & 0xff);
+      case 2 -> copyOutput(readInteger(Short.BYTES), length);
+      default -> copyOutput(readInteger(Integer.BYTES), length);
+    }
+  }
+
+  private long readInteger(int byteCount) {
+    checkFormat(byteCount <= inputEnd - inputPosition, "is truncated");
+    long value = 0;
+    for (int index = 0; index < byteCount; index++) {
+      value |= (memory.get(JAVA_BYTE, inputPosition++) & 0xffL) << (Byte.SIZE * index);
+    }
+    return value;
+  }
+
+  private void copyLiteral(long length) {
+    checkFormat(length <= inputEnd - inputPosition, "is truncated");
+    appendBytes(inputPosition, length);
+    inputPosition += length;
+  }
+
+  /** A copy that overlaps its source repeats it, so each step can copy twice as much. */
+  private void copyOutput(long distance, long length) {
+    long source = outputPosition - distance;
+    checkFormat(distance > 0 && source >= outputStart, "copies bytes from before its start");
+    for (long end = outputPosition + length; outputPosition < end; ) {
+      appendBytes(source, Math.min(end - outputPosition, outputPosition - source));
+    }
+  }
+
+  private void appendBytes(long source, long length) {
+    checkFormat(length <= outputEnd - outputPosition, "exceeds its declared size");
+    MemorySegment.copy(memory, source, memory, outputPosition, length);
+    outputPosition += length;
+  }
+
+  private void checkFormat(boolean valid, String problem) {
+    if (!valid) {
+      throw new MalformedInputException(
+          outputPosition - outputStart, "The Snappy block " + problem);
+    }
+  }
+}

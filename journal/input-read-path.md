@@ -1,0 +1,33 @@
+# Reading sources: thread switches, Snappy and dictionaries
+
+## Problem
+
+A forest cost 1.4 to 1.7 times as much from Snappy Parquet as from CSV. In a profile of 48M edges written by pyarrow, the native Snappy decoder had 25% of the
+nodes' CPU time, and the dictionary loop 11%. The library's native build calls even `MemCopy64` as a function. The loop called a helper with a `switch` per value, which
+`InlineSmallCode=500` keeps from being inlined. From CSV, the input threads that protect a worker from a hung mount had 7%, apart from the switches that they cause in the tasks.
+
+## Isolated reads
+
+| Option | Verdict |
+|---|---|
+| Run the whole split on the abandonable thread | Not built. An abandoned split would unwind through code that uses task memory, and the scheduler watches the task's own thread |
+| `preadv2` with `RWF_NOWAIT` on the task's thread | Not built. It helps only for cached pages, and the guarantee would depend on each file system's driver |
+| Direct reads on local file system types | Not built. An attached input disk can hang too |
+| Read ahead into a pooled direct buffer (**chosen**) | A quarter of the switches for text, and one copy less |
+
+A source reads sequentially into a window that doubles up to 512 KiB. Parquet announces its column chunks, and gets a window for each of up to four.
+The pool has one buffer per core and one more. A source without one uses 128 KiB of heap, as before. An abandoned read keeps its buffer until it returns.
+
+## Snappy
+
+Thread CPU ns per row to read and parse 8M edges, with a small worker's JVM options. Each figure is the best of 6 passes, and the runs alternated on an overloaded machine.
+
+| Decoder | Integer ids | Host names |
+|---|---|---|
+| The library's native one, and the old dictionary loop | 53, 67 | 219 |
+| The library's Java one, and a loop per value size | 42, 48, 51, 55 | 221, 192, 195 |
+| `SnappyDecoder`, with elements of up to 16 bytes in its fast loop | 37, 35 | **245** |
+| `SnappyDecoder`, up to 64 bytes (**chosen**) | 35, 36 | 155, 154 |
+
+A plain 64-bit id compresses to a literal of 3 bytes and a copy of 5, or to one copy, in no predictable order. With the input and output in one segment, both are the same
+move, and the source is selected by a mask. Every access keeps its bounds check. The decoder still takes about 20 ns per row.
