@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param bufferedRecords the most capped records that the attempt may hold at once
  * @param prefetchRecords further capped records that the attempt's readers share
  * @param quota the quota that all of its streams use before they request their own
+ * @param provenance null if the task's driver can have no successor
  */
 public record Attempt(
     long attemptId,
@@ -28,4 +29,35 @@ public record Attempt(
     long prefetchRecords,
     int maxThreadCount,
     @Nullable BlockQuota quota,
-    TaskWork work) {}
+    TaskWork work,
+    @Nullable Provenance provenance) {
+  /** Creates an attempt without provenance. */
+  public Attempt(
+      long attemptId,
+      String label,
+      int jobPriority,
+      long urgency,
+      long memoryBytes,
+      long workBytes,
+      boolean expectedShort,
+      long bufferedRecords,
+      long prefetchRecords,
+      int maxThreadCount,
+      @Nullable BlockQuota quota,
+      TaskWork work) {
+    this(
+        attemptId,
+        label,
+        jobPriority,
+        urgency,
+        memoryBytes,
+        workBytes,
+        expectedShort,
+        bufferedRecords,
+        prefetchRecords,
+        maxThreadCount,
+        quota,
+        work,
+        null);
+  }
+}

@@ -17,6 +17,7 @@ public sealed interface Message
         TaskMessage,
         BlockMessage,
         MigrationMessage,
+        AdoptionMessage,
         DispatchMessage,
         RelayMessage,
         ListingMessage,

@@ -6,6 +6,7 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.driverhost.EpochFences;
 import com.bilwater.winnow.server.worker.membership.HeldJobSelector;
+import com.bilwater.winnow.server.worker.task.OutputRecordTable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -26,12 +27,14 @@ final class JobCollector implements AutoCloseable {
 
   private final EpochFences fences;
   private final StorageService storage;
+  private final OutputRecordTable outputRecords;
   private final HeldJobSelector selector;
   private final Set<Long> queuedJobIds = ConcurrentHashMap.newKeySet();
   private final ThreadPoolExecutor executor;
   private long generationId;
 
-  JobCollector(EpochFences fences, StorageService storage) {
+  JobCollector(EpochFences fences, StorageService storage, OutputRecordTable outputRecords) {
+    this.outputRecords = outputRecords;
     this.fences = fences;
     this.storage = storage;
     NodeRuntime runtime = NodeRuntime.getCurrent();
@@ -100,6 +103,7 @@ final class JobCollector implements AutoCloseable {
     try {
       fences.retireJob(job.jobId(), job.lastEpoch());
 
+      outputRecords.retireJob(job.jobId());
       storage.retireJob(job.jobId(), job.retainedBlockIds().decodeIds());
       selector.recordCollection(job);
     } catch (RuntimeException e) {

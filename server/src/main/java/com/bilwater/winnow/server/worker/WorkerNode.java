@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DispatchMessage;
@@ -188,7 +189,8 @@ public final class WorkerNode implements AutoCloseable {
     diskIdentity = DiskInspector.readIdentity(directory, configuration.inputRoots());
     checksums = resources.add(new ChecksumService(storage, client));
     guard.watchPath(directory.resolve(BlockDirectory.NAME));
-    JobCollector collector = resources.add(new JobCollector(fences, storage));
+    JobCollector collector =
+        resources.add(new JobCollector(fences, storage, tasks.getOutputRecords()));
     reporter =
         new WorkerReporter(
             workerInfo,
@@ -428,6 +430,14 @@ public final class WorkerNode implements AutoCloseable {
           }
           yield storage.handleRequest(message, body);
         }
+        case AdoptionMessage.TakeOver(JobLease lease) -> {
+          Reply<Message> listing = handleRequest(new BlockMessage.ListBlocks(lease), body);
+          yield listing.message() instanceof BlockMessage.BlockList blocks
+              ? Reply.of(tasks.getOutputRecords().createInventory(lease.jobId(), blocks))
+              : listing;
+        }
+        case AdoptionMessage.GetOutputRecords query ->
+            Reply.of(tasks.getOutputRecords().getOutputRecords(query));
         case MigrationMessage.FindChecksums search -> Reply.of(checksums.handleRequest(search));
         case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
           workerInfo.requireIncarnation(incarnation);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
@@ -108,6 +109,10 @@ class ForeignFileTest extends ScriptedScenario {
   }
 
   private static Message chargeUnusableFile(Message message, Set<Long> quarantinedIds) {
+    if (message instanceof AdoptionMessage.WorkerInventory(var blocks, var outputs, var plans)) {
+      return new AdoptionMessage.WorkerInventory(
+          (BlockMessage.BlockList) chargeUnusableFile(blocks, quarantinedIds), outputs, plans);
+    }
     return message instanceof BlockMessage.BlockList list
         ? new BlockMessage.BlockList(
             list.blocks(), list.durableIds(), Set.of(), Map.of(1L, ROW_COUNT), quarantinedIds)

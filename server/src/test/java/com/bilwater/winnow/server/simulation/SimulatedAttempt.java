@@ -308,6 +308,7 @@ final class SimulatedAttempt {
       job.executedAttemptCount++;
       if (failure == null) {
         quotas.finishOutput();
+        worker.executor.recordSuccess(lease, attempt, output);
       } else {
         quotas.abortOutput();
       }

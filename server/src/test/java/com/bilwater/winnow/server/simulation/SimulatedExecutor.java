@@ -1,10 +1,13 @@
 package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.server.worker.task.OutputRecordTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,6 +22,11 @@ import java.util.stream.Stream;
 
 /** The model of a worker's task service: one attempt per slot, and a FIFO queue. */
 final class SimulatedExecutor {
+  /** An attempt that has succeeded on this worker. */
+  record Success(String label, Class<?> workType, long workBytes, List<Long> blockIds) {}
+
+  final List<Success> successes = new ArrayList<>();
+  final OutputRecordTable outputRecords = new OutputRecordTable(64 << 20);
   int acceptedAttemptCount;
 
   private final SimulatedWorker worker;
@@ -60,6 +68,7 @@ final class SimulatedExecutor {
     request.dequeuedIds().forEach(attemptId -> lookup.apply(attemptId).dequeueAttempt());
     for (Attempt started : request.started()) {
       SimulatedAttempt attempt = lookup.apply(started.attemptId());
+      outputRecords.recordStart(request.lease().jobId(), started);
       if (attempt.acceptWork(started)) {
         acceptedAttemptCount++;
         queue.add(attempt);
@@ -75,6 +84,19 @@ final class SimulatedExecutor {
     return new TaskMessage.AttemptStatuses(
         namedAttempts.stream().map(SimulatedAttempt::getStatus).toList(),
         worker.disk.getFreeBytes());
+  }
+
+  void recordSuccess(JobLease lease, Attempt attempt, TaskOutput output) {
+    outputRecords.recordOutput(lease.jobId(), attempt, output);
+    successes.add(
+        new Success(
+            attempt.label(),
+            attempt.work().getClass(),
+            attempt.workBytes(),
+            output.streams().stream()
+                .flatMap(stream -> stream.blocks().stream())
+                .map(BlockInfo::blockId)
+                .toList()));
   }
 
   void releaseSlot(SimulatedAttempt attempt) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -49,6 +50,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   private long heartbeatSequence;
   private List<String> suspectAddresses = List.of();
   private boolean awaitingHeartbeat;
+  private boolean registered;
 
   SimulatedWorker(SimulatedCluster cluster, WorkerInfo info, SimulatedDisk disk) {
     super(cluster, info.address());
@@ -122,11 +124,23 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   @Override
   void handleRequest(Message request, Consumer<Message> onReply) {
     switch (request) {
+      case BlockMessage.DeleteBlocks _ when !registered ->
+          onReply.accept(new Message.Unreachable(false));
       case BlockMessage message -> storage.handleRequest(message, onReply);
       case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
         info.requireIncarnation(incarnation);
         storage.handleRequest(store, onReply);
       }
+      case AdoptionMessage.TakeOver(JobLease lease) ->
+          handleRequest(
+              new BlockMessage.ListBlocks(lease),
+              listing ->
+                  onReply.accept(
+                      listing instanceof BlockMessage.BlockList blocks
+                          ? executor.outputRecords.createInventory(lease.jobId(), blocks)
+                          : listing));
+      case AdoptionMessage.GetOutputRecords query ->
+          onReply.accept(executor.outputRecords.getOutputRecords(query));
       case TaskMessage.GetActivity(JobLease lease) ->
           onReply.accept(replicator.describeActivity(lease));
       case TaskMessage.CheckMarker _ ->
@@ -187,6 +201,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
         reply -> {
           if (reply instanceof MembershipMessage.Registered(List<JobLease> leases)) {
             fences.raiseFences(leases);
+            registered = true;
             sendHeartbeat();
           } else {
             scheduleAction(RETRY_MILLIS, this::registerWorker);
@@ -263,6 +278,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
 
   private void retireJob(MembershipMessage.RetiredJob job) {
     fences.retireJob(job.jobId(), job.lastEpoch());
+    executor.outputRecords.retireJob(job.jobId());
     List<Long> retainedIds = job.retainedBlockIds().decodeIds();
     for (SimulatedBlock block : disk.listBlocks(_ -> true)) {
       if (block.job.id == job.jobId() && !retainedIds.contains(block.info.blockId())) {

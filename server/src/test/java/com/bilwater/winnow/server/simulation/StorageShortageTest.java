@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -175,11 +176,13 @@ class StorageShortageTest extends ScriptedScenario {
 
     cluster.network.delayRule =
         (source, _, message) ->
-            message instanceof BlockMessage.BlockList && source.equals("worker-0") ? 4000 : 0;
+            message instanceof AdoptionMessage.WorkerInventory && source.equals("worker-0")
+                ? 4000
+                : 0;
     getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
     waitUntil(
         "the successor has the other inventories",
-        () -> getMessages(BlockMessage.BlockList.class).count() == 5);
+        () -> getMessages(AdoptionMessage.WorkerInventory.class).count() == 5);
     loop.advanceTime(3500);
     assertThat(getDriverHost().drivers.get(getEntry().getLease()).getProgress().phase())
         .isEqualTo("recovering");

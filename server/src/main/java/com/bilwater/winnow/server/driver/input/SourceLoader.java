@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.SketchOptions;
+import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -74,6 +75,8 @@ public final class SourceLoader {
   /** For an input without a sample. An upload is one of these copies. */
   private static final int DISK_BYTES_PER_SOURCE_BYTE = 3;
 
+  record LoadWork(LoadPlan plan, OutputKind kind, SketchOptions sketch, int firstTaskIndex) {}
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final TaskScheduler scheduler;
@@ -91,6 +94,10 @@ public final class SourceLoader {
   /** Set once a reader has found another change time than the listing. */
   private @Nullable LoadComparison comparison;
 
+  /** The plan of an earlier driver, if it applies, and otherwise null until the load starts. */
+  private @Nullable LoadPlan plan;
+
+  private int machineCount;
   private long columnBytes;
   private long inspectionWorkspaceBytes;
   private long countedRecords;
@@ -119,6 +126,7 @@ public final class SourceLoader {
     this.locator = locator;
     this.mainLoader = mainLoader;
     stage = locator.getStage();
+    machineCount = workers.getClusterLimits().machineCount();
   }
 
   public Stage getStage() {
@@ -140,6 +148,11 @@ public final class SourceLoader {
   /** Returns the job's share of the cluster, chosen before its own tasks made workers busy. */
   public int getMaxSlotCount() {
     return maxSlotCount;
+  }
+
+  /** Returns the number of machines that the blocks are sized for. */
+  public int getMachineCount() {
+    return machineCount;
   }
 
   /** Returns the heap that a driver takes for this input's columns; 0 before the inspection. */
@@ -211,6 +224,9 @@ public final class SourceLoader {
       startInspection(found);
     }
     if (inspection == null && stage.checkFinished()) {
+      if (!scheduler.adoption.arePlansKnown()) {
+        return false;
+      }
       var summary = stage.tasks.getFirst().decodeSummary(TaskWork.InspectionSummary.class);
       columnBytes = summary.columnBytes();
       inspectionWorkspaceBytes = summary.workspaceBytes();
@@ -233,10 +249,12 @@ public final class SourceLoader {
     }
     stage.tasks.forEach(scheduler::withdrawTask);
     countedRecords =
-        stage.tasks.stream()
-            .filter(task -> task.isFinished() && !task.equals(sampleTask))
-            .mapToLong(task -> task.decodeSummary(TaskWork.RecordCount.class).recordCount())
-            .sum();
+        plan != null
+            ? plan.countedRecords()
+            : stage.tasks.stream()
+                .filter(task -> task.isFinished() && !task.equals(sampleTask))
+                .mapToLong(task -> task.decodeSummary(TaskWork.RecordCount.class).recordCount())
+                .sum();
     return true;
   }
 
@@ -266,11 +284,7 @@ public final class SourceLoader {
         "reads " + locator.getLocation() + " twice, because a file differs from its listing");
     stage.tasks.forEach(scheduler::withdrawTask);
     comparison = new LoadComparison(context, workers, scheduler, this);
-    sources =
-        new SourceSet(
-            sources.parts().stream().map(SourcePart::removeChangeTimes).toList(),
-            sources.distinct(),
-            null);
+    sources = sources.removeChangeTimes();
     if (inspection == null) {
       submitInspection();
     } else {
@@ -292,6 +306,10 @@ public final class SourceLoader {
 
   private void startInspection(SourceSet found) {
     sources = found;
+    if (found.upload() != null) {
+      // The chunks need the room, and no listing proves what an earlier upload contained.
+      scheduler.adoption.discardEarlierOutputs();
+    }
     if (mainLoader == null) {
       context.setInputBytes(found.countBytes());
     }
@@ -340,10 +358,30 @@ public final class SourceLoader {
   }
 
   /**
-   * Counts the first records of some splits. The cap depends on the record count, so without a
-   * proven lower bound the first blocks would have to fit the cap's floor.
+   * Takes the splits of an earlier driver's plan if the input is unchanged, or discards its work.
    */
-  private void startCount(TaskWork.Inspection found) {
+  private void restorePlan(TaskWork.Inspection found) {
+    LoadPlan earlier =
+        scheduler.adoption.findPlan(
+            LoadPlan.Name.class, new LoadPlan.Name(getOutputKind()), LoadPlan.class);
+    if (earlier == null || !earlier.matchesInput(getSources(), found)) {
+      plan = null;
+      scheduler.adoption.discardEarlierOutputs();
+      return;
+    }
+    plan = earlier;
+    if (earlier.compared() && comparison == null) {
+      comparison = new LoadComparison(context, workers, scheduler, this);
+      sources = getSources().removeChangeTimes();
+    }
+    groups = earlier.findGroups(getSources());
+    inspection = found.withNameCache(earlier.nameCacheBytes());
+    maxSlotCount = earlier.maxSlotCount();
+    machineCount = Math.min(machineCount, earlier.machineCount());
+    context.logEvent("continues an earlier load of " + locator.getLocation());
+  }
+
+  private void planSplits(TaskWork.Inspection found) {
     long byteCount = getSources().countBytes();
     int clusterSlotCount = workers.getClusterLimits().slotCount();
     maxSlotCount =
@@ -359,6 +397,17 @@ public final class SourceLoader {
             hasStringIds ? MIN_TASK_BYTES : getMinTaskBytes(byteCount),
             Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
+  }
+
+  /**
+   * Counts the first records of some splits. The cap depends on the record count, so without a
+   * proven lower bound the first blocks would have to fit the cap's floor.
+   */
+  private void startCount(TaskWork.Inspection found) {
+    restorePlan(found);
+    if (plan == null) {
+      planSplits(found);
+    }
     stage = new Stage("counting records", Stage.Output.NONE);
     if (requiresSample()) {
       SourcePart part = getSources().getLargestPart();
@@ -373,8 +422,9 @@ public final class SourceLoader {
       stage.tasks.add(sampleTask);
     }
     double fraction = context.assignment.maxInputFraction();
-    if (mainLoader == null && fraction < 1) {
-      addCountTasks(found, fraction, slotCount);
+    if (mainLoader == null && fraction < 1 && plan == null) {
+      addCountTasks(
+          found, fraction, Math.min(maxSlotCount, workers.getClusterLimits().slotCount()));
     }
     scheduler.submitStage(stage);
   }
@@ -463,10 +513,11 @@ public final class SourceLoader {
     loadTasks.clear();
     observations = InputObservations.NONE;
     discardComparison();
+    TaskKey workKey = publishPlan(sketch, loadStage.tasks.size());
     for (List<SourceSet.FileRange> group : groups) {
       int index = loadStage.tasks.size();
       // A rerun is compared with the digest of the first run.
-      loadStage.tasks.add(
+      SourceTask task =
           new SourceTask(
               loadStage,
               describeSource(group, Long.MAX_VALUE),
@@ -486,9 +537,42 @@ public final class SourceLoader {
                 var summary = RecordCodec.decode(TaskWork.LoadSummary.class, encodedSummary);
                 statisticsConsumer.accept(summary.statisticsState());
                 observations = observations.mergeWith(summary.observations());
-              }));
-      loadTasks.add(loadStage.tasks.getLast());
+              });
+      task.setWorkKey(workKey);
+      loadStage.tasks.add(task);
+      loadTasks.add(task);
     }
+  }
+
+  /**
+   * Returns the work key of the load tasks, or null for an upload, which no successor continues.
+   */
+  private @Nullable TaskKey publishPlan(SketchOptions sketch, int firstTaskIndex) {
+    if (getUpload() != null) {
+      return null;
+    }
+    if (plan == null) {
+      plan =
+          new LoadPlan(
+              ListingFingerprint.create(getSources()),
+              LoadPlan.computeLayoutKey(getInspection()),
+              comparison != null,
+              describeExtents(),
+              getInspection().nameCacheBytes(),
+              maxSlotCount,
+              machineCount,
+              countedRecords);
+    }
+    scheduler.adoption.publishPlan(
+        LoadPlan.Name.class, new LoadPlan.Name(getOutputKind()), LoadPlan.class, plan);
+    return TaskKey.ROOT.deriveKey(
+        LoadWork.class, new LoadWork(plan, getOutputKind(), sketch, firstTaskIndex));
+  }
+
+  private List<SourceExtent> describeExtents() {
+    return plan != null
+        ? plan.extents()
+        : groups.stream().map(group -> SourceExtent.describeRanges(getSources(), group)).toList();
   }
 
   /** Returns what a later driver needs in order to repeat the load tasks. */
@@ -497,7 +581,7 @@ public final class SourceLoader {
         getUpload() == null ? locator.getLocation() : null,
         Objects.requireNonNull(inspection),
         getOutputKind(),
-        groups.stream().map(group -> SourceExtent.describeRanges(getSources(), group)).toList());
+        describeExtents());
   }
 
   /** Returns what the finished load has assumed about the input. */

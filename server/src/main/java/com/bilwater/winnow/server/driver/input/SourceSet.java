@@ -26,6 +26,11 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
         files.stream().map(file -> new SourcePart(file, List.of())).toList(), false, upload);
   }
 
+  SourceSet removeChangeTimes() {
+    return new SourceSet(
+        parts.stream().map(SourcePart::removeChangeTimes).toList(), distinct, upload);
+  }
+
   List<InputFile> getFiles() {
     return parts.stream().map(SourcePart::file).toList();
   }

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -54,6 +55,7 @@ public final class SourceTask extends Task {
   private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
 
   private final long minMemoryBytes;
+  private @Nullable TaskKey workKey;
   private Source source;
   private Function<WorkerState, TaskWork> workFactory;
   private final @Nullable Consumer<byte[]> summaryConsumer;
@@ -101,6 +103,24 @@ public final class SourceTask extends Task {
 
   private static TaskWork rejectRerun(WorkerState worker) {
     throw new IllegalStateException("The source of an accepted load task has been discarded");
+  }
+
+  /** Lets a successor driver adopt the output; see {@link #computeWorkKey}. */
+  void setWorkKey(@Nullable TaskKey workKey) {
+    this.workKey = workKey;
+  }
+
+  @Override
+  protected @Nullable TaskKey computeWorkKey() {
+    return workKey;
+  }
+
+  /**
+   * A rerun ignores change times, so only its comparison with the first digest proves its input.
+   */
+  @Override
+  protected boolean isAdoptable() {
+    return !isFinished();
   }
 
   /** Forbids reruns, and drops the references to the input's listing. */
@@ -184,11 +204,18 @@ public final class SourceTask extends Task {
   }
 
   @Override
-  protected TaskOutput acceptOutput(TaskOutput attemptOutput) {
-    if (isFinished() && getOutput().digest() != attemptOutput.digest()) {
+  protected void requireSameDigest(long firstDigest, long laterDigest) {
+    if (firstDigest != laterDigest) {
       throw new WinnowException(
           ErrorCode.INPUT_CHANGED,
           "The input changed during loading: a rerun of " + getLabel() + " read different records");
+    }
+  }
+
+  @Override
+  protected TaskOutput acceptOutput(TaskOutput attemptOutput) {
+    if (isFinished()) {
+      requireSameDigest(getOutput().digest(), attemptOutput.digest());
     }
     if (summaryConsumer == null) {
       return attemptOutput;

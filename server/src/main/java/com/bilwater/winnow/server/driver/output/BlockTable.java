@@ -40,6 +40,7 @@ public final class BlockTable {
   private final Map<Long, Block> blocks = new LinkedHashMap<>();
   final UnusableFiles unusableFiles;
   private final Set<Block> changedBlocks = new LinkedHashSet<>();
+  private final Set<Block> adoptableBlocks = new LinkedHashSet<>();
   private final Set<WorkerState> deletingWorkers = new HashSet<>();
   private final Map<WorkerState, Deletions> deletions = new LinkedHashMap<>();
 
@@ -61,8 +62,20 @@ public final class BlockTable {
     unusableFiles = new UnusableFiles(context, blocks);
   }
 
+  /** Returns the blocks that this driver manages, which excludes the adoptable ones. */
   public Collection<Block> getBlocks() {
+    return adoptableBlocks.isEmpty()
+        ? blocks.values()
+        : blocks.values().stream().filter(block -> !adoptableBlocks.contains(block)).toList();
+  }
+
+  Collection<Block> getAllBlocks() {
     return blocks.values();
+  }
+
+  /** Returns the blocks that {@link EarlierOutputs} holds, until they are registered or retired. */
+  Set<Block> getAdoptableBlocks() {
+    return adoptableBlocks;
   }
 
   /** Returns the blocks whose replication needs a check; the replicator removes them. */
@@ -127,7 +140,7 @@ public final class BlockTable {
     changedBlocks.add(block);
   }
 
-  /** Returns the block that a manifest describes. That description replaces a worker's. */
+  /** Returns the block that a manifest or a task's output describes, instead of its listing. */
   public Block registerBlock(BlockInfo info) {
     Block block = registerListedBlock(info);
     BlockInfo newInfo = info.hasChecksum() ? info : info.withChecksum(block.info.checksum());
@@ -135,7 +148,9 @@ public final class BlockTable {
       block.replicas.forEach(replica -> chargeMachine(block, replica, -1));
       block.info = newInfo;
       block.replicas.forEach(replica -> chargeMachine(block, replica, 1));
+      block.replicas.forEach(replica -> replica.checkListedChecksum(newInfo));
     }
+    adoptableBlocks.remove(block);
     return block;
   }
 
@@ -182,6 +197,7 @@ public final class BlockTable {
   /** Deletes every replica of {@code block}, including those that a later inventory finds. */
   public void retireBlock(Block block) {
     block.retired = true;
+    adoptableBlocks.remove(block);
     chargeRetiredChunk(block);
     for (Replica replica : block.replicas) {
       deleteReplica(block, replica);

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.output;
 
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -25,15 +26,25 @@ public final class Inventory {
   private static final class RequestState {
     boolean pending;
     long nextMillis;
+
+    /** Whether the worker has answered this driver's takeover. */
+    boolean takenOver;
   }
 
   private final WorkerMap<RequestState> requests = new WorkerMap<>(RequestState::new);
   private final DriverContext context;
   private final WorkerTable workers;
   private final BlockTable blocks;
+  private final EarlierOutputs earlierOutputs;
   private boolean referencesKnown;
+  private boolean takeOverComplete;
 
-  Inventory(DriverContext context, WorkerTable workers, BlockTable blocks) {
+  Inventory(
+      DriverContext context,
+      WorkerTable workers,
+      BlockTable blocks,
+      EarlierOutputs earlierOutputs) {
+    this.earlierOutputs = earlierOutputs;
     this.context = context;
     this.workers = workers;
     this.blocks = blocks;
@@ -41,15 +52,31 @@ public final class Inventory {
 
   /** Deletes the blocks that earlier drivers did not commit, now and as they are found. */
   public void retainOnly(Set<Block> referencedBlocks) {
+    earlierOutputs.discardOutputs();
+    retainAdoptable(referencedBlocks);
+  }
+
+  /**
+   * Like {@link #retainOnly}, but leaves the blocks of earlier drivers to {@link EarlierOutputs}.
+   */
+  public void retainAdoptable(Set<Block> referencedBlocks) {
     referencesKnown = true;
-    for (Block block : List.copyOf(blocks.getBlocks())) {
+    for (Block block : List.copyOf(blocks.getAllBlocks())) {
       if (!referencedBlocks.contains(block)) {
-        blocks.retireBlock(block);
+        releaseBlock(block);
       }
     }
   }
 
-  /** Returns whether {@link #retainOnly} was called. */
+  private void releaseBlock(Block block) {
+    if (block.getId() >> Integer.SIZE < context.lease.epoch()) {
+      earlierOutputs.holdBlock(block);
+    } else {
+      blocks.retireBlock(block);
+    }
+  }
+
+  /** Returns whether the blocks that earlier drivers have committed are known. */
   public boolean areReferencesKnown() {
     return referencesKnown;
   }
@@ -60,9 +87,28 @@ public final class Inventory {
         .allMatch(worker -> worker.isInventoried() || !worker.isHealthy());
   }
 
+  /** Returns whether, at some time, every healthy worker had offered its earlier work. */
+  public boolean isTakeOverComplete() {
+    takeOverComplete =
+        takeOverComplete
+            || workers.getRing().stream()
+                .noneMatch(worker -> needsTakeOver(worker) && worker.isHealthy());
+    return takeOverComplete;
+  }
+
+  private boolean needsTakeOver(WorkerState worker) {
+    return context.lease.epoch() > 1 && !requests.getValue(worker).takenOver;
+  }
+
   public void sendRequests() {
     if (!workers.isFullPass()) {
       return;
+    }
+    // The record that names a block can be on another worker than the block.
+    if (!blocks.getAdoptableBlocks().isEmpty()
+        && workers.getRing().stream()
+            .noneMatch(worker -> needsTakeOver(worker) && !worker.isLost())) {
+      earlierOutputs.retireUnofferedBlocks();
     }
     long requestCount =
         workers.getRing().stream()
@@ -93,7 +139,7 @@ public final class Inventory {
     Map<Long, Replica> knownReplicas = new HashMap<>();
     Set<Block> expectedBlocks = new LinkedHashSet<>();
     if (worker.disk.hasReplicas()) {
-      for (Block block : blocks.getBlocks()) {
+      for (Block block : blocks.getAllBlocks()) {
         Replica replica = block.findReplica(worker);
         if (replica != null) {
           knownReplicas.put(block.getId(), replica);
@@ -109,12 +155,14 @@ public final class Inventory {
     long damageCount = worker.getDiskFault().damageCount();
     context.callWorker(
         worker,
-        new BlockMessage.ListBlocks(context.lease),
+        needsTakeOver(worker)
+            ? new AdoptionMessage.TakeOver(context.lease)
+            : new BlockMessage.ListBlocks(context.lease),
         TIMEOUT_MILLIS,
         reply -> {
           requests.getValue(worker).pending = false;
           requests.getValue(worker).nextMillis = context.getTimeMillis() + RETRY_MILLIS;
-          if (reply instanceof BlockMessage.BlockList list) {
+          if (takeOffers(worker, reply) instanceof BlockMessage.BlockList list) {
             worker.recordInventory(damageCount);
             blocks.unusableFiles.applyListing(worker, list, requestId);
             for (BlockInfo info : list.blocks()) {
@@ -141,6 +189,16 @@ public final class Inventory {
         });
   }
 
+  /** Passes on the offers in the reply to a takeover, and returns the rest of {@code reply}. */
+  private Message takeOffers(WorkerState worker, Message reply) {
+    if (reply instanceof AdoptionMessage.WorkerInventory inventory) {
+      requests.getValue(worker).takenOver = true;
+      earlierOutputs.addInventory(worker, inventory);
+      return inventory.blocks();
+    }
+    return reply;
+  }
+
   /** Makes a listed {@code replica} readable if the reply to its copy request was missed. */
   private void confirmCopy(long blockId, Replica replica) {
     if (replica.replyMissed && replica.state == Replica.State.WRITING) {
@@ -154,11 +212,14 @@ public final class Inventory {
     boolean unreferenced = referencesKnown && blocks.findBlock(info.blockId()) == null;
     Block block = blocks.registerListedBlock(info);
     if (block.findReplica(worker) == null) {
-      blocks.addReplica(block, worker, Replica.State.PRESENT).durable = durable;
+      Replica replica = blocks.addReplica(block, worker, Replica.State.PRESENT);
+      replica.durable = durable;
+      replica.listedChecksum = info.checksum();
+      replica.checkListedChecksum(block.info);
       blocks.getChangedBlocks().add(block);
     }
     if (unreferenced || block.retired) {
-      blocks.retireBlock(block);
+      releaseBlock(block);
     }
   }
 }

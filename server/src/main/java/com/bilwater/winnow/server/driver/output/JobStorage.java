@@ -7,6 +7,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 /** The blocks of one job on all workers. */
 public final class JobStorage {
   public final BlockTable blocks;
+  public final EarlierOutputs earlierOutputs;
   public final Inventory inventory;
   public final Placement placement;
   public final Replicator replicator;
@@ -17,7 +18,8 @@ public final class JobStorage {
 
   public JobStorage(DriverContext context, WorkerTable workers) {
     blocks = new BlockTable(context);
-    inventory = new Inventory(context, workers, blocks);
+    earlierOutputs = new EarlierOutputs(blocks);
+    inventory = new Inventory(context, workers, blocks, earlierOutputs);
     placement = new Placement(context, workers, blocks.unusableFiles);
     replicator = new Replicator(context, workers, blocks, placement);
     reporter = new ReplicaReporter(context, workers, blocks);

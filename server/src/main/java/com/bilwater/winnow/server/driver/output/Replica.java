@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.output;
 
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 
 /** One copy of a block. Its machine is charged for it in every state. */
@@ -17,6 +18,9 @@ final class Replica {
 
   State state;
   boolean durable;
+
+  /** The checksum that its worker has listed, if an inventory found the replica. */
+  int listedChecksum = BlockInfo.UNKNOWN_CHECKSUM;
 
   /** Whether a copy or fsync request is unanswered. */
   boolean requestPending;
@@ -39,5 +43,15 @@ final class Replica {
     this.sequence = sequence;
     this.worker = worker;
     this.state = state;
+  }
+
+  /** Stops counting its fsync if it was listed with another checksum than {@code expected} has. */
+  void checkListedChecksum(BlockInfo expected) {
+    if (expected.hasChecksum()
+        && listedChecksum != BlockInfo.UNKNOWN_CHECKSUM
+        && listedChecksum != expected.checksum()) {
+      durable = false;
+      listedChecksum = BlockInfo.UNKNOWN_CHECKSUM;
+    }
   }
 }

@@ -24,12 +24,16 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
 final class Acceptance implements CommitQueue.Commit {
   /** Covers the page headers and block trailers of a small result. */
   private static final long RESULT_OVERHEAD_BYTES = 64 << 10;
+
+  /** Names the plan record with the limits, under which rounds start before they are logged. */
+  record LimitsName() {}
 
   private final JobServices job;
   private final Stage loadStage;
@@ -115,6 +119,8 @@ final class Acceptance implements CommitQueue.Commit {
       choice = planner.findPlan(healthyTiers).or(() -> planner.findPlan(upTiers)).orElse(null);
       if (choice == null) {
         planner.requirePlan(memberTiers);
+      } else {
+        choice = findEarlierChoice(healthyTiers.isEmpty() ? upTiers : healthyTiers).orElse(choice);
       }
     }
     if (choice == null) {
@@ -124,6 +130,14 @@ final class Acceptance implements CommitQueue.Commit {
               .formatted(upTiers.getFirst().machineCount(), memberTiers.getFirst().machineCount()));
     }
     return choice != null;
+  }
+
+  /** Returns the choice of an earlier driver, if the workers of {@code tiers} can carry it out. */
+  private Optional<Planner.Choice> findEarlierChoice(List<ClusterLimits> tiers) {
+    return Optional.ofNullable(
+            job.scheduler.adoption.findPlan(
+                LimitsName.class, new LimitsName(), ClusterLimits.class))
+        .flatMap(limits -> planner.repeatPlan(limits, tiers));
   }
 
   private Planner.Choice getChoice() {
@@ -146,6 +160,8 @@ final class Acceptance implements CommitQueue.Commit {
   }
 
   Phase createComputePhase(Algorithm algorithm) {
+    job.scheduler.adoption.publishPlan(
+        LimitsName.class, new LimitsName(), ClusterLimits.class, getChoice().limits());
     return new ComputePhase(
         job, algorithm, loadStage, statistics, getChoice().limits(), getChoice());
   }
@@ -189,6 +205,7 @@ final class Acceptance implements CommitQueue.Commit {
   @Override
   public void finishCommit() {
     loadStage.discardRunTables();
+    job.scheduler.adoption.setCommittedStageCount(1);
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
     loadStage.tasks.forEach(task -> ((SourceTask) task).discardSource());
     job.context.environment.getListingBudget().releaseReservation(job.context.lease);

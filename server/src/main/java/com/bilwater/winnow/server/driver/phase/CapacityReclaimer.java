@@ -101,6 +101,7 @@ public final class CapacityReclaimer {
       sequential = true;
       job.context.logEvent("is stalled for lack of storage, and runs one stage at a time");
     }
+    job.scheduler.adoption.discardEarlierOutputs();
     job.scheduler.discardTasksAfter(stageIndex);
     for (Stage stage : job.lineage.getStages()) {
       if (stage.getIndex() > stageIndex) {

@@ -75,6 +75,7 @@ final class ComputePhase implements Phase {
     job.scheduler.setInputBytes(statistics.byteCount());
     assignRowNumbers(OutputKind.ROUND_RECORDS);
     assignRowNumbers(OutputKind.ROUND_STATE);
+    job.scheduler.adoption.setLimits(choice.limits(), statistics.schema());
     StageOutput input = job.lineage.addStage(loadStage);
     program =
         algorithm.createProgram(

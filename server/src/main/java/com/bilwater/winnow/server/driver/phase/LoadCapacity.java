@@ -19,14 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class LoadCapacity {
   private final JobServices job;
   private final SourceLoader loader;
-  private final int machineCount;
+
   private long provenRecordCount;
   private long loadedBytes;
 
-  LoadCapacity(JobServices job, SourceLoader loader, int machineCount) {
+  LoadCapacity(JobServices job, SourceLoader loader) {
     this.job = job;
     this.loader = loader;
-    this.machineCount = machineCount;
   }
 
   /**
@@ -52,7 +51,7 @@ final class LoadCapacity {
         Math.max(provenRecordCount, Math.max(loadedCount, loader.getCountedRecords()));
     RecordCap cap =
         RecordCap.create(
-            job.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
+            job.context.assignment.maxInputFraction(), provenRecordCount, loader.getMachineCount());
     Upload upload = loader.getUpload();
     job.storage.placement.setCap(
         upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
@@ -69,6 +68,7 @@ final class LoadCapacity {
    */
   void checkCap() {
     RecordCap cap = job.storage.placement.getCap();
+    int machineCount = loader.getMachineCount();
     boolean uploaded = loader.getUpload() != null;
     // Uploaded chunks reduce storedRecords only.
     boolean fits =

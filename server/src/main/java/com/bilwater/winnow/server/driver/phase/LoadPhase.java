@@ -31,7 +31,6 @@ public final class LoadPhase implements Phase {
   private final JobSpec spec;
   private final UploadOffer offer;
   private final DiskRelease diskRelease;
-  private int machineCount;
 
   /** The disk space that must be reserved before loading starts. */
   private long minDiskBytes;
@@ -63,7 +62,8 @@ public final class LoadPhase implements Phase {
     spec = job.context.assignment.spec();
     diskRelease = new DiskRelease(job.context);
     algorithm.validateSpec(spec);
-    resetLoad(null);
+    job.storage.inventory.retainAdoptable(Set.of());
+    startListing(null);
   }
 
   private static Supplier<Phase> createFactory(
@@ -75,8 +75,11 @@ public final class LoadPhase implements Phase {
    * Discards what has been loaded, and starts from {@code finishedLocator} or from a new listing.
    */
   private void resetLoad(@Nullable SourceLocator finishedLocator) {
-    machineCount = job.workers.getClusterLimits().machineCount();
     job.storage.inventory.retainOnly(Set.of());
+    startListing(finishedLocator);
+  }
+
+  private void startListing(@Nullable SourceLocator finishedLocator) {
     mainLoader =
         new SourceLoader(
             job.context,
@@ -98,7 +101,7 @@ public final class LoadPhase implements Phase {
                     ListingPurpose.LOAD),
             null);
     mainLoader.getLocator().addClientMarker(offer.marker());
-    capacity = new LoadCapacity(job, mainLoader, machineCount);
+    capacity = new LoadCapacity(job, mainLoader);
     identifier = new SourceIdentifier(offer);
     sideLoader = null;
     completeLocator = null;
@@ -157,7 +160,7 @@ public final class LoadPhase implements Phase {
               getSources(),
               Objects.requireNonNull(collector),
               sideCollector,
-              machineCount);
+              mainLoader.getMachineCount());
       reservation = null;
     }
     if (reservation == null) {
@@ -268,6 +271,7 @@ public final class LoadPhase implements Phase {
   private boolean admitLoad() {
     if (mainLoader.getLocator().isQueued()) {
       // The holders of the listing budget may be waiting for this job's disk space.
+      job.scheduler.adoption.discardEarlierOutputs();
       diskRelease.requestRelease();
     }
     if (diskRelease.isPending()) {
@@ -284,6 +288,9 @@ public final class LoadPhase implements Phase {
               resultBytes);
     }
     loadAdmitted = loadAdmitted || (reservation != null && reservation.ensureGranted());
+    if (!loadAdmitted && reservation != null && reservation.isQueued()) {
+      job.scheduler.adoption.discardEarlierOutputs();
+    }
     return loadAdmitted;
   }
 

@@ -38,6 +38,32 @@ record Planner(
         .findFirst();
   }
 
+  /**
+   * Returns the plan for {@code limits}, which were chosen for other workers, if its tasks fit one
+   * of {@code tiers} and its blocks fit their machines.
+   */
+  Optional<Choice> repeatPlan(ClusterLimits limits, List<ClusterLimits> tiers) {
+    int missingMachineCount = Math.max(0, limits.machineCount() - tiers.getFirst().machineCount());
+    boolean fits =
+        limits.machineCount() <= maxMachineCount
+            && tiers.stream()
+                .anyMatch(
+                    tier ->
+                        tier.taskMemoryBytes() >= limits.taskMemoryBytes()
+                            && tier.getWorkerSlotCount() >= limits.getWorkerSlotCount())
+            && Admission.findPlan(
+                    algorithm,
+                    spec,
+                    statistics,
+                    limits.withReservedMachines(
+                        limits.reservedMachineCount() + missingMachineCount))
+                .isPresent();
+    return fits
+        ? Admission.findPlan(algorithm, spec, statistics, limits)
+            .map(plan -> new Choice(limits, plan))
+        : Optional.empty();
+  }
+
   /** Throws the refusal under the last of {@code tiers}, unless one of them admits the job. */
   void requirePlan(List<ClusterLimits> tiers) {
     if (findPlan(tiers).isEmpty()) {

@@ -265,6 +265,7 @@ public final class RecoveryPhase implements Phase {
     }
     loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
     job.reloader.enableReloads(input.sources());
+    job.scheduler.adoption.setCommittedStageCount(1);
     findChangedLimits().ifPresent(_ -> job.storage.placement.avoidUnaccountedMachines());
     job.storage.blocks.chargeRetiredChunks(
         input.statistics().recordCount(), input.statistics().byteCount());
@@ -295,7 +296,7 @@ public final class RecoveryPhase implements Phase {
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
     referencedBlocks.forEach(block -> block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS));
     retainBlocks(roundBlocks, false);
-    job.storage.inventory.retainOnly(referencedBlocks);
+    job.storage.inventory.retainAdoptable(referencedBlocks);
     job.context.logEvent("resumes after round " + roundCount);
     return compute;
   }

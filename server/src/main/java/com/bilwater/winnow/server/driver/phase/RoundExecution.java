@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.api.RoundReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -20,6 +21,7 @@ import com.bilwater.winnow.server.driver.schedule.BroadcastTree;
 import com.bilwater.winnow.server.driver.schedule.RunTask;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.server.driver.schedule.TaskKeys;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The two stages of one round, and its commit. */
 final class RoundExecution implements CommitQueue.Commit {
+
   private final JobServices job;
   private final int roundIndex;
   private final String name;
@@ -83,6 +86,7 @@ final class RoundExecution implements CommitQueue.Commit {
 
   private void addTasks(Stage stage, List<TaskPlan> taskPlans) {
     long maxBufferedRecords = job.storage.placement.getCap().bufferedRecords();
+    TaskKey broadcastKey = TaskKeys.deriveBroadcastKey(broadcast);
     for (TaskPlan task : taskPlans) {
       if (task.bufferedRecords() > maxBufferedRecords) {
         throw new IllegalStateException(
@@ -105,6 +109,7 @@ final class RoundExecution implements CommitQueue.Commit {
               task.inputs(),
               broadcast,
               resources,
+              TaskKeys.deriveOperationKey(broadcastKey, arguments),
               (worker, inputs) -> createWork(arguments, worker, inputs)));
     }
   }
@@ -172,6 +177,7 @@ final class RoundExecution implements CommitQueue.Commit {
   void retireOutputs() {
     mapStage.discardRunTables();
     reduceStage.discardRunTables();
+    job.scheduler.adoption.setCommittedStageCount(reduceStage.getIndex() + 1);
     job.lineage.retireOutputs(reduceStage.getIndex(), this::getLiveBlocks);
   }
 

@@ -48,6 +48,7 @@ final class AttemptDispatcher {
   private final DriverContext context;
   private final WorkerTable workers;
   private final JobStorage storage;
+  private final Adoption adoption;
   private final WorkerMap<WorkerLoad> loads;
   private final Consumer<AttemptStatus> statusConsumer;
   private long inputBytes;
@@ -56,8 +57,10 @@ final class AttemptDispatcher {
       DriverContext context,
       WorkerTable workers,
       JobStorage storage,
+      Adoption adoption,
       WorkerMap<WorkerLoad> loads,
       Consumer<AttemptStatus> statusConsumer) {
+    this.adoption = adoption;
     this.context = context;
     this.workers = workers;
     this.storage = storage;
@@ -222,6 +225,9 @@ final class AttemptDispatcher {
   private Attempt createAttempt(TaskAttempt attempt) {
     Task task = attempt.task;
     boolean narrow = workers.isNarrowStage(task.stage.tasks.size()) || task.output != null;
+    if (attempt.provenance == null) {
+      attempt.provenance = adoption.createProvenance(task, attempt.worker);
+    }
     return new Attempt(
         attempt.id,
         task.getLabel(),
@@ -234,6 +240,7 @@ final class AttemptDispatcher {
         attempt.prefetchRecords,
         attempt.resources.maxThreadCount(),
         attempt.initialQuota,
-        task.createWork(attempt.worker));
+        task.createWork(attempt.worker),
+        attempt.provenance);
   }
 }

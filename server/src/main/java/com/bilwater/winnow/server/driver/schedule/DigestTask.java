@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.List;
@@ -16,6 +17,8 @@ public final class DigestTask extends RunTask {
 
   /** The hash state that {@code holder} has kept under {@code id}. */
   public record Checkpoint(long id, WorkerState holder) {}
+
+  record Operation(List<Column> columns, boolean hasHeader) {}
 
   private final @Nullable Checkpoint start;
 
@@ -39,6 +42,11 @@ public final class DigestTask extends RunTask {
         List.of(),
         Resources.createStreaming(
             cap, Math.clamp(Runs.countRecords(table.runs()), 1, MAX_BUFFERED_RECORDS)),
+        // A checkpoint is known only to the driver that named it.
+        savedCheckpointId != 0
+            ? null
+            : TaskKey.ROOT.deriveKey(
+                Operation.class, new Operation(table.columns(), stage.tasks.isEmpty())),
         createWorkFactory(
             table.columns(),
             stage.tasks.isEmpty(),

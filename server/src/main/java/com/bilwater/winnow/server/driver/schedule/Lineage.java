@@ -67,6 +67,7 @@ public final class Lineage {
   public StageOutput addStage(Stage stage) {
     stage.index = stages.size();
     stages.add(stage);
+    scheduler.adoption.addStage(stage);
     return stage.createOutput();
   }
 

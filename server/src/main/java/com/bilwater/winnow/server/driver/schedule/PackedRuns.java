@@ -44,6 +44,10 @@ final class PackedRuns {
     bytes = RecordCodec.encode(Content.class, new Content(groups));
   }
 
+  byte[] getBytes() {
+    return bytes;
+  }
+
   List<Run> unpackRuns() {
     List<Run> runs = new ArrayList<>();
     for (Group group : RecordCodec.decode(Content.class, bytes).groups()) {

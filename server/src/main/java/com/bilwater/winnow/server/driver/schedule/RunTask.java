@@ -1,9 +1,8 @@
 package com.bilwater.winnow.server.driver.schedule;
 
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A task that reads runs. Its output is deterministic, which each rerun's digest confirms. */
 public sealed class RunTask extends Task permits DigestTask {
@@ -22,6 +22,7 @@ public sealed class RunTask extends Task permits DigestTask {
     TaskWork createWork(WorkerState worker, List<TaskWork.LocatedRun> inputs);
   }
 
+  private final @Nullable TaskKey operationKey;
   private final Lineage lineage;
   private final PackedRuns inputs;
   private final List<Run> broadcast;
@@ -29,14 +30,22 @@ public sealed class RunTask extends Task permits DigestTask {
   private final WorkFactory workFactory;
   private final long workBytes;
 
+  /**
+   * Creates a task.
+   *
+   * @param operationKey covers {@code broadcast} and what the task does with {@code inputs}; null
+   *     if no successor driver can use the output
+   */
   public RunTask(
       Stage stage,
       Lineage lineage,
       List<Run> inputs,
       List<Run> broadcast,
       Resources resources,
+      @Nullable TaskKey operationKey,
       WorkFactory workFactory) {
     super(stage);
+    this.operationKey = operationKey;
     this.lineage = lineage;
     this.inputs = new PackedRuns(inputs);
     this.broadcast = broadcast;
@@ -97,14 +106,16 @@ public sealed class RunTask extends Task permits DigestTask {
   }
 
   @Override
+  protected @Nullable TaskKey computeWorkKey() {
+    return operationKey == null ? null : TaskKeys.deriveWorkKey(operationKey, inputs, resources);
+  }
+
+  @Override
   protected TaskOutput acceptOutput(TaskOutput attemptOutput) {
     if (output != null
         && (output.digest() != attemptOutput.digest()
             || !Arrays.equals(output.summary(), attemptOutput.summary()))) {
-      throw new WinnowException(
-          ErrorCode.NONDETERMINISTIC_TASK,
-          "A rerun of %s differs from its first output (digests %x and %x)"
-              .formatted(getLabel(), attemptOutput.digest(), output.digest()));
+      throw createMismatch(output.digest(), attemptOutput.digest());
     }
     return attemptOutput;
   }

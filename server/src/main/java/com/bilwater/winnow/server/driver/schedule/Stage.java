@@ -5,8 +5,8 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskOutput;
-import com.bilwater.winnow.server.driver.output.AttemptOutput;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.BlockTable;
 import java.util.ArrayList;
@@ -36,6 +36,9 @@ public final class Stage {
 
   /** The stage's position in the lineage, once it has finished. */
   int index = UNFINISHED_INDEX;
+
+  /** Covers the keys of all its tasks, if it was submitted and each has one. */
+  @Nullable TaskKey key;
 
   /** The last block that lacked a replica when {@link Lineage} scanned them. */
   @Nullable Block unreplicatedBlock;
@@ -106,10 +109,11 @@ public final class Stage {
     return maxRunMillis;
   }
 
-  /** Adds the first successful attempt of one of its tasks to the totals. */
-  void recordSuccess(AttemptOutput output, long runMillis) {
-    roundRecordCount += output.getRoundRecordCount();
-    roundByteCount += output.getRoundByteCount();
+  /** Adds the first output of {@code task} to the totals. */
+  void recordSuccess(Task task, long runMillis) {
+    List<Block> blocks = task.getBlocks(OutputKind.ROUND_RECORDS);
+    roundRecordCount += Block.countRecords(blocks);
+    roundByteCount += Block.countBytes(blocks);
     maxRunMillis = Math.max(maxRunMillis, runMillis);
   }
 

@@ -68,6 +68,11 @@ final class StageTimes {
     }
   }
 
+  /** Records a task that has finished without an attempt of this driver. */
+  void recordAdoption() {
+    finishedCount++;
+  }
+
   /** Returns whether the stage is wide and only its last tasks are unfinished. */
   private boolean isInTail() {
     return taskCount >= MIN_WIDE_TASK_COUNT && taskCount - finishedCount <= TAIL_SHARE * taskCount;

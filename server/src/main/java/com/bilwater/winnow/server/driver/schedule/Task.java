@@ -3,9 +3,12 @@ package com.bilwater.winnow.server.driver.schedule;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.TaskIdentity;
+import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -58,6 +61,9 @@ public abstract class Task {
 
   /** The unavailable blocks for which the task is being rerun. */
   List<Block> missingBlocks = List.of();
+
+  /** Set when it is submitted, unless no driver can adopt its output. */
+  @Nullable TaskIdentity identity;
 
   @Nullable TaskOutput output;
   @Nullable WorkerState outputWorker;
@@ -176,6 +182,35 @@ public abstract class Task {
   }
 
   protected abstract TaskWork createWork(WorkerState worker);
+
+  /**
+   * Returns the key of all that its output depends on beyond its job and the earlier stages, or
+   * null if that is unknown.
+   */
+  protected @Nullable TaskKey computeWorkKey() {
+    return null;
+  }
+
+  /**
+   * Returns whether a successor driver may take the output of a new attempt without comparing it.
+   */
+  protected boolean isAdoptable() {
+    return true;
+  }
+
+  /** Fails the job unless the digests of two of its attempts are equal. */
+  protected void requireSameDigest(long firstDigest, long laterDigest) {
+    if (firstDigest != laterDigest) {
+      throw createMismatch(firstDigest, laterDigest);
+    }
+  }
+
+  final WinnowException createMismatch(long firstDigest, long laterDigest) {
+    return new WinnowException(
+        ErrorCode.NONDETERMINISTIC_TASK,
+        "A rerun of %s differs from its first output (digests %x and %x)"
+            .formatted(getLabel(), laterDigest, firstDigest));
+  }
 
   /** Receives each successful attempt's output, and returns the part to keep. */
   protected abstract TaskOutput acceptOutput(TaskOutput attemptOutput);

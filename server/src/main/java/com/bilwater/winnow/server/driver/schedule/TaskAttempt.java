@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Provenance;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.output.AttemptOutput;
 import java.util.EnumMap;
@@ -29,6 +30,9 @@ public final class TaskAttempt {
 
   /** The part of its machine's share for blocks that the attempt's readers use. */
   long prefetchRecords;
+
+  /** Chosen when the attempt is first sent, and dropped once its worker has it. */
+  @Nullable Provenance provenance;
 
   @Nullable BlockQuota initialQuota;
   int grantCount;

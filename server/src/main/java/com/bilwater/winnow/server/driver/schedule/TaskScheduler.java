@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
@@ -33,6 +34,7 @@ public final class TaskScheduler {
   private static final long BUSY_WORKER_MILLIS = 200;
   private static final long REPORTED_QUEUE_MILLIS = 1000;
 
+  public final Adoption adoption;
   private final DriverContext context;
   private final WorkerTable workers;
   private final BlockTable blocks;
@@ -68,7 +70,9 @@ public final class TaskScheduler {
     shuffleReplication = new ShuffleReplication(context, storage);
     speculation =
         new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
-    dispatcher = new AttemptDispatcher(context, workers, storage, loads, this::applyStatus);
+    adoption = new Adoption(context, storage, this);
+    dispatcher =
+        new AttemptDispatcher(context, workers, storage, adoption, loads, this::applyStatus);
   }
 
   /** Sets the size of the job. Larger jobs have longer critical paths and run first. */
@@ -89,7 +93,7 @@ public final class TaskScheduler {
   public void submitStage(Stage stage) {
     activeTasks.addAll(stage.tasks);
     context.countTasks(stage.tasks.size());
-    List<Task> tasks = new ArrayList<>(stage.tasks);
+    List<Task> tasks = new ArrayList<>(adoption.submitStage(stage));
     if (stage.writesBlocks && !stage.durable) {
       tasks.sort(Comparator.comparingLong(Task::getWorkBytes).reversed());
       speculation.markCriticalTasks(tasks);
@@ -97,6 +101,33 @@ public final class TaskScheduler {
       tasks.sort(Comparator.comparing(selector::isDisplaced));
     }
     tasks.forEach(waitingTasks::addTask);
+  }
+
+  /** Queues a submitted task whose offered output could not be adopted. */
+  void releaseTask(Task task) {
+    waitingTasks.addTask(task);
+  }
+
+  /** Finishes {@code task} with the output of an earlier driver's attempt. */
+  void adoptOutput(Task task, TaskOutput output, WorkerState recordHolder) {
+    task.output = task.acceptOutput(output);
+    task.setStreams(output, blocks::registerBlock);
+    task.getStreams()
+        .forEach(
+            (kind, stream) -> {
+              if (!kind.isShuffle()) {
+                stream.forEach(
+                    block ->
+                        blocks.requireReplicas(
+                            block, ReplicaCounts.MIN_DURABLE_REPLICAS, task.stage.durable));
+              }
+            });
+    task.localityGroup = recordHolder.index;
+    task.launched = true;
+    task.stage.recordSuccess(task, 0);
+    speculation.getTimes(task.stage).recordAdoption();
+
+    completeTask(task);
   }
 
   /** Runs {@code task} once a worker has an idle core, or many cores. */
@@ -202,6 +233,7 @@ public final class TaskScheduler {
   public void launchAttempts(int maxStageIndex) {
     long now = context.getTimeMillis();
     attempts.expireAttempts(now);
+    adoption.sendRequests();
     selector.startPass();
     speculation.checkInputs(startedTasks);
     blockedRecords = Long.MAX_VALUE;
@@ -374,6 +406,7 @@ public final class TaskScheduler {
             ? attempt.launchMillis
             : now;
     attempt.state = status.state();
+    attempt.provenance = null;
     attempt.runMillis = status.runMillis();
     attempt.progress = status.progress();
     if (!attempt.cancelled && now - attempt.progressMillis > context.settings.waitTimeoutMillis()) {
@@ -390,9 +423,10 @@ public final class TaskScheduler {
 
   private void finishTask(TaskAttempt attempt, TaskOutput output, long runMillis) {
     Task task = attempt.task;
-    if (task.output == null) {
+    boolean first = task.output == null;
+    adoption.recordOutput(task, attempt.id, output, attempt.worker);
+    if (first) {
       task.localityGroup = attempt.worker.index;
-      task.stage.recordSuccess(attempt.output, runMillis);
       speculation
           .getTimes(task.stage)
           .recordSuccess(
@@ -416,6 +450,13 @@ public final class TaskScheduler {
       supersededBlocks.addAll(stream);
     }
     task.setStreams(output, info -> attempt.output.getBlock(info.blockId()));
+    if (first) {
+      task.stage.recordSuccess(task, runMillis);
+    }
+    completeTask(task);
+  }
+
+  private void completeTask(Task task) {
     if (!speculation.isSuspended()) {
       shuffleReplication.copyOutput(task);
     }

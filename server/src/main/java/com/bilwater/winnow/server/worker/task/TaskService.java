@@ -48,6 +48,7 @@ public final class TaskService implements AutoCloseable {
   /** Room for the compiler memory that the warm-up has not yet returned to the kernel. */
   private static final long UNPOPULATED_BYTES = 16 << 20;
 
+  private static final int OUTPUT_RECORD_HEAP_DIVISOR = 16;
   private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STATUS_RETENTION = Duration.ofMinutes(3);
@@ -67,6 +68,7 @@ public final class TaskService implements AutoCloseable {
 
   private final MemoryPool pool;
   private final TaskScheduler scheduler;
+  private final OutputRecordTable outputRecords;
   private final Map<JobLease, Map<Long, TrackedAttempt>> attemptsByLease = new HashMap<>();
 
   /**
@@ -90,6 +92,7 @@ public final class TaskService implements AutoCloseable {
     coreCount = budget.coreCount();
     columnCapacityKib = Math.clamp((budget.heapBytes() / 5) >> 10, 1, Integer.MAX_VALUE);
     freeColumnKib = new Semaphore(columnCapacityKib);
+    outputRecords = new OutputRecordTable(budget.heapBytes() / OUTPUT_RECORD_HEAP_DIVISOR);
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
     expiryThread = runtime.startThread("task-expiry", this::runExpiryLoop);
@@ -125,6 +128,7 @@ public final class TaskService implements AutoCloseable {
         if (attempt.attemptId() <= maxForgottenIdsByLease.getOrDefault(request.lease(), -1L)) {
           tracked.rejectUnlessKnown();
         }
+        outputRecords.recordStart(request.lease().jobId(), attempt);
         tracked.enqueueOnce(
             new AttemptContext(
                 request.lease(),
@@ -145,6 +149,10 @@ public final class TaskService implements AutoCloseable {
   /** Cancels and forgets the job's attempts with an epoch below {@code minEpoch}. */
   public synchronized void cancelStaleAttempts(long jobId, int minEpoch) {
     discardAttempts(lease -> lease.jobId() == jobId && lease.epoch() < minEpoch);
+  }
+
+  public OutputRecordTable getOutputRecords() {
+    return outputRecords;
   }
 
   public TaskLoad getLoad() {
@@ -330,6 +338,7 @@ public final class TaskService implements AutoCloseable {
         running.checkCancellation();
         TaskOutput output = executor.executeAttempt(running, memory);
         running.checkCancellation();
+        outputRecords.recordOutput(running.getLease().jobId(), running.getAttempt(), output);
         LOG.debug("{} Succeeded, using {} bytes", running, memory.getPeakAllocatedBytes());
         recordOutcome(output, null);
       } catch (RuntimeException | Error e) {

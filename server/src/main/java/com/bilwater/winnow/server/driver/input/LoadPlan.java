@@ -1,0 +1,51 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.protocol.message.TaskKey;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Determines the load tasks of one input. It depends on the workers that answered, on the cluster's
+ * load and on the driver's heap, so a successor takes it from its predecessor.
+ *
+ * @param layoutKey see {@link #computeLayoutKey}
+ * @param compared whether the versions of {@code listing} have no change times, so that a {@link
+ *     LoadComparison} must follow the load
+ * @param machineCount the machines that the blocks are sized for
+ * @param countedRecords a lower bound on the input's record count
+ */
+record LoadPlan(
+    ListingFingerprint listing,
+    TaskKey layoutKey,
+    boolean compared,
+    List<SourceExtent> extents,
+    int nameCacheBytes,
+    int maxSlotCount,
+    int machineCount,
+    long countedRecords) {
+  /** Distinguishes the plans of the main and the side input. */
+  record Name(OutputKind kind) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Layout(InputSchema schema, byte[] layout) {}
+
+  static TaskKey computeLayoutKey(TaskWork.Inspection inspection) {
+    return TaskKey.ROOT.deriveKey(
+        Layout.class, new Layout(inspection.schema(), inspection.layout()));
+  }
+
+  /** Returns whether a successor's {@code sources} and {@code inspection} show the same input. */
+  boolean matchesInput(SourceSet sources, TaskWork.Inspection inspection) {
+    return layoutKey.equals(computeLayoutKey(inspection))
+        && listing.matchesListing(compared ? sources.removeChangeTimes() : sources);
+  }
+
+  /** Returns the ranges of each task in {@code sources}, which must match the plan. */
+  List<List<SourceSet.FileRange>> findGroups(SourceSet sources) {
+    Map<Long, Integer> partIndexes = SourceExtent.indexParts(sources);
+    return extents.stream().map(extent -> extent.findRanges(sources, partIndexes)).toList();
+  }
+}
