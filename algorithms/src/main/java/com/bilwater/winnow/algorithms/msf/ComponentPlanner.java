@@ -34,6 +34,9 @@ final class ComponentPlanner {
   /** The table entries of a larger batch leave the TLB between its lookups and its links. */
   private static final int MAX_BATCH_ROWS = 512;
 
+  /** {@link SortedIds} numbers the ids with 31-bit integers. */
+  private static final long MAX_SPARSE_VERTEX_COUNT = 2_140_000_000;
+
   private static final int MAX_READER_BYTES = 8 << 20;
   private static final long HASH_PURPOSE = -2;
 
@@ -50,6 +53,12 @@ final class ComponentPlanner {
     this.statistics = statistics;
     this.limits = limits;
     domain = VertexDomain.create(statistics);
+    if (!domain.isDense() && domain.maxVertexCount() > MAX_SPARSE_VERTEX_COUNT) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "Input has up to %d vertices with sparse ids, but the limit of --list-components is %d"
+              .formatted(domain.maxVertexCount(), MAX_SPARSE_VERTEX_COUNT));
+    }
     hashKey = Hashing.deriveKey(spec.seed(), HASH_PURPOSE);
     stateBytes = ComponentTask.getStateBytes(domain);
     long freeBytes = limits.taskMemoryBytes() - stateBytes;

@@ -87,7 +87,7 @@ final class ConcurrentLinker {
   /** A child that is no longer a root is expected to be unseen, so that its link fails. */
   private void prepareLinks(int[] parents, int count) {
     for (int index = 0; index < count; index++) {
-      firstValues[index] = Math.max(0, firstValues[index]);
+      firstValues[index] &= UnionFind.countLink(firstValues[index]) - 1;
       newValues[index] = ~parents[index];
     }
   }
@@ -98,7 +98,7 @@ final class ConcurrentLinker {
     for (int index = 0; index < count; index++) {
       parents[failedCount] = parents[index];
       children[failedCount] = children[index];
-      failedCount += 1 - UnionFind.countUnseen(firstValues[index] ^ secondValues[index]);
+      failedCount += UnionFind.countDifferent(firstValues[index], secondValues[index]);
     }
     return failedCount;
   }
@@ -110,7 +110,9 @@ final class ConcurrentLinker {
     while (first != second) {
       int child = Math.max(first, second);
       int value = vertices.getValue(child);
-      if (value > 0 && vertices.exchangeValue(child, value, ~Math.min(first, second)) == value) {
+      if (value != 0
+          && UnionFind.countLink(value) == 0
+          && vertices.exchangeValue(child, value, ~Math.min(first, second)) == value) {
         return;
       }
       first = sets.findRoot(first);
@@ -137,7 +139,7 @@ final class ConcurrentLinker {
   }
 
   private static int getReservation(int rank) {
-    return Integer.MAX_VALUE - rank;
+    return UnionFind.MAX_ROOT_VALUE - rank;
   }
 
   /**

@@ -26,6 +26,10 @@ import java.util.stream.IntStream;
  */
 final class LabelWriter {
   static final int MAX_GROUP_SIZE = EdgeBatch.MAX_CAPACITY;
+
+  /** All further components get this label too, so a contraction that reaches it is unusable. */
+  static final int MAX_LABEL = UnionFind.MAX_ROOT_VALUE - UnionFind.MAX_SIZE;
+
   static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.INT64);
 
   private static final int GROUPS_PER_THREAD = 16;
@@ -215,7 +219,8 @@ final class LabelWriter {
     for (int index = 0; index < rootCount; index++) {
       int value = vertices.getValue(roots[index]);
       if (value > 0 && value <= maxRootValue) {
-        value = labelOffset + ++maxLabel;
+        maxLabel = Math.min(maxLabel + 1, MAX_LABEL);
+        value = labelOffset + maxLabel;
         vertices.setValue(roots[index], value);
       }
       values[index] = Math.max(0, value - labelOffset);

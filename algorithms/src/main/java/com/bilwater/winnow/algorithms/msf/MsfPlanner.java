@@ -40,12 +40,11 @@ final class MsfPlanner {
 
   MsfPlanner(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     domain = VertexDomain.create(statistics);
-    if (!domain.isDense() && domain.maxVertexCount() > VertexTable.MAX_SPARSE_VERTEX_COUNT) {
+    if (domain.maxVertexCount() > VertexTable.MAX_SPARSE_VERTEX_COUNT) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "Input has up to %d vertices, but the limit is %d with sparse ids and %d with consecutive ids"
-              .formatted(
-                  domain.maxVertexCount(), VertexTable.MAX_SPARSE_VERTEX_COUNT, Integer.MAX_VALUE));
+          "Input has up to %d vertices, but the limit is %d"
+              .formatted(domain.maxVertexCount(), VertexTable.MAX_SPARSE_VERTEX_COUNT));
     }
     this.spec = spec;
     this.limits = limits;
@@ -121,8 +120,9 @@ final class MsfPlanner {
    * {@code contraction} that cost less than the pass over the whole graph, and then that one.
    */
   List<Pass> listSecondPasses(MsfPlan plan, Scope.Contraction contraction) {
-    if (contraction.getExtraBytes() + OperationSizer.getMinMemoryBytes(getDomain(contraction))
-        > limits.taskMemoryBytes()) {
+    if (contraction.getMaxLabel() >= LabelWriter.MAX_LABEL
+        || contraction.getExtraBytes() + OperationSizer.getMinMemoryBytes(getDomain(contraction))
+            > limits.taskMemoryBytes()) {
       return List.of(plan.wholeGraph());
     }
     Scope.Contraction packed = contraction.withPackedTable();

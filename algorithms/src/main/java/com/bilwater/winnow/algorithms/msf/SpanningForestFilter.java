@@ -128,7 +128,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
       } else {
         lowerSlots[selectedCount] = lowerRoot;
         higherSlots[selectedCount] = higherRoot;
-        selectedCount += -(lowerRoot ^ higherRoot) >>> 31;
+        selectedCount += UnionFind.countDifferent(lowerRoot, higherRoot);
       }
     }
     return selectedCount;
@@ -245,7 +245,8 @@ final class SpanningForestFilter implements SortedEdgeSink {
 
   /** Returns 0 if an edge's endpoints are seen and have the same ancestor, and otherwise 1. */
   private static int countCandidate(int lowerAncestor, int higherAncestor, int lowerValue) {
-    return (-(lowerAncestor ^ higherAncestor) >>> 31) | UnionFind.countUnseen(lowerValue);
+    return UnionFind.countDifferent(lowerAncestor, higherAncestor)
+        | UnionFind.countUnseen(lowerValue);
   }
 
   private int joinCandidates(long[] keys, int candidateCount) {

@@ -10,15 +10,19 @@ import java.util.stream.IntStream;
  * Disjoint sets of the slots of a {@link VertexTable}, with union by size and path splitting.
  *
  * <p>A vertex's value is 0 until it is seen, then its set's size while it is a root, and then the
- * complement of its parent's slot. Several threads may find roots at once, each in its {@linkplain
- * #createView view}. They join sets through a {@link ConcurrentLinker}, which understates sizes.
+ * complement of its parent's slot, which as an unsigned integer exceeds {@link #MAX_ROOT_VALUE}.
+ * Several threads may find roots at once, each in its {@linkplain #createView view}. They join sets
+ * through a {@link ConcurrentLinker}, which understates sizes.
  */
 final class UnionFind {
   /** Paths that are longer are followed one at a time, so that each shortens the next. */
   private static final int MAX_OVERLAPPED_LEVELS = 8;
 
-  /** Sizes stay below the reservations of a {@link ConcurrentLinker}. */
-  private static final int MAX_SIZE = 1 << 29;
+  /** The highest value that is not the complement of a slot; about 1.17 billion. */
+  static final int MAX_ROOT_VALUE = ~(int) VertexTable.SLOT_LIMIT;
+
+  /** Sizes stay below the reservations of a {@link ConcurrentLinker}, and leave room for labels. */
+  static final int MAX_SIZE = 1 << 24;
 
   private final VertexTable vertices;
   private final GiantComponent giantComponent;
@@ -111,7 +115,17 @@ final class UnionFind {
 
   /** Returns the parent of a vertex, or its own {@code slot} if it is a root. */
   static int getParent(int slot, int value) {
-    return slot ^ ((slot ^ ~value) & (value >> 31));
+    return slot ^ ((slot ^ ~value) & -countLink(value));
+  }
+
+  /** Returns 1 if {@code value} names a parent, and otherwise 0. */
+  static int countLink(int value) {
+    return (value | (MAX_ROOT_VALUE - value)) >>> 31;
+  }
+
+  /** Returns 1 if the slots differ, and otherwise 0. */
+  static int countDifferent(int firstSlot, int secondSlot) {
+    return 1 - countUnseen(firstSlot ^ secondSlot);
   }
 
   /** Returns 1 if {@code value} is that of an unseen vertex, and otherwise 0. */
@@ -141,7 +155,7 @@ final class UnionFind {
       pendingIndexes[pendingCount] = index;
 
       ancestors[pendingCount] = ~values[index];
-      pendingCount += values[index] >>> 31;
+      pendingCount += countLink(values[index]);
     }
     return pendingCount;
   }
@@ -156,7 +170,7 @@ final class UnionFind {
       pendingIndexes[remainingCount] = index;
       grandchildren[remainingCount] = grandchild;
       ancestors[remainingCount] = ~value;
-      remainingCount += value >>> 31;
+      remainingCount += countLink(value);
     }
     return remainingCount;
   }
@@ -170,11 +184,11 @@ final class UnionFind {
   int findRoot(int slot) {
     int root = slot;
     int value = vertices.getValue(root);
-    while (value < 0) {
+    while (countLink(value) != 0) {
       int child = root;
       root = ~value;
       value = vertices.getValue(root);
-      if (value < 0) {
+      if (countLink(value) != 0) {
         vertices.setValue(child, value);
       }
     }

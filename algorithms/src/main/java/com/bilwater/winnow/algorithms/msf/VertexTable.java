@@ -25,12 +25,16 @@ import java.util.function.IntConsumer;
  * nothing else, and do their arithmetic in loops that are short enough for the JIT to vectorize.
  */
 final class VertexTable implements VertexValues {
-  /** The most sparse ids that a table holds; slots are 31-bit integers. */
-  static final long MAX_SPARSE_VERTEX_COUNT = 1_250_000_000L;
+  /** The most sparse ids that a table holds. Their slots are unsigned 32-bit integers. */
+  static final long MAX_SPARSE_VERTEX_COUNT = 2_500_000_000L;
 
   private static final int BUCKET_BYTES = 64;
   private static final int BUCKET_CAPACITY = 5;
   private static final int MEAN_BUCKET_SIZE = 4;
+
+  /** Every slot, as an unsigned integer, is below this. */
+  static final long SLOT_LIMIT = MAX_SPARSE_VERTEX_COUNT / MEAN_BUCKET_SIZE * BUCKET_CAPACITY;
+
   private static final int VALUES_OFFSET = 40;
   private static final int TAGS_OFFSET = 60;
   private static final int TAG_BITS = 6;
@@ -42,9 +46,12 @@ final class VertexTable implements VertexValues {
   private static final int LOCK_BIT = Integer.MIN_VALUE;
 
   private static final VarHandle INTEGERS = JAVA_INT.varHandle();
-  private static final int ENTRY_BITS = 3;
-  private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
-  private static final long MAX_BUCKET_COUNT = 1L << (31 - ENTRY_BITS);
+  private static final long MAX_BUCKET_COUNT = SLOT_LIMIT / BUCKET_CAPACITY;
+
+  /** An unsigned 32-bit integer times this, shifted right by 34, is its quotient by 5. */
+  private static final long BUCKET_MULTIPLIER = 0xCCCC_CCCDL;
+
+  private static final int BUCKET_SHIFT = 34;
 
   private final MemorySegment table;
   private final MemorySegment values;
@@ -55,8 +62,8 @@ final class VertexTable implements VertexValues {
   private final long hashKey;
   private final int bucketCount;
 
-  /** Selects the bucket part of a slot, which counts twice in its address; 0 for dense ids. */
-  private final int bucketMask;
+  /** 0 for dense ids, whose values are not divided into buckets. */
+  private final long bucketMultiplier;
 
   /** For each id of a batch, the offset of a bucket plus 6 more bits of its hash. */
   private final long[] probes = new long[EdgeBatch.MAX_CAPACITY];
@@ -66,7 +73,11 @@ final class VertexTable implements VertexValues {
 
   /** Allocates {@link #getRequiredBytes} from {@code memory}. */
   VertexTable(TaskMemory memory, VertexDomain domain) {
-    MemorySegment bytes = memory.allocateBytes("vertex table", getRequiredBytes(domain));
+    this(memory.allocateBytes("vertex table", getRequiredBytes(domain)).fill((byte) 0), domain);
+  }
+
+  /** Creates an empty table in {@code bytes}, which are {@link #getRequiredBytes} zeros. */
+  VertexTable(MemorySegment bytes, VertexDomain domain) {
     dense = domain.isDense();
     long slotCount = dense ? domain.getIdCount() : 0;
     long bitmapBytes = VertexBitmap.getRequiredBytes(slotCount);
@@ -76,9 +87,8 @@ final class VertexTable implements VertexValues {
     minId = domain.minId();
     hashKey = getHashKey(domain);
     bucketCount = (int) (table.byteSize() / BUCKET_BYTES);
-    bucketMask = dense ? 0 : -1 << ENTRY_BITS;
+    bucketMultiplier = dense ? 0 : BUCKET_MULTIPLIER;
     shared = false;
-    clear();
   }
 
   private VertexTable(VertexTable other) {
@@ -89,7 +99,7 @@ final class VertexTable implements VertexValues {
     minId = other.minId;
     hashKey = other.hashKey;
     bucketCount = other.bucketCount;
-    bucketMask = other.bucketMask;
+    bucketMultiplier = other.bucketMultiplier;
     shared = true;
   }
 
@@ -175,7 +185,14 @@ final class VertexTable implements VertexValues {
   }
 
   private long getValueOffset(int slot) {
-    return ((long) slot + (slot & bucketMask)) * Integer.BYTES;
+    return getEntryOffset(slot, Integer.BYTES);
+  }
+
+  /** Returns the offset of a slot's entry in the buckets' arrays of {@code entryBytes} each. */
+  private long getEntryOffset(int slot, int entryBytes) {
+    long index = Integer.toUnsignedLong(slot);
+    long bucket = (index * bucketMultiplier) >>> BUCKET_SHIFT;
+    return index * entryBytes + bucket * (BUCKET_BYTES - BUCKET_CAPACITY * entryBytes);
   }
 
   @Override
@@ -208,7 +225,7 @@ final class VertexTable implements VertexValues {
   /** Reads the ids of {@code count} slots of sparse ids. */
   void getSparseIds(int[] slots, int count, long[] ids) {
     for (int index = 0; index < count; index++) {
-      ids[index] = getId(slots[index]);
+      ids[index] = table.get(JAVA_LONG_UNALIGNED, getEntryOffset(slots[index], Long.BYTES));
     }
   }
 
@@ -232,7 +249,7 @@ final class VertexTable implements VertexValues {
       bucket = bucket + 1 == bucketCount ? 0 : bucket + 1;
       int entryCount = countEntries(bucket);
       for (int entry = 0; entry < BUCKET_CAPACITY; entry++) {
-        slots[count + entry] = (bucket << ENTRY_BITS) + entry;
+        slots[count + entry] = getSlot(bucket, entry);
       }
       count += entryCount;
       if (bucket == lastBucket || (entryCount < BUCKET_CAPACITY && count >= slots.length / 2)) {
@@ -274,7 +291,7 @@ final class VertexTable implements VertexValues {
     return (Integer.SIZE - Integer.numberOfLeadingZeros(tags) + TAG_BITS - 1) / TAG_BITS;
   }
 
-  /** Finds the non-negative slots of {@code count} ids, adding those that are absent. */
+  /** Finds the slots of {@code count} ids, adding those that are absent. */
   void findSlots(long[] ids, int count, int[] slots) {
     if (dense) {
       subtractMinId(minId, ids, count, slots);
@@ -286,7 +303,7 @@ final class VertexTable implements VertexValues {
     compareTags(count);
     findFirstMatches(count);
     computeSlots(count, slots);
-    int pendingCount = selectMismatches(ids, count, slots);
+    int pendingCount = selectMismatches(ids, count);
     for (int probeCount = 0; pendingCount > 0; probeCount++) {
       if (probeCount == bucketCount) {
         throw new IllegalStateException(
@@ -335,16 +352,16 @@ final class VertexTable implements VertexValues {
 
   private void computeSlots(int count, int[] slots) {
     for (int index = 0; index < count; index++) {
-      slots[index] = (getBucket(probes[index]) << ENTRY_BITS) + bucketTags[index];
+      slots[index] = getSlot(getBucket(probes[index]), bucketTags[index]);
     }
   }
 
-  /** Moves the probes of the ids that are not at their {@code slots} to the front; counts them. */
-  private int selectMismatches(long[] ids, int count, int[] slots) {
+  /** Moves the probes of the ids that are not at their first matches to the front; counts them. */
+  private int selectMismatches(long[] ids, int count) {
     int pendingCount = 0;
     for (int index = 0; index < count; index++) {
-      int slot = slots[index];
-      if (getId(slot) != ids[index] || (slot & ENTRY_MASK) == BUCKET_CAPACITY) {
+      int entry = bucketTags[index];
+      if (getId(getBucket(probes[index]), entry) != ids[index] || entry == BUCKET_CAPACITY) {
         pendingIndexes[pendingCount] = index;
         probes[pendingCount++] = probes[index];
       }
@@ -358,11 +375,12 @@ final class VertexTable implements VertexValues {
     for (int pending = 0; pending < pendingCount; pending++) {
       int index = pendingIndexes[pending];
       long probe = probes[pending];
-      slots[index] =
+      int entry =
           shared
-              ? findOrAddSharedSlot(getBucket(probe), ids[index], getTag(probe))
-              : findOrAddSlot(getBucket(probe), ids[index], getTag(probe));
-      if ((slots[index] & ENTRY_MASK) == BUCKET_CAPACITY) {
+              ? findOrAddSharedEntry(getBucket(probe), ids[index], getTag(probe))
+              : findOrAddEntry(getBucket(probe), ids[index], getTag(probe));
+      slots[index] = getSlot(getBucket(probe), entry);
+      if (entry == BUCKET_CAPACITY) {
         pendingIndexes[movedCount] = index;
         probes[movedCount++] =
             getBucket(probe) + 1 == bucketCount ? probe % BUCKET_BYTES : probe + BUCKET_BYTES;
@@ -371,58 +389,64 @@ final class VertexTable implements VertexValues {
     return movedCount;
   }
 
-  /** Returns the slot of {@code id}, or the one after the bucket's last if other ids fill it. */
-  private int findOrAddSlot(int bucket, long id, int tag) {
+  /** Returns the entry of {@code id}, or {@link #BUCKET_CAPACITY} if other ids fill the bucket. */
+  private int findOrAddEntry(int bucket, long id, int tag) {
     int tags = table.get(JAVA_INT_UNALIGNED, getTagsOffset(bucket));
-    int slot = findSlot(bucket, tags, id, tag);
-    if (isFree(slot, tags)) {
-      table.set(JAVA_INT_UNALIGNED, getTagsOffset(bucket), addEntry(slot, tags, id, tag));
+    int entry = findEntry(bucket, tags, id, tag);
+    if (isFree(entry, tags)) {
+      table.set(JAVA_INT_UNALIGNED, getTagsOffset(bucket), addEntry(bucket, entry, tags, id, tag));
     }
-    return slot;
+    return entry;
   }
 
-  private int findOrAddSharedSlot(int bucket, long id, int tag) {
+  private int findOrAddSharedEntry(int bucket, long id, int tag) {
     long tagsOffset = getTagsOffset(bucket);
     while (true) {
       int tags = (int) INTEGERS.getAcquire(table, tagsOffset) & ~LOCK_BIT;
-      int slot = findSlot(bucket, tags, id, tag);
-      if (!isFree(slot, tags)) {
-        return slot;
+      int entry = findEntry(bucket, tags, id, tag);
+      if (!isFree(entry, tags)) {
+        return entry;
       }
       if (INTEGERS.compareAndSet(table, tagsOffset, tags, tags | LOCK_BIT)) {
-        INTEGERS.setRelease(table, tagsOffset, addEntry(slot, tags, id, tag));
-        return slot;
+        INTEGERS.setRelease(table, tagsOffset, addEntry(bucket, entry, tags, id, tag));
+        return entry;
       }
       Thread.onSpinWait();
     }
   }
 
-  /** Returns the slot of {@code id}, or else the one after the bucket's entries. */
-  private int findSlot(int bucket, int tags, long id, int tag) {
-    int firstSlot = bucket << ENTRY_BITS;
+  /** Returns the entry of {@code id}, or else the one after the bucket's entries. */
+  private int findEntry(int bucket, int tags, long id, int tag) {
     for (int matches = markZeroTags(tags ^ (tag * TAG_ONES));
         matches != 0;
         matches &= matches - 1) {
-      if (getId(firstSlot + getFirstEntry(matches)) == id) {
-        return firstSlot + getFirstEntry(matches);
+      if (getId(bucket, getFirstEntry(matches)) == id) {
+        return getFirstEntry(matches);
       }
     }
-    return firstSlot + countTags(tags);
+    return countTags(tags);
   }
 
-  private static boolean isFree(int slot, int tags) {
-    int entry = slot & ENTRY_MASK;
+  private static boolean isFree(int entry, int tags) {
     return entry < BUCKET_CAPACITY && tags >>> (entry * TAG_BITS) == 0;
   }
 
   /** Stores {@code id}, and returns the bucket's new tags. */
-  private int addEntry(int slot, int tags, long id, int tag) {
-    table.set(JAVA_LONG_UNALIGNED, (long) slot * Long.BYTES, id);
-    return tags | (tag << ((slot & ENTRY_MASK) * TAG_BITS));
+  private int addEntry(int bucket, int entry, int tags, long id, int tag) {
+    table.set(JAVA_LONG_UNALIGNED, getIdOffset(bucket, entry), id);
+    return tags | (tag << (entry * TAG_BITS));
   }
 
-  private long getId(int slot) {
-    return table.get(JAVA_LONG_UNALIGNED, (long) slot * Long.BYTES);
+  private long getId(int bucket, int entry) {
+    return table.get(JAVA_LONG_UNALIGNED, getIdOffset(bucket, entry));
+  }
+
+  private static long getIdOffset(int bucket, int entry) {
+    return (long) bucket * BUCKET_BYTES + (long) entry * Long.BYTES;
+  }
+
+  private static int getSlot(int bucket, int entry) {
+    return bucket * BUCKET_CAPACITY + entry;
   }
 
   private static int getBucket(long probe) {

@@ -233,6 +233,14 @@ class MsfPlannerTest {
         createStatistics(1e8, 4e7, dense), WORKER_TASK_BYTES, ErrorCode.MEMORY_LIMIT_EXCEEDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {2.1e9, 2.35e9})
+  void acceptsBillionsOfSparseIdsOnProductionWorkers(double vertexCount) {
+    admitJob(
+        createStatistics(3e11, vertexCount, false),
+        JobFixtures.createMulticoreLimits(2000, 16, 56L << 30, 0.01));
+  }
+
   @Test
   void refusesMoreVerticesThanATableHolds() {
     assertRefused(createStatistics(1e10, 3e9, true), 1L << 40, ErrorCode.INPUT_LIMIT_EXCEEDED);
