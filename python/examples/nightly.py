@@ -11,17 +11,17 @@ replaces those that did not succeed or whose input has changed.
 import json
 import os
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from functools import cache
 from pathlib import Path
 from typing import Any
 
-from winnow import Client, WinnowError
+from winnow import Client, Job, WinnowError
 from winnow.selection import InputMatcher, list_aliases
 from winnow.tables import EXTRA_TABLE_NAMES, rename_earlier_tables, restore_earlier_tables
 from winnow.upload import resolve_location
 
-MAX_CONCURRENT_JOBS = 128
+MAX_CONCURRENT_DOWNLOADS = 128
 
 
 def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Path, output_directory: str) -> None:
@@ -47,17 +47,27 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
                     sys.exit(f"Job '{reader.get('name')}' reads {location} of job '{name}'; give it a copy")
 
 
-def run_job(client: Client, entry: dict[str, Any], input_directory: Path, output_directory: str, date: str, retry_failed: bool) -> bool:
+def prepare_entry(entry: dict[str, Any], output_directory: str) -> dict[str, Any] | None:
+    """Returns the entry to submit, or None if its earlier result, from which it may start, cannot be restored."""
+    output = f"{output_directory}/{entry.get('name')}.csv"
+    if entry.get("output") is not None:
+        return entry
+    if output.startswith("s3://"):
+        return dict(entry, output=output)
+    try:
+        restore_earlier_tables(Path(output))
+        return entry
+    except (WinnowError, OSError) as error:
+        sys.stdout.write(f"{entry.get('name')}: ERROR {error}\n")
+        return None
+
+
+def deliver_result(client: Client, entry: dict[str, Any], future: Future[Job], output_directory: str) -> bool:
     name = entry.get("name")
     output = f"{output_directory}/{name}.csv"
-    if output.startswith("s3://") and entry.get("output") is None:
-        entry = dict(entry, output=output)
     local_output = entry.get("output") is None
     try:
-        if local_output:
-            restore_earlier_tables(Path(output))
-        job = client.submit_manifest_entry(entry, input_directory, request_id=f"night-{date}/{name}", retry_failed=retry_failed)
-        job = client.wait_for_job(job.id)
+        job = future.result()
         if job.state == "SUCCEEDED" and local_output:
             Path(output_directory).mkdir(parents=True, exist_ok=True)
             client.download_tables(job, output)
@@ -79,13 +89,17 @@ def run_night(manifest_file: Path, output_root: str, date: str, retry_failed: bo
     output_directory = f"{output_root.rstrip('/')}/{date}"
     entries = json.loads(manifest_file.read_bytes())["jobs"]
     require_separate_outputs(entries, manifest_file.parent, output_directory)
+    prepared = [prepare_entry(entry, output_directory) for entry in entries]
+    submitted = [entry for entry in prepared if entry is not None]
+    omitted_names = [entry["name"] for entry, result in zip(entries, prepared) if result is None and entry.get("name")]
     try:
-        client.start_batch(f"night-{date}", [entry["name"] for entry in entries if entry.get("name")])
+        jobs = client.submit_batch(f"night-{date}", submitted, manifest_file.parent, retry_failed=retry_failed, further_job_names=omitted_names)
     except WinnowError as error:
         sys.exit(str(error))
-    with ThreadPoolExecutor(MAX_CONCURRENT_JOBS) as executor:
-        futures = [executor.submit(run_job, client, entry, manifest_file.parent, output_directory, date, retry_failed) for entry in entries]
-    return all([future.result() for future in futures])
+    entries_by_job = dict(zip(jobs, submitted))
+    with ThreadPoolExecutor(MAX_CONCURRENT_DOWNLOADS) as executor:
+        results = [executor.submit(deliver_result, client, entries_by_job[job], job, output_directory) for job in as_completed(jobs)]
+    return all([result.result() for result in results]) and len(submitted) == len(entries)
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ import unittest
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from typing import cast
 from unittest import mock
 
 from winnow import Client, Job, WinnowError
@@ -24,6 +25,11 @@ TABLE = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).h
 def encode_job(state: str, **members: object) -> bytes:
     defaults = {"id": "7", "name": "job", "state": state, "reason": None, "progress": None, "result": None}
     return json.dumps({**defaults, "request_id": "own", "submitted_at_millis": 5, **members}).encode()
+
+
+def create_chunk(file: Path, offset: int, url: str) -> dict[str, object]:
+    offered_files = cast(list[object], Upload([file], []).offer["files"])
+    return {"location": str(file), "offset": offset, "length": 6, "url": url, "file": offered_files[0]}
 
 
 class ClientTest(unittest.TestCase):
@@ -46,6 +52,7 @@ class ClientTest(unittest.TestCase):
                 request_paths.append(self.path)
                 status, body = pending.pop(0) if len(pending) > 1 else pending[0]
                 self.send_response_only(status)
+                self.send_header("Winnow-Version", "4.0.0")
                 if status == 307:
                     self.send_header("Location", body.decode())
                 self.end_headers()
@@ -68,7 +75,7 @@ class ClientTest(unittest.TestCase):
         responses = [
             b"HTTP/1.1 307 Temporary Redirect\r\nLoc",
             b"HTTP/1.1 200 OK\r\nContent-Le",
-            b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body),
+            b"HTTP/1.1 200 OK\r\nWinnow-Version: 4.0.0\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body),
         ]
 
         class Handler(BaseHTTPRequestHandler):
@@ -118,12 +125,6 @@ class ClientTest(unittest.TestCase):
             Client(url, self.directory).get_job("7")
         self.assertEqual(len(self.request_bodies), 1)
 
-    def test_lists_only_its_request_id_if_the_server_ignores_the_filter(self) -> None:
-        jobs = [encode_job("RUNNING"), encode_job("RUNNING", id="8", request_id="night/job", batch_id="night")]
-        client = Client(self.start_server((200, b'{"jobs": [%s]}' % b",".join(jobs))), self.directory)
-        for request_id in ("night", "night/job"):
-            self.assertEqual([job.id for job in client.list_jobs(request_id)], ["8"])
-
     def test_deletion_succeeds_if_its_retry_finds_no_job(self) -> None:
         absent = (404, b'{"code": "JOB_NOT_FOUND", "message": "No job 7"}')
         client = Client(self.start_server((200, encode_job("FAILED")), (503, b""), absent), self.directory)
@@ -142,10 +143,53 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(client.wait_for_job("7", timeout=0).state, "RUNNING")
         self.assertEqual(client.wait_for_job("7").state, "FAILED")
 
+    def test_rejects_another_major_version(self) -> None:
+        for status, version, expected_text in ((200, None, "before 4.0.0"), (400, None, "before 4.0.0"), (200, "41.0.0", "41.0.0")):
+
+            class Handler(BaseHTTPRequestHandler):
+                def do_GET(self) -> None:
+                    self.send_response_only(status)
+                    if version:
+                        self.send_header("Winnow-Version", version)
+                    self.end_headers()
+
+            with self.subTest(status=status, version=version), self.assertRaisesRegex(WinnowError, f"INCOMPATIBLE_VERSION.*{expected_text}"):
+                Client(self.serve_requests(Handler), self.directory).list_jobs()
+
+    def test_submits_and_polls_a_batch_together(self) -> None:
+        def create_job(job_id: str, state: str) -> object:
+            return json.loads(encode_job(state, id=job_id))
+
+        outcomes = [{"job": create_job(job_id, "LOADING"), "error": None} for job_id in "12"]
+        outcomes.append({"job": None, "error": {"code": "REQUEST_ID_CONFLICT", "message": "Other parameters"}})
+        polls = [{"jobs": [create_job(job_id, "SUCCEEDED")], "absent_job_ids": []} for job_id in "21"]
+        url = self.start_server(*((200, json.dumps(reply).encode()) for reply in ({"outcomes": outcomes}, *polls)))
+        entries = [{"name": name, "type": "msf", "input": "worker:///links"} for name in "abc"]
+
+        first, second, third = Client(url, self.directory).submit_batch("night", entries, self.directory)
+
+        self.assertEqual([(job.id, job.state) for job in (first.result(), second.result())], [("1", "SUCCEEDED"), ("2", "SUCCEEDED")])
+        self.assertRaisesRegex(WinnowError, "REQUEST_ID_CONFLICT", third.result)
+        self.assertEqual(self.request_paths, ["/v1/batches/submit", "/v1/jobs/wait", "/v1/jobs/wait"])
+        self.assertEqual([json.loads(body)["job_ids"] for body in self.request_bodies[1:]], [["1", "2"], ["1"]])
+
+    def test_submits_a_job_with_a_blocked_listing_after_its_batch(self) -> None:
+        url = self.start_server((200, b'{"outcomes": []}'), (200, encode_job("SUCCEEDED")))
+        mount_responds = threading.Event()
+        with (
+            mock.patch("winnow.batch.LISTING_TIMEOUT_SECONDS", 0),
+            mock.patch("winnow.upload.LocalInput.find_upload", side_effect=lambda: mount_responds.wait() and None),
+        ):
+            (job,) = Client(url, self.directory).submit_batch("night", [{"name": "a", "type": "msf", "input": "links"}], self.directory)
+            mount_responds.set()
+            self.assertEqual(job.result().state, "SUCCEEDED")
+        batch, submission = map(json.loads, self.request_bodies)
+        self.assertEqual((batch["job_names"], batch["jobs"], batch["run_id"]), (["a"], [], submission["batch_run_id"]))
+
     def test_uploads_requested_range(self) -> None:
         input_file = self.directory / "input.csv"
         input_file.write_bytes(RESULT)
-        chunk = {"location": str(input_file), "offset": 7, "length": 6, "url": self.start_server((204, b""))}
+        chunk = create_chunk(input_file, 7, self.start_server((204, b"")))
         url = self.start_server(
             (200, encode_job("LOADING", progress={"upload_required": True})),
             (200, json.dumps({"chunks": [chunk]}).encode()),
@@ -167,7 +211,7 @@ class ClientTest(unittest.TestCase):
         upload = Upload([input_file], [])
         while Upload([input_file], []).offer == upload.offer:
             input_file.chmod(0o600)
-        chunk = {"location": str(input_file), "offset": 7, "length": 6, "url": self.start_server((204, b""))}
+        chunk = create_chunk(input_file, 7, self.start_server((204, b"")))
         url = self.start_server(
             (200, encode_job("LOADING", progress={"upload_required": True})),
             (200, json.dumps({"chunks": [chunk]}).encode()),
@@ -192,7 +236,7 @@ class ClientTest(unittest.TestCase):
     def test_uploads_no_chunk_of_another_version(self) -> None:
         input_file = self.directory / "input.csv"
         input_file.write_bytes(RESULT)
-        chunk = {"location": str(input_file), "offset": 7, "length": 6, "url": self.start_server((204, b""))}
+        chunk = create_chunk(input_file, 7, self.start_server((204, b"")))
         chunk["file"] = {"location": str(input_file), "size_bytes": len(RESULT), "version": "old"}
         url = self.start_server(
             (200, encode_job("LOADING", progress={"upload_required": True})),
@@ -244,8 +288,8 @@ class ClientTest(unittest.TestCase):
         input_file = self.directory / "input.csv"
         input_file.write_bytes(RESULT)
         chunks = [
-            {"location": str(input_file), "offset": 0, "length": 6, "url": self.start_server((503, b""))},
-            {"location": str(input_file), "offset": 7, "length": 6, "url": self.start_server((204, b""))},
+            create_chunk(input_file, 0, self.start_server((503, b""))),
+            create_chunk(input_file, 7, self.start_server((204, b""))),
         ]
         url = self.start_server(
             (200, encode_job("LOADING", progress={"upload_required": True})),
@@ -268,6 +312,7 @@ class ClientTest(unittest.TestCase):
                 if len(request_bodies) == 3:
                     (export / "_SUCCESS").touch()
                 self.send_response_only(200)
+                self.send_header("Winnow-Version", "4.0.0")
                 self.end_headers()
                 self.wfile.write(waiting if len(request_bodies) <= 3 else encode_job("ACCEPTED"))
 
@@ -325,6 +370,7 @@ class ClientTest(unittest.TestCase):
         class EndlessHandler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 self.send_response_only(200)
+                self.send_header("Winnow-Version", "4.0.0")
                 self.end_headers()
                 with contextlib.suppress(OSError):
                     while not test_ended.wait(0.05):

@@ -6,20 +6,19 @@ import runpy
 import tempfile
 import unittest
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
-from winnow import WinnowError
 from winnow.transport import Transport
 
 
 class NightlyTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.requests: list[tuple[str, dict[str, object]]] = []
+        self.requests: list[tuple[str, dict[str, Any]]] = []
 
-    def record_request(self, method: str, path: str, document: dict[str, object]) -> None:
+    def record_request(self, method: str, path: str, document: dict[str, Any], wait_seconds: float) -> object:
         self.requests.append((path, document))
-        if path == "/v1/jobs":
-            raise WinnowError("CANCELLED", "The batch is cancelled")
+        return {"outcomes": [{"job": None, "error": {"code": "CANCELLED", "message": "Cancelled"}} for _ in document["jobs"]]}
 
     def count_submissions(self, other_job: dict[str, str], output_root: str = "DIR/out") -> int:
         run_night = runpy.run_path(str(Path(__file__).parents[1] / "examples/nightly.py"))["run_night"]
@@ -34,14 +33,14 @@ class NightlyTest(unittest.TestCase):
             Path(directory, "client.token").write_text("token")
             Path(directory, "night.json").write_text(json.dumps({"jobs": jobs}))
             run_night(Path(directory, "night.json"), output_root.replace("DIR", directory), "1")
-        return sum(path == "/v1/jobs" for path, _ in self.requests)
+        return sum(len(document["jobs"]) for _, document in self.requests)
 
-    def test_submits_every_job_in_a_declared_run(self) -> None:
+    def test_submits_every_job_with_one_request(self) -> None:
         self.count_submissions({})
-        (path, run), *submissions = self.requests
-        self.assertEqual(path, "/v1/batches")
+        ((path, run),) = self.requests
+        self.assertEqual(path, "/v1/batches/submit")
         self.assertEqual((run["batch_id"], run["job_names"]), ("night-1", ["caches", "other"]))
-        self.assertEqual([document["batch_run_id"] for _, document in submissions], [run["run_id"]] * 2)
+        self.assertEqual([job["batch_run_id"] for job in run["jobs"]], [run["run_id"]] * 2)
 
     def test_accepts_a_start_from_the_own_result(self) -> None:
         self.assertEqual(self.count_submissions({}), 2)

@@ -10,6 +10,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import cast
 
 from winnow import WinnowError
 from winnow.transport import TransientError, Transport
@@ -58,9 +59,11 @@ class UploadTest(unittest.TestCase):
         self.transport = Transport([self.url], directory, 60)
 
     def send_chunk(self, timeout: float) -> bool:
-        chunk = {"location": str(self.file), "offset": 0, "length": self.file.stat().st_size, "url": self.url}
+        upload = Upload([self.file], [])
+        (file,) = cast(list[object], upload.offer["files"])
+        chunk = {"location": str(self.file), "offset": 0, "length": self.file.stat().st_size, "url": self.url, "file": file}
         try:
-            Upload([self.file], []).send_chunks(self.transport, [chunk], timeout)
+            upload.send_chunks(self.transport, [chunk], timeout)
         except TransientError:
             return False
         return True

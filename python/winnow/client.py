@@ -7,12 +7,15 @@ import math
 import tempfile
 import time
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple, cast
+from typing import Any, NamedTuple, cast
 from urllib.parse import quote, urlencode
 
+from .batch import POLL_SECONDS, BatchPoll, BatchRequest, is_upload_required
 from .download import download_table
 from .listing import list_parts
 from .model import Job, WinnowError
@@ -20,7 +23,6 @@ from .tables import replace_tables, require_outside_input
 from .transport import RetrySchedule, TransientError, Transport
 from .upload import LocalInput, Upload, resolve_location
 
-POLL_SECONDS = 1.0
 MANIFEST_KEYS_BY_MEMBER = {
     "parameters": "parameter",
     "side_input": "initial_centers",
@@ -65,9 +67,13 @@ class Client:
 
         The batch's totals then count them all, and its cancellation also rejects the later submissions.
         """
-        run_id = str(uuid.uuid4())
+        run_id = self._create_run(batch_id, job_names)
         self._transport.request_json("POST", "/v1/batches", {"batch_id": batch_id, "run_id": run_id, "job_names": list(job_names)})
+
+    def _create_run(self, batch_id: str, job_names: Sequence[str]) -> str:
+        run_id = str(uuid.uuid4())
         self._run_ids_by_request_id.update({f"{batch_id}/{name}": run_id for name in job_names})
+        return run_id
 
     def submit_job(
         self,
@@ -112,22 +118,56 @@ class Client:
             spec["side_input"] = side_location = resolve_location(spec["side_input"], Path())
         waiting = spec.get("wait_for_input_seconds") is not None
         local_input = LocalInput(location, side_location, waiting, _format_version(spec.get("input_version")))
-        return self._submit_or_replace({"job": spec}, request_id, local_input, retry_failed)
+        return self._submit_single_job({"job": spec}, request_id, local_input, retry_failed)
 
     def submit_manifest_entry(
         self, entry: Mapping[str, object], base_directory: str | Path, *, request_id: str | None = None, retry_failed: bool = False
     ) -> Job:
         """Submits an element of a manifest's jobs, with paths relative to base_directory; see submit_job."""
-        directory = Path(base_directory).absolute()
-        values = {key.replace("-", "_"): value for key, value in entry.items() if value is not None}
-        local_input = LocalInput(
-            resolve_location(values.get("input", ""), directory),
-            resolve_location(values.get("initial_centers", ""), directory),
-            "wait_for_input" in values,
-            _format_version(values.get("input_version")),
-        )
-        members: dict[str, object] = {"manifest_entry": entry, "base_directory": str(directory)}
-        return self._submit_or_replace(members, request_id, local_input, retry_failed)
+        members, local_input = _parse_entry(entry, base_directory)
+        return self._submit_single_job(members, request_id, local_input, retry_failed)
+
+    def submit_batch(
+        self,
+        batch_id: str,
+        entries: Sequence[Mapping[str, object]],
+        base_directory: str | Path,
+        *,
+        retry_failed: bool = False,
+        further_job_names: Sequence[str] = (),
+    ) -> list[Future[Job]]:
+        """Submits a manifest's jobs with one request, which creates them atomically with the request ids BATCH_ID/NAME.
+
+        Background threads then upload their inputs and follow them all with one poll. Each future has the terminal
+        job, or the error that submit_manifest_entry would raise. A job that exceeds the request's limits, or whose
+        local files take over 3 s to list, is only declared by that request, as further_job_names are, and is
+        submitted separately.
+        """
+        names = [str(entry["name"]) for entry in entries if entry.get("name")] + list(further_job_names)
+        batch = BatchRequest(self._transport, batch_id, self._create_run(batch_id, names), names)
+        earlier_jobs = {job.document["request_id"]: job for job in self.list_jobs(batch_id)} if retry_failed else {}
+
+        def run_job(index: int) -> Job:
+            request_id = f"{batch_id}/{entries[index].get('name')}"
+            members, local_input = _parse_entry(entries[index], base_directory)
+            submit = partial(self._run_batch_job, batch, index, members, request_id, local_input)
+            return self._submit_or_replace(earlier_jobs.get(request_id), submit)
+
+        return batch.run_jobs(len(entries), run_job)
+
+    def _run_batch_job(self, batch: BatchRequest, index: int, members: dict[str, object], request_id: str, local_input: LocalInput) -> Job:
+        request, upload = self._create_request(members, request_id, local_input)
+        outcome = batch.add_submission(index, request)
+        job = self._send_first_submission(request, outcome)
+        poll = batch.poll if outcome and outcome["job"] else None
+        try:
+            job = self._finish_submission(job, request, upload, local_input, poll)
+            while not job.is_terminal:
+                job = self._poll_next_status(job, "finished", poll)
+            return job
+        finally:
+            if poll:
+                poll.remove_job(job.id)
 
     def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
         """Returns the job once it is terminal, or as it is after timeout seconds."""
@@ -145,12 +185,7 @@ class Client:
     def list_jobs(self, request_id: str | None = None) -> list[Job]:
         """Returns all retained jobs, or those of one request or batch."""
         query = "" if request_id is None else "?" + urlencode({"request_id": request_id})
-        return [
-            Job.from_json(job)
-            for job in self._transport.request_json("GET", "/v1/jobs" + query)["jobs"]
-            # A coordinator of release 1.0.0 ignores the parameter.
-            if request_id is None or request_id in (job.get("request_id"), job.get("batch_id"))
-        ]
+        return [Job.from_json(job) for job in self._transport.request_json("GET", "/v1/jobs" + query)["jobs"]]
 
     def cancel_job(self, job_id: str) -> Job:
         if job_id in self._identities_by_job_id:
@@ -187,11 +222,17 @@ class Client:
         jobs = self.list_jobs(request_id) if request_id else []
         return next((job for job in jobs if job.document["request_id"] == request_id), None)
 
-    def _submit_or_replace(self, members: dict[str, object], request_id: str | None, local_input: LocalInput, retry_failed: bool) -> Job:
-        earlier_job = self._find_job(request_id) if retry_failed else None
+    def _submit_single_job(self, members: dict[str, object], request_id: str | None, local_input: LocalInput, retry_failed: bool) -> Job:
+        def submit() -> Job:
+            request, upload = self._create_request(members, request_id, local_input)
+            return self._finish_submission(self._send_first_submission(request, None), request, upload, local_input, None)
+
+        return self._submit_or_replace(self._find_job(request_id) if retry_failed else None, submit)
+
+    def _submit_or_replace(self, earlier_job: Job | None, submit: Callable[[], Job]) -> Job:
         if earlier_job and (not earlier_job.is_terminal or earlier_job.state == "SUCCEEDED"):
             try:
-                job = self._submit_request(members, request_id, local_input)
+                job = submit()
                 # An offer of other files ends a job that is still uploading.
                 if job.id != earlier_job.id or not job.reason or job.reason.code != "INPUT_CHANGED":
                     return job
@@ -200,7 +241,7 @@ class Client:
                     raise
         if earlier_job:
             self._free_request_id(earlier_job)
-        return self._submit_request(members, request_id, local_input)
+        return submit()
 
     def _free_request_id(self, job: Job) -> None:
         try:
@@ -215,11 +256,16 @@ class Client:
             if error.code != "JOB_NOT_FOUND":
                 raise
 
-    def _send_first_submission(self, request: dict[str, object]) -> Job:
-        """A job that starts from its own earlier result has changed its side input itself."""
+    def _send_first_submission(self, request: dict[str, object], outcome: Mapping[str, Any] | None) -> Job:
+        """outcome is the reply to request, if a batch has sent it."""
         try:
+            if outcome and outcome["job"]:
+                return Job.from_json(outcome["job"])
+            if outcome and outcome["error"]["code"] != "CLUSTER_UNAVAILABLE":
+                raise WinnowError(outcome["error"]["code"], outcome["error"]["message"])
             return self._request_job("POST", "/v1/jobs", request)
         except WinnowError as error:
+            # A job that starts from its own earlier result has changed its side input itself.
             job = self._find_job(str(request["request_id"])) if error.code == "INPUT_CHANGED" else None
             if not job or not self._is_side_input_own_result(job):
                 raise
@@ -235,7 +281,8 @@ class Client:
             self._download_table(job, result_file, "result")
             return filecmp.cmp(result_file, side_file, shallow=False)
 
-    def _submit_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> Job:
+    def _create_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> tuple[dict[str, object], Upload | None]:
+        """Lists the local files, which blocks while their file system does not respond."""
         request = dict(members, request_id=request_id or str(uuid.uuid4()), submission_id=str(uuid.uuid4()))
         if request_id in self._run_ids_by_request_id:
             request["batch_run_id"] = self._run_ids_by_request_id[request_id]
@@ -251,15 +298,18 @@ class Client:
         request["files_withheld"] = (not (offer and offer["files"]) and _has_local_files(local_input.location)) or bool(
             offer and "failure" in offer and _has_local_files(local_input.side_location or "")
         )
-        job = self._send_first_submission(dict(request, upload=offer))
+        return dict(request, upload=offer), upload
+
+    def _finish_submission(self, job: Job, request: dict[str, object], upload: Upload | None, local_input: LocalInput, poll: BatchPoll | None) -> Job:
+        """Offers and uploads the input as required, and returns the job once it has left LOADING."""
         self._identities_by_job_id[job.id] = _get_identity(job)
         # An offer after which the job still waits has no files, or a marker that another batch consumed.
-        waiting_offer = offer if job.is_waiting_for_input else None
+        waiting_offer = request["upload"] if job.is_waiting_for_input else None
         while job.state == "LOADING":
             if not job.is_waiting_for_input:
-                job = self._await_acceptance(job, request, upload)
+                job = self._await_acceptance(job, request, upload, poll)
                 continue
-            job = self._poll_job(job.id, _get_identity(job), "accepted", POLL_SECONDS)
+            job = self._poll_next_status(job, "accepted", poll)
             # The workers may have found the marker first, and the side files may have changed before it.
             if job.is_waiting_for_input or (job.state == "LOADING" and local_input.side_location):
                 try:
@@ -280,11 +330,11 @@ class Client:
             raise error
         return job
 
-    def _await_acceptance(self, job: Job, request: dict[str, object], upload: Upload | None) -> Job:
+    def _await_acceptance(self, job: Job, request: dict[str, object], upload: Upload | None, poll: BatchPoll | None) -> Job:
         """Also returns a job that a listing has returned to its wait for input."""
         schedule = RetrySchedule(self._transport.retry_timeout)
         while job.state == "LOADING" and not job.is_waiting_for_input:
-            if upload and (job.document["progress"] or {}).get("upload_required"):
+            if upload and is_upload_required(job):
                 chunks = self._transport.request_json("GET", f"{_get_job_path(job.id)}/uploads")["chunks"]
                 if not chunks:
                     time.sleep(UPLOAD_POLL_SECONDS)
@@ -303,26 +353,37 @@ class Client:
                         upload = renewed_upload
                         if self._poll_job(job.id, _get_identity(job), "accepted", 0).state == "LOADING":
                             self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
-            job = self._poll_job(job.id, _get_identity(job), "accepted", POLL_SECONDS)
+            job = self._poll_next_status(job, "accepted", poll)
         return job
+
+    def _poll_next_status(self, previous: Job, condition: str, poll: BatchPoll | None) -> Job:
+        job = poll.take_status(previous.id) if poll else None
+        if job is None:
+            return self._poll_job(previous.id, _get_identity(previous), condition, POLL_SECONDS)
+        return _require_identity(job, _get_identity(previous))
 
     def _poll_job(self, job_id: str, expected: _JobIdentity | None, condition: str, wait_seconds: float) -> Job:
         wait_millis = max(0, math.ceil(1000 * wait_seconds))
         return self._request_status(f"{_get_job_path(job_id)}?until={condition}&wait_millis={wait_millis}", expected)
 
     def _request_status(self, path: str, expected: _JobIdentity | None) -> Job:
-        """Raises JOB_NOT_FOUND if the job has another identity than expected."""
-        job = self._request_job("GET", path)
-        if expected is not None and not expected.matches_job(job):
-            raise WinnowError(
-                "JOB_NOT_FOUND",
-                f"Job {job.id} belongs to request '{job.document['request_id']}' instead of '{expected.request_id}', "
-                "because the coordinators now have another catalog; submit the job again",
-            )
-        return job
+        return _require_identity(self._request_job("GET", path), expected)
 
     def _request_job(self, method: str, path: str, document: object = None) -> Job:
         return Job.from_json(self._transport.request_json(method, path, document))
+
+
+def _parse_entry(entry: Mapping[str, object], base_directory: str | Path) -> tuple[dict[str, object], LocalInput]:
+    """Returns the members of the entry's submission, and its locations."""
+    directory = Path(base_directory).absolute()
+    values = {key.replace("-", "_"): value for key, value in entry.items() if value is not None}
+    local_input = LocalInput(
+        resolve_location(values.get("input", ""), directory),
+        resolve_location(values.get("initial_centers", ""), directory),
+        "wait_for_input" in values,
+        _format_version(values.get("input_version")),
+    )
+    return {"manifest_entry": entry, "base_directory": str(directory)}, local_input
 
 
 def _convert_to_entry(spec: Mapping[str, object]) -> dict[str, object]:
@@ -357,6 +418,17 @@ def _format_version(input_version: object) -> str | None:
 
 def _get_identity(job: Job) -> _JobIdentity:
     return _JobIdentity(job.document["request_id"], job.document["submitted_at_millis"])
+
+
+def _require_identity(job: Job, expected: _JobIdentity | None) -> Job:
+    """Raises JOB_NOT_FOUND if the job has another identity than expected."""
+    if expected is not None and not expected.matches_job(job):
+        raise WinnowError(
+            "JOB_NOT_FOUND",
+            f"Job {job.id} belongs to request '{job.document['request_id']}' instead of '{expected.request_id}', "
+            "because the coordinators now have another catalog; submit the job again",
+        )
+    return job
 
 
 def _get_job_path(job_id: str) -> str:

@@ -20,6 +20,7 @@ from .model import WinnowError
 
 T = TypeVar("T")
 
+MAJOR_VERSION = "4"
 INITIAL_TIMEOUT_SECONDS = 3.0
 MAX_TIMEOUT_SECONDS = 32.0
 RETRY_DELAY_SECONDS = 0.1
@@ -156,12 +157,13 @@ class Transport:
             self._authority_file = CredentialFile(credentials_directory / "ca.pem")
             _create_tls_context(self._authority_file.read_text())
 
-    def request_json(self, method: str, path: str, document: object = None) -> Any:
+    def request_json(self, method: str, path: str, document: object = None, wait_seconds: float = 0.0) -> Any:
+        """wait_seconds is added to the timeout of each attempt."""
         body = None if document is None else json.dumps(document).encode()
-        return json.loads(self.call_coordinator(method, path, body, read_body) or "null")
+        return json.loads(self.call_coordinator(method, path, body, read_body, wait_seconds) or "null")
 
     def call_coordinator(
-        self, method: str, path: str, body: bytes | None, reader: Callable[[http.client.HTTPResponse], T]
+        self, method: str, path: str, body: bytes | None, reader: Callable[[http.client.HTTPResponse], T], wait_seconds: float = 0.0
     ) -> T:
         schedule = RetrySchedule(self.retry_timeout)
         index = self._url_index
@@ -169,7 +171,7 @@ class Transport:
         while True:
             attempt_count += 1
             try:
-                return self.send_request(method, self._urls[index] + path, body, reader, schedule.timeout)
+                return self.send_request(method, self._urls[index] + path, body, reader, schedule.timeout + wait_seconds)
             except TransientError as error:
                 schedule.await_retry(error)
                 if not self._token_accepted and attempt_count >= len(self._urls):
@@ -217,6 +219,8 @@ class Transport:
                 if response.status != http.client.UNAUTHORIZED:
                     self._token_accepted = True
                 if response.status != http.client.TEMPORARY_REDIRECT:
+                    if method != "PUT":
+                        _require_same_major_version(url, response)
                     _check_status(url, response)
                     return reader(response)
                 url = urljoin(url, response.headers["Location"])
@@ -238,6 +242,19 @@ class Transport:
                 raise TransientError(f"ca.pem is invalid: {error}") from error
             return http.client.HTTPSConnection(parts.netloc, timeout=timeout, context=context)
         return http.client.HTTPConnection(parts.netloc, timeout=timeout)
+
+
+def _require_same_major_version(url: str, response: http.client.HTTPResponse) -> None:
+    """An earlier release sends no version, but neither does a proxy that reports its own failure."""
+    version = response.headers["Winnow-Version"]
+    if version.startswith(f"{MAJOR_VERSION}.") if version else response.status not in (http.client.OK, http.client.NO_CONTENT, http.client.BAD_REQUEST):
+        return
+    found = f"version {version}" if version else "a version before 4.0.0 or a proxy that drops Winnow-Version"
+    raise WinnowError(
+        "INCOMPATIBLE_VERSION",
+        f"The cluster at {urlsplit(url).netloc} has {found}, but this client requires version {MAJOR_VERSION}.x; "
+        "upgrade the cluster, or use the client of its release",
+    )
 
 
 def _check_status(url: str, response: http.client.HTTPResponse) -> None:

@@ -68,7 +68,7 @@ class Upload:
 
     def _send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
         location = chunk["location"]
-        if location not in self._files or chunk.get("file") not in (None, self._files[location]):
+        if location not in self._files or chunk["file"] != self._files[location]:
             raise WinnowError(
                 "INPUT_CHANGED",
                 f"The cluster requested {location}, but the input has no file of that name, size and version",

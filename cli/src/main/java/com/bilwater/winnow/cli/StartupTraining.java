@@ -7,7 +7,9 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.result.PageStream;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ResultPartList;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -15,6 +17,7 @@ import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.Addresses;
+import com.bilwater.winnow.stores.listing.LocalInputFiles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -37,7 +40,7 @@ public final class StartupTraining {
   private static final String JOB_JSON =
       """
       {"id": "1", "request_id": "REQUEST_ID", "name": "job", "type": "msf", "state": "STATE",
-       "planned_rounds": 1,
+       "planned_rounds": 1, "input_location": INPUT,
        "input": {"columns": []}, "rounds": [{"name": "round"}],
        "progress": {"phase": "loading", "upload_required": true},
        "result": {"record_count": 0, "digest": "", "total_weight": 0.5, "tables": [{"name": "result",
@@ -122,26 +125,49 @@ public final class StartupTraining {
         body = encodeResult();
       } else if (path.endsWith("/uploads")) {
         UploadChunk chunk =
-            new UploadChunk(input.toAbsolutePath().toString(), 0, 1, url + "/chunk");
+            new UploadChunk(
+                input.toAbsolutePath().toString(),
+                0,
+                1,
+                url + "/chunk",
+                LocalInputFiles.listFiles(input.toAbsolutePath().toString()).getFirst());
         body = ApiJson.GSON.toJson(new UploadList(List.of(chunk))).getBytes(UTF_8);
       } else if (path.endsWith("/parts")) {
         ResultPartList.Part part = new ResultPartList.Part(0, 1, List.of(url), 0);
         body = ApiJson.GSON.toJson(new ResultPartList(List.of(part))).getBytes(UTF_8);
       } else {
-        boolean isSubmission = exchange.getRequestMethod().equals("POST") && path.endsWith("/jobs");
-        if (isSubmission) {
-          String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-          requestId.set(ApiJson.GSON.fromJson(request, SubmitRequest.class).requestId());
-        }
-        JobState state = isSubmission ? JobState.LOADING : JobState.SUCCEEDED;
-        body =
-            JOB_JSON
-                .replace("STATE", state.name())
-                .replace("REQUEST_ID", requestId.get())
-                .getBytes(UTF_8);
+        body = createJobReply(exchange, input, requestId).getBytes(UTF_8);
       }
+      exchange.getResponseHeaders().set(ApiHeaders.VERSION, ApiHeaders.MAJOR_VERSION + ".0.0");
       exchange.sendResponseHeaders(200, 0);
       exchange.getResponseBody().write(body);
     }
+  }
+
+  private static String createJobReply(
+      HttpExchange exchange, Path input, AtomicReference<String> requestId) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    String template = "JOB";
+    JobState state = JobState.SUCCEEDED;
+    if (path.endsWith("/jobs") && !request.isEmpty()) {
+      requestId.set(ApiJson.GSON.fromJson(request, SubmitRequest.class).requestId());
+      state = JobState.LOADING;
+    } else if (path.endsWith("/submit")) {
+      requestId.set(ApiJson.GSON.fromJson(request, BatchSubmission.class).batchId() + "/job");
+      state = JobState.LOADING;
+      // A busy machine may list the input too late for the batch's request.
+      template =
+          request.contains("\"request_id\"")
+              ? "{\"outcomes\": [{\"job\": JOB}]}"
+              : "{\"outcomes\": []}";
+    } else if (path.endsWith("/wait")) {
+      template = "{\"jobs\": [JOB], \"absent_job_ids\": []}";
+    }
+    return template
+        .replace("JOB", JOB_JSON)
+        .replace("STATE", state.name())
+        .replace("REQUEST_ID", requestId.get())
+        .replace("INPUT", ApiJson.GSON.toJson(input.toAbsolutePath().toString()));
   }
 }

@@ -221,7 +221,7 @@ class MainTest {
             exchange -> {
               boolean submitting =
                   exchange.getRequestMethod().equals("POST")
-                      && exchange.getRequestURI().getPath().equals("/v1/jobs");
+                      && exchange.getRequestURI().getPath().equals("/v1/batches/submit");
               exchange.sendResponseHeaders(submitting ? submissionStatus : listStatus, -1);
               exchange.close();
             });

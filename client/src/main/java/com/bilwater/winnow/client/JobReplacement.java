@@ -35,7 +35,7 @@ public final class JobReplacement {
     if (earlierJob == null) {
       return submitter.submitJob();
     }
-    Reason failure = earlierJob.state() == JobState.SUCCEEDED ? null : earlierJob.reason();
+    Reason failure = findFailure(earlierJob);
     if (failure == null) {
       try {
         JobStatus status = submitter.submitJob();
@@ -62,6 +62,11 @@ public final class JobReplacement {
                     : "which ended with " + failure.code()));
     freeRequestId(earlierJob);
     return submitter.submitJob();
+  }
+
+  /** Returns why {@code job} is replaced whatever its input is, or null. */
+  public static @Nullable Reason findFailure(JobStatus job) {
+    return job.state() == JobState.SUCCEEDED ? null : job.reason();
   }
 
   private void freeRequestId(JobStatus earlierJob) throws InterruptedException {

@@ -10,7 +10,6 @@ import com.bilwater.winnow.client.download.TableDownloader;
 import com.bilwater.winnow.client.http.CoordinatorConnection;
 import com.bilwater.winnow.client.http.CoordinatorConnection.Request;
 import com.bilwater.winnow.client.http.HttpTransport;
-import com.bilwater.winnow.client.http.RetrySchedule;
 import com.bilwater.winnow.client.upload.ChunkUploader;
 import com.bilwater.winnow.client.upload.OfferLister;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -25,7 +24,6 @@ import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
-import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.QuarantinePurge;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
@@ -38,7 +36,6 @@ import com.bilwater.winnow.protocol.api.SettingsVersion;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
-import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.api.WorkerSelector;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import java.io.IOException;
@@ -53,6 +50,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +64,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WinnowClient {
   /** Bounds the progress interval, and the time spent waiting on a paused coordinator. */
-  private static final int POLL_MILLIS = 500;
+  static final int POLL_MILLIS = 500;
 
   /** The pause before listing chunks again when the driver has none to offer yet. */
   private static final int UPLOAD_POLL_MILLIS = 20;
@@ -144,83 +143,42 @@ public final class WinnowClient {
       boolean forceUpload,
       Consumer<JobStatus> listener)
       throws InterruptedException {
-    OfferLister offers = new OfferLister(spec, forceUpload);
-    UploadOffer offer = offers.findOffer();
-    SubmitRequest request =
-        new SubmitRequest(
-            requestId,
-            spec,
-            null,
-            batchRunId,
-            UUID.randomUUID().toString(),
-            null,
-            SubmissionEvidence.hasWithheldFiles(spec, offer));
-    JobStatus status = sendFirstSubmission(request.withUpload(offer));
-    listener.accept(status);
-    // An offer after which the job still waits has no files, or a marker that another batch
-    // consumed.
-    UploadOffer waitingOffer = status.isWaitingForInput() ? offer : null;
-    RetrySchedule schedule = new RetrySchedule();
-    while (status.state() == JobState.LOADING) {
-      if (offer != null && offer.failure() != null) {
-        // The job is loading another listing, or the coordinator is of release 2.0.0.
-        throw new WinnowException(offer.failure());
-      }
-      // The workers may have found the marker first, and the side files may have changed before it.
-      boolean offerFromWait =
-          spec.waitForInputSeconds() != null
-              && offer != null
-              && (offer.files().isEmpty() || offer.equals(waitingOffer));
-      if (status.isWaitingForInput()
-          || (offerFromWait && status.progress() != null && status.progress().uploadRequired())) {
-        offer = offers.findOffer();
-        if (offer != null && !offer.equals(waitingOffer)) {
-          boolean waiting = sendSubmission(request.withUpload(offer)).isWaitingForInput();
-          waitingOffer = waiting || offer.files().isEmpty() ? offer : null;
-        }
-      }
-      if (offer != null && status.progress() != null && status.progress().uploadRequired()) {
-        try {
-          if (uploadListedChunks(status.id(), offers, schedule.getTimeoutMillis())) {
-            schedule = new RetrySchedule();
-          }
-        } catch (IOException e) {
-          schedule.awaitRetry(
-              e, coordinators.getRetryTimeout(), "The upload of job " + status.id());
-        } catch (WinnowException e) {
-          if (e.getCode() != ErrorCode.INPUT_CHANGED && e.getCode() != ErrorCode.INPUT_UNREADABLE) {
-            throw e;
-          }
-          offer = offers.renewOffer(offer, e.getReason());
-          // Another client may have finished the upload. The catalog refuses only a LOADING job.
-          if (getJob(status.id()).state() == JobState.LOADING) {
-            sendSubmission(request.withUpload(offer));
-          }
-        }
-      }
-      status = pollJob(status.id(), new JobIdentity(status), "accepted", POLL_MILLIS);
-      listener.accept(status);
-    }
-    return status;
+    JobSubmission submission = new JobSubmission(this, requestId, batchRunId, spec, forceUpload);
+    return submission.waitForAcceptance(
+        submission.sendRequest(), status -> pollJob(status, "accepted"), listener);
   }
 
-  /** A job that starts from its own earlier result has changed its side input itself. */
-  private JobStatus sendFirstSubmission(SubmitRequest request) throws InterruptedException {
-    try {
-      return sendSubmission(request);
-    } catch (WinnowException refusal) {
-      JobStatus job =
-          refusal.getCode() == ErrorCode.INPUT_CHANGED ? findJob(request.requestId()) : null;
-      if (job == null || !SubmissionEvidence.isSideInputOwnResult(this, job)) {
-        throw refusal;
-      }
-      return sendSubmission(request.withSideInputResult(job.id()));
-    }
+  /**
+   * Starts {@code run} and submits {@code jobs} with one request, which creates them atomically.
+   * Background threads then upload their inputs and follow them all with one poll.
+   *
+   * <p>A job that exceeds the request's limits, or whose local files take over 3 s to list, is only
+   * declared by that request, and is submitted separately.
+   *
+   * @param run from {@link BatchRun#create} or {@link #startBatch}. It may name further jobs, for
+   *     {@link #submitBatchJob}
+   * @param listener receives each job's spec with each of its statuses, on several threads
+   * @return for each job its terminal status, or the exception that {@link #submitJob} would throw
+   */
+  public List<Future<JobStatus>> submitBatch(
+      BatchRun run,
+      List<JobSpec> jobs,
+      boolean forceUpload,
+      BiConsumer<JobSpec, JobStatus> listener)
+      throws InterruptedException {
+    return new BatchSubmitter(this, run, forceUpload, listener).submitJobs(jobs);
   }
 
-  private JobStatus sendSubmission(SubmitRequest request) throws InterruptedException {
-    JobStatus status =
-        coordinators.requestJson(new Request("POST", "/v1/jobs", request, 0), JobStatus.class);
+  CoordinatorConnection getCoordinators() {
+    return coordinators;
+  }
+
+  JobStatus sendSubmission(SubmitRequest request) throws InterruptedException {
+    return recordSubmission(
+        coordinators.requestJson(new Request("POST", "/v1/jobs", request, 0), JobStatus.class));
+  }
+
+  JobStatus recordSubmission(JobStatus status) {
     identitiesByJobId.put(status.id(), new JobIdentity(status));
     return status;
   }
@@ -247,10 +205,13 @@ public final class WinnowClient {
     return requestStatus(new Request("GET", getJobPath(jobId)), identitiesByJobId.get(jobId));
   }
 
-  /** Throws {@code JOB_NOT_FOUND} if the job has another identity than {@code expected}. */
   private JobStatus requestStatus(Request request, @Nullable JobIdentity expected)
       throws InterruptedException {
-    JobStatus status = coordinators.requestJson(request, JobStatus.class);
+    return requireIdentity(coordinators.requestJson(request, JobStatus.class), expected);
+  }
+
+  /** Throws {@code JOB_NOT_FOUND} if the job has another identity than {@code expected}. */
+  static JobStatus requireIdentity(JobStatus status, @Nullable JobIdentity expected) {
     if (expected != null && !expected.matchesJob(status)) {
       throw new WinnowException(
           ErrorCode.JOB_NOT_FOUND,
@@ -268,10 +229,7 @@ public final class WinnowClient {
   /** Returns the job with this request id, or the jobs of the batch with this id. */
   public List<JobStatus> listJobs(String requestId) throws InterruptedException {
     String path = "/v1/jobs?request_id=" + URLEncoder.encode(requestId, StandardCharsets.UTF_8);
-    // A coordinator of release 1.0.0 ignores the parameter.
-    return coordinators.requestJson(new Request("GET", path), JobList.class).jobs().stream()
-        .filter(job -> requestId.equals(job.requestId()) || requestId.equals(job.batchId()))
-        .toList();
+    return coordinators.requestJson(new Request("GET", path), JobList.class).jobs();
   }
 
   /** Returns the job with exactly this request id, or null. */
@@ -284,7 +242,7 @@ public final class WinnowClient {
 
   /** Declares the jobs of a batch, so that its totals count those that are not yet submitted. */
   public BatchRun startBatch(String batchId, List<String> jobNames) throws InterruptedException {
-    BatchRun run = new BatchRun(batchId, UUID.randomUUID().toString(), jobNames);
+    BatchRun run = BatchRun.create(batchId, jobNames);
     coordinators.sendRequest(new Request("POST", "/v1/batches", run, 0), InputStream::readAllBytes);
     return run;
   }
@@ -469,19 +427,28 @@ public final class WinnowClient {
     downloader.downloadTable(job.id(), table, outputFile);
   }
 
+  /** Returns the status that follows {@code previous}, once {@code condition} holds or shortly. */
+  JobStatus pollJob(JobStatus previous, String condition) throws InterruptedException {
+    return pollJob(previous.id(), new JobIdentity(previous), condition, POLL_MILLIS);
+  }
+
   private JobStatus pollJob(
       String jobId, @Nullable JobIdentity expected, String condition, int waitMillis)
       throws InterruptedException {
     String path = getJobPath(jobId) + "?until=" + condition + "&wait_millis=" + waitMillis;
     JobStatus status = requestStatus(new Request("GET", path, null, waitMillis), expected);
-    if (status.input() != null && !status.state().isTerminal()) {
-      DownloadWarmUp.startWarmUp(status.input().byteCount(), pageStreamsEnabled, tlsEnabled);
-    }
+    warmUpDownload(status);
     return status;
   }
 
+  void warmUpDownload(JobStatus status) {
+    if (status.input() != null && !status.state().isTerminal()) {
+      DownloadWarmUp.startWarmUp(status.input().byteCount(), pageStreamsEnabled, tlsEnabled);
+    }
+  }
+
   /** Returns whether a chunk was uploaded. */
-  private boolean uploadListedChunks(String jobId, OfferLister offers, int timeoutMillis)
+  boolean uploadListedChunks(String jobId, OfferLister offers, int timeoutMillis)
       throws IOException, InterruptedException {
     List<UploadChunk> chunks =
         coordinators

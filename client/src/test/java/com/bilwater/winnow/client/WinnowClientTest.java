@@ -208,8 +208,7 @@ class WinnowClientTest {
     URI worker = startServer(exchange -> sendResponse(exchange, 200, ""));
     URI coordinator =
         startUploadCoordinator(
-            new UploadChunk(location, 0, sizeBytes, pausedUrl + "/"),
-            new UploadChunk(location, 2, 5, worker + "/"));
+            createChunk(location, 0, sizeBytes, pausedUrl), createChunk(location, 2, 5, worker));
     createClient(Duration.ofMinutes(1), coordinator)
         .submitJob("night", createSpec(), true, _ -> {});
     assertThat(requestBodies).contains("23012");
@@ -221,7 +220,7 @@ class WinnowClientTest {
     List<InputFile> files = LocalInputFiles.listFiles(input.toString());
     Long firstSum = ChangeTimes.computeSum(files);
     URI worker = startServer(exchange -> sendResponse(exchange, 200, ""));
-    UploadChunk chunk = new UploadChunk(input.toString(), 0, 3, worker + "/");
+    UploadChunk chunk = createChunk(input.toString(), 0, 3, worker);
     Consumer<JobStatus> changePermissions =
         _ -> {
           while (firstSum.equals(ChangeTimes.computeSum(files))) {
@@ -242,7 +241,7 @@ class WinnowClientTest {
     Path input = Files.writeString(directory.resolve("input.csv"), "1,2");
     for (Path requested :
         List.of(Files.writeString(directory.resolve("other.csv"), "3,4"), input)) {
-      UploadChunk chunk = new UploadChunk(requested.toString(), 0, 3, pausedUrl + "/");
+      UploadChunk chunk = createChunk(requested.toString(), 0, 3, pausedUrl);
       URI coordinator = startUploadCoordinator(chunk, chunk);
       Consumer<JobStatus> modifyInput =
           _ -> assertThat(requested.toFile().setLastModified(0)).isTrue();
@@ -270,6 +269,11 @@ class WinnowClientTest {
     assertThat(job.state().isTerminal()).isTrue();
     assertThat(requestBodies).doesNotContain("1,2");
     assertThat(requestPaths).contains("/v1/jobs/7/uploads").doesNotContain("/v1/jobs/7/cancel");
+  }
+
+  private static UploadChunk createChunk(String location, long offset, long length, URI worker) {
+    return new UploadChunk(
+        location, offset, length, worker + "/", LocalInputFiles.listFiles(location).getFirst());
   }
 
   /** Lists one chunk at a time, then reports success. */
@@ -308,6 +312,7 @@ class WinnowClientTest {
     try (exchange) {
       requestPaths.add(exchange.getRequestURI().getPath());
       requestBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+      exchange.getResponseHeaders().set(ApiHeaders.VERSION, ApiHeaders.MAJOR_VERSION + ".0.0");
       exchange.sendResponseHeaders(statusCode, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));
     }

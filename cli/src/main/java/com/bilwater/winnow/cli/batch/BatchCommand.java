@@ -2,7 +2,6 @@ package com.bilwater.winnow.cli.batch;
 
 import com.bilwater.winnow.cli.cluster.TemporaryClusterOptions;
 import com.bilwater.winnow.cli.console.ExitStatus;
-import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.console.LocalPathConverter;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.Units;
@@ -23,24 +22,23 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.BatchRun;
-import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.google.gson.JsonObject;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,10 +46,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code winnow batch}: one thread per job submits it, waits and downloads its result. */
+/** {@code winnow batch}: submits the jobs together, and downloads each result once it exists. */
 @Command(name = "batch", description = "Run all the jobs of a manifest and download their results.")
 public final class BatchCommand implements Callable<Integer> {
-  /** Bounds the connections that one batch holds open on the leading coordinator. */
+  /** Bounds the downloads and the separate submissions of one batch. */
   private static final int MAX_CONCURRENT_JOBS = 128;
 
   private static final List<Integer> EXIT_STATUS_PRECEDENCE =
@@ -134,6 +132,7 @@ public final class BatchCommand implements Callable<Integer> {
     WinnowClient client = cluster.createClient();
     long startNanos = System.nanoTime();
     client.checkConnection();
+    // A cluster that rejects the batch must do so before the earlier results are moved.
     BatchRun run =
         client.startBatch(submission.getRequestId(), jobs.stream().map(JobSpec::name).toList());
     destination.startBatch();
@@ -141,35 +140,8 @@ public final class BatchCommand implements Callable<Integer> {
     System.err.println(
         "Submitting " + jobs.size() + " jobs with --request-id " + submission.getRequestId());
 
-    ProgressReporter progress = new ProgressReporter(jobs.size());
-    List<JobOutcome> jobOutcomes = new ArrayList<>();
-    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_JOBS)) {
-      SubmissionOrder order = new SubmissionOrder(jobs.size());
-      List<Future<JobOutcome>> futures = new ArrayList<>();
-      for (JobSpec job : jobs) {
-        int jobIndex = futures.size();
-        Consumer<JobStatus> listener = progress.andThen(_ -> order.finishSubmission(jobIndex));
-        futures.add(
-            executor.submit(
-                () -> {
-                  try {
-                    order.awaitPredecessor(jobIndex);
-                    return runJob(
-                        client,
-                        run,
-                        job,
-                        earlierJobs.get(run.batchId() + "/" + job.name()),
-                        destination,
-                        listener);
-                  } finally {
-                    order.finishSubmission(jobIndex);
-                  }
-                }));
-      }
-      for (Future<JobOutcome> future : futures) {
-        jobOutcomes.add(future.get());
-      }
-    }
+    List<JobOutcome> jobOutcomes = runJobs(client, run, earlierJobs, destination);
+
     double makespanSeconds = (System.nanoTime() - startNanos) / 1e9;
 
     List<JobOutcome> outcomes = destination.finishBatch(submission.getRequestId(), jobOutcomes);
@@ -182,37 +154,46 @@ public final class BatchCommand implements Callable<Integer> {
         .orElse(ExitStatus.SUCCESS);
   }
 
-  private JobOutcome runJob(
+  private List<JobOutcome> runJobs(
       WinnowClient client,
       BatchRun run,
-      JobSpec spec,
-      @Nullable JobStatus earlierJob,
-      BatchOutput destination,
-      Consumer<JobStatus> listener)
-      throws InterruptedException {
-    AtomicReference<@Nullable JobStatus> lastStatus = new AtomicReference<>();
-    AtomicBoolean endedEarlier = new AtomicBoolean(true);
-    Consumer<JobStatus> recorder =
-        listener
-            .andThen(lastStatus::set)
-            .andThen(job -> endedEarlier.compareAndSet(true, job.state().isTerminal()));
-    try {
-      destination.checkInputs(spec);
-      JobStatus status =
-          SubmissionOptions.createReplacement(client)
-              .submitJob(
-                  earlierJob,
-                  () -> client.submitBatchJob(run, spec, submission.isUploadForced(), recorder));
-      if (!status.state().isTerminal()) {
-        status = client.waitForJob(status.id(), null, recorder);
-      }
-      if (status.state() == JobState.SUCCEEDED) {
-        destination.downloadResult(client, spec, status);
-      }
-      return new JobOutcome(spec, status, null, endedEarlier.get());
-    } catch (IOException | UncheckedIOException | WinnowException e) {
-      return new JobOutcome(spec, lastStatus.get(), Failures.getReason(e), false);
+      Map<String, JobStatus> earlierJobs,
+      BatchOutput destination)
+      throws InterruptedException, ExecutionException {
+    ProgressReporter progress = new ProgressReporter(destination.getJobs().size());
+    Map<String, BatchJob> jobsByName = new LinkedHashMap<>();
+    for (JobSpec spec : destination.getJobs()) {
+      JobStatus earlierJob = earlierJobs.get(run.batchId() + "/" + spec.name());
+      jobsByName.put(spec.name(), new BatchJob(spec, earlierJob, destination, progress));
     }
+    List<BatchJob> readyJobs = jobsByName.values().stream().filter(BatchJob::isReady).toList();
+    List<Future<JobStatus>> statuses;
+    try {
+      statuses =
+          client.submitBatch(
+              run,
+              readyJobs.stream().map(BatchJob::getSpec).toList(),
+              submission.isUploadForced(),
+              (spec, status) ->
+                  Objects.requireNonNull(jobsByName.get(spec.name())).recordStatus(status));
+    } catch (WinnowException failure) {
+      statuses = Collections.nCopies(readyJobs.size(), CompletableFuture.failedFuture(failure));
+    }
+    for (int index = 0; index < readyJobs.size(); index++) {
+      readyJobs.get(index).setBatchStatus(statuses.get(index));
+    }
+
+    List<JobOutcome> outcomes = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_JOBS)) {
+      List<Future<JobOutcome>> futures = new ArrayList<>();
+      for (BatchJob job : jobsByName.values()) {
+        futures.add(executor.submit(() -> job.runJob(client, run, submission.isUploadForced())));
+      }
+      for (Future<JobOutcome> future : futures) {
+        outcomes.add(future.get());
+      }
+    }
+    return outcomes;
   }
 
   private String formatSummary(List<JobOutcome> outcomes, double makespanSeconds) {

@@ -53,14 +53,7 @@ public final class CancelCommand implements Callable<Integer> {
   /** Repeats until none is active, because a client that declared no run may keep submitting. */
   private static List<JobStatus> cancelJobs(WinnowClient client, String requestId)
       throws InterruptedException {
-    try {
-      client.cancelBatch(requestId);
-    } catch (WinnowException failure) {
-      // A cluster before release 3.0.0 lacks this request, and its jobs are cancelled below.
-      if (failure.getCode() != ErrorCode.INVALID_PARAMETER) {
-        throw failure;
-      }
-    }
+    client.cancelBatch(requestId);
     while (true) {
       List<JobStatus> jobs = client.listJobs(requestId);
       if (jobs.isEmpty()

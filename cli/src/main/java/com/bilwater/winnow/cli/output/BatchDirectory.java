@@ -69,6 +69,11 @@ public final class BatchDirectory implements BatchOutput {
     requireSeparateOutputs(inputs);
   }
 
+  @Override
+  public boolean hasCheckedInputs(JobSpec job) {
+    return inputs.isResolved(job);
+  }
+
   /** Waits for an input that did not respond at the start, and then follows its links. */
   @Override
   public void checkInputs(JobSpec job) throws IOException {

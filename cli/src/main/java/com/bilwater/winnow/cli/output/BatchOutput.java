@@ -18,6 +18,11 @@ public sealed interface BatchOutput extends Closeable permits BatchDirectory, Ba
   /** Keeps an earlier run's output from passing for this one's. */
   void startBatch() throws IOException;
 
+  /** Returns false if {@link #checkInputs} must still wait for an input of {@code job}. */
+  default boolean hasCheckedInputs(JobSpec job) {
+    return true;
+  }
+
   /** Throws before the submission of {@code job} if it would read an output. Thread-safe. */
   default void checkInputs(JobSpec job) throws IOException {}
 

@@ -60,17 +60,14 @@ public final class JobInputs {
     }
   }
 
-  /** Returns the input of a submitted job. A cluster before release 3.0.0 does not report it. */
+  /** Returns the input of a submitted job. */
   public static JobInputs createForStatus(JobStatus job) {
-    String location = job.inputLocation();
     return new JobInputs(
-        location == null
-            ? List.of()
-            : List.of(
-                JobSpec.builder(job.type(), location)
-                    .name(job.name())
-                    .sideInput(job.sideInputLocation())
-                    .build()),
+        List.of(
+            JobSpec.builder(job.type(), job.inputLocation())
+                .name(job.name())
+                .sideInput(job.sideInputLocation())
+                .build()),
         InputMatcher::createWithTimeout,
         InputMatcher::canSelect);
   }
@@ -136,7 +133,7 @@ public final class JobInputs {
 
   /** As {@link #requireSeparateOutput}, for the job of {@link #createForStatus}. */
   public void requireSeparateTables(JobStatus.Result result, String primaryLocation) {
-    JobSpec writer = readers.isEmpty() ? null : readers.getFirst().job();
+    JobSpec writer = readers.getFirst().job();
     for (JobStatus.Table table : result.tables()) {
       String location = ResultTable.formatLocation(primaryLocation, table.name());
       requireUnread(location, location.equals(primaryLocation) ? writer : null);

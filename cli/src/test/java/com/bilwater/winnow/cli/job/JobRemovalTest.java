@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -53,7 +54,7 @@ class JobRemovalTest {
   }
 
   @Test
-  void cancelsOnlyItsOwnBatchIfTheServerIgnoresTheFilter() {
+  void cancelsOnlyItsOwnBatch() {
     assertThat(cluster.runCommand(BATCH)).isZero();
     getJob().addProperty("state", "RUNNING");
 
@@ -61,25 +62,6 @@ class JobRemovalTest {
     assertThat(getJob().get("state").getAsString()).isEqualTo("RUNNING");
 
     assertThat(cluster.runCommand("cancel --request-id night")).isZero();
-    assertThat(getJob().get("state").getAsString()).isEqualTo("CANCELLED");
-  }
-
-  @Test
-  void cancelsJobsOnAClusterWithoutBatchCancellation() {
-    assertThat(cluster.runCommand(BATCH)).isZero();
-    AtomicBoolean requestRejected = new AtomicBoolean();
-    cluster.requestHook =
-        request -> {
-          if (request.equals("POST /v1/batches/cancel")) {
-            requestRejected.set(true);
-            getJob().addProperty("state", "RUNNING");
-            throw new WinnowException(ErrorCode.INVALID_PARAMETER, "This API has no " + request);
-          }
-        };
-
-    assertThat(cluster.runCommand("cancel --request-id night")).isZero();
-
-    assertThat(requestRejected).isTrue();
     assertThat(getJob().get("state").getAsString()).isEqualTo("CANCELLED");
   }
 
@@ -123,15 +105,16 @@ class JobRemovalTest {
   void cancelledBatchSubmitsNoFurtherJobs() throws IOException {
     Files.writeString(
         directory.resolve("night.json"),
-        IntStream.range(0, 129)
+        IntStream.rangeClosed(0, BatchSubmission.MAX_JOB_COUNT)
             .mapToObj(
                 "{\"name\": \"job%d\", \"type\": \"msf\", \"input\": \"links.csv\"}"::formatted)
             .collect(Collectors.joining(",", "{\"jobs\": [", "]}")));
+    cluster.submissionState = JobState.REFUSED;
     Map<String, Integer> statusesByCommand = new ConcurrentHashMap<>();
     cluster.requestHook =
         request -> {
-          if (request.contains("/parts")) {
-            // Every download waits for the one cancellation.
+          if (request.equals("POST /v1/batches/submit")) {
+            // The last job exceeds that request, and is submitted after its response.
             statusesByCommand.computeIfAbsent("cancel --request-id night", cluster::runCommand);
           }
         };
@@ -139,14 +122,16 @@ class JobRemovalTest {
     assertThat(cluster.runCommand(BATCH)).isEqualTo(ExitStatus.FAILURE);
 
     assertThat(statusesByCommand).containsValue(ExitStatus.SUCCESS);
-    assertThat(cluster.jobsByRequestId.keySet()).doesNotContain("night/job128");
+    assertThat(cluster.jobsByRequestId.keySet())
+        .isNotEmpty()
+        .doesNotContain("night/job" + BatchSubmission.MAX_JOB_COUNT);
     assertThat(directory.resolve("results/_MANIFEST.json"))
         .content()
         .contains("CANCELLED")
         .doesNotContain("ERROR");
 
-    assertThat(cluster.runCommand(BATCH)).isZero();
-    assertThat(cluster.jobsByRequestId).hasSize(129);
+    assertThat(cluster.runCommand(BATCH)).isEqualTo(ExitStatus.REFUSED);
+    assertThat(cluster.jobsByRequestId).hasSize(BatchSubmission.MAX_JOB_COUNT + 1);
   }
 
   @Test

@@ -357,7 +357,7 @@ class LocalOutputTest {
     List<Boolean> centersPresent = new CopyOnWriteArrayList<>();
     cluster.requestHook =
         request -> {
-          if (request.equals("POST /v1/jobs")) {
+          if (request.equals("POST /v1/batches/submit")) {
             centersPresent.add(Files.exists(getFile("caches.csv")));
           }
         };
@@ -506,7 +506,7 @@ class LocalOutputTest {
     cluster.submissionState = JobState.REFUSED;
     cluster.requestHook =
         request -> {
-          if (request.startsWith("POST /v1/jobs")) {
+          if (request.equals("POST /v1/batches/submit")) {
             Files.writeString(getFile("caches.csv"), "new centers");
           }
         };

@@ -11,9 +11,12 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.BatchRun;
+import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobWait;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -24,6 +27,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,10 +37,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The job API on loopback. A job ends at its submission, and each of its tables has the text {@code
- * TABLE of REQUEST_ID}. Like release 1.0.0, the job list ignores its filter.
+ * TABLE of REQUEST_ID}.
  */
 final class MockCluster implements AutoCloseable {
   /** Runs before each response. An exception closes the connection. */
@@ -93,6 +98,7 @@ final class MockCluster implements AutoCloseable {
     } catch (WinnowException e) {
       response = Response.createJson(404, e.getReason());
     }
+    exchange.getResponseHeaders().set(ApiHeaders.VERSION, ApiHeaders.MAJOR_VERSION + ".0.0");
     exchange.sendResponseHeaders(response.status(), 0);
     exchange.getResponseBody().write(response.body().getBytes(UTF_8));
     exchange.close();
@@ -102,7 +108,9 @@ final class MockCluster implements AutoCloseable {
     String[] segments = exchange.getRequestURI().getPath().split("/", 0);
     String method = exchange.getRequestMethod();
     if (segments[2].equals("batches")) {
-      if (segments.length == 4) {
+      if (segments.length == 4 && segments[3].equals("submit")) {
+        return Response.createJson(200, submitBatch(readBody(exchange)));
+      } else if (segments.length == 4) {
         cancelledRunIds.addAll(runIds);
       } else if (method.equals("POST")) {
         runIds.add(ApiJson.GSON.fromJson(readBody(exchange), BatchRun.class).runId());
@@ -113,8 +121,13 @@ final class MockCluster implements AutoCloseable {
       return Response.createJson(
           200,
           method.equals("GET")
-              ? Map.of("jobs", List.copyOf(jobsByRequestId.values()))
-              : submitJob(readBody(exchange)));
+              ? Map.of("jobs", listJobs(exchange.getRequestURI().getQuery()))
+              : submitJob(ApiJson.GSON.fromJson(readBody(exchange), SubmitRequest.class)));
+    }
+    if (segments[3].equals("wait")) {
+      // No job changes without a request, so the client asks for each one separately.
+      JobWait wait = ApiJson.GSON.fromJson(readBody(exchange), JobWait.class);
+      return Response.createJson(200, new JobWait.Statuses(List.of(), wait.jobIds()));
     }
     JsonObject job =
         jobsByRequestId.values().stream()
@@ -149,8 +162,32 @@ final class MockCluster implements AutoCloseable {
     return new String(exchange.getRequestBody().readAllBytes(), UTF_8);
   }
 
-  private JsonObject submitJob(String body) {
-    SubmitRequest request = ApiJson.GSON.fromJson(body, SubmitRequest.class);
+  private List<JsonObject> listJobs(@Nullable String query) {
+    return jobsByRequestId.values().stream()
+        .filter(
+            job ->
+                query == null
+                    || Stream.of("request_id", "batch_id")
+                        .anyMatch(
+                            name -> query.equals("request_id=" + job.get(name).getAsString())))
+        .toList();
+  }
+
+  private Map<String, Object> submitBatch(String body) {
+    BatchSubmission batch = ApiJson.GSON.fromJson(body, BatchSubmission.class);
+    runIds.add(batch.runId());
+    List<Map<String, Object>> outcomes = new ArrayList<>();
+    for (SubmitRequest request : batch.jobs()) {
+      try {
+        outcomes.add(Map.of("job", submitJob(request)));
+      } catch (WinnowException rejection) {
+        outcomes.add(Map.of("error", rejection.getReason()));
+      }
+    }
+    return Map.of("outcomes", outcomes);
+  }
+
+  private JsonObject submitJob(SubmitRequest request) {
     if (cancelledRunIds.contains(request.batchRunId())
         && !jobsByRequestId.containsKey(request.requestId())) {
       throw new WinnowException(ErrorCode.CANCELLED, "The batch was cancelled");

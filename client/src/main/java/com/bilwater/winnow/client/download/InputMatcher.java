@@ -187,9 +187,6 @@ public final class InputMatcher {
    */
   public static void requireOutsideInput(JobStatus job, List<Path> outputFiles) throws IOException {
     String input = job.inputLocation();
-    if (input == null) {
-      return;
-    }
     InputMatcher matcher = createWithTimeout(input);
     for (Path file : outputFiles) {
       if (matcher.canSelect(listAliases(file.toString()))) {

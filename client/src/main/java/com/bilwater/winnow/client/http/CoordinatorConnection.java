@@ -2,6 +2,8 @@ package com.bilwater.winnow.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.google.gson.JsonParseException;
@@ -158,7 +160,7 @@ public final class CoordinatorConnection {
         url = resolveRedirect(url, request.path(), location);
         continue;
       }
-      try (InputStream body = HttpTransport.openResponse(connection)) {
+      try (InputStream body = openResponse(connection)) {
         int pathIndex = url.toString().lastIndexOf(request.path());
         if (pathIndex > 0) {
           preferredUrl = URI.create(url.toString().substring(0, pathIndex));
@@ -168,6 +170,44 @@ public final class CoordinatorConnection {
       }
     }
     throw new IOException("More than " + MAX_REDIRECTS + " redirects from " + firstUrl);
+  }
+
+  /**
+   * Opens the response, unless it is from another major version. An earlier release sends no
+   * version, but neither does a proxy that reports its own failure, and the headers of a response
+   * without a body may be truncated.
+   */
+  private static InputStream openResponse(HttpURLConnection connection) throws IOException {
+    int statusCode = connection.getResponseCode();
+    InputStream body;
+    try {
+      body = HttpTransport.openResponse(connection);
+    } catch (WinnowException rejection) {
+      requireSameMajorVersion(connection, statusCode == HttpURLConnection.HTTP_BAD_REQUEST);
+      throw rejection;
+    }
+    requireSameMajorVersion(connection, statusCode == HttpURLConnection.HTTP_OK);
+    return body;
+  }
+
+  private static void requireSameMajorVersion(HttpURLConnection connection, boolean required) {
+    String version = connection.getHeaderField(ApiHeaders.VERSION);
+    if (version == null
+        ? !required || connection.getContentLengthLong() == 0
+        : version.startsWith(ApiHeaders.MAJOR_VERSION + ".")) {
+      return;
+    }
+    connection.disconnect();
+    throw new WinnowException(
+        ErrorCode.INCOMPATIBLE_VERSION,
+        ("The cluster at %s has %s, but this client requires version %s.x; upgrade the cluster, or"
+                + " use the client of its release")
+            .formatted(
+                connection.getURL().getAuthority(),
+                version == null
+                    ? "a version before 4.0.0 or a proxy that drops " + ApiHeaders.VERSION
+                    : "version " + version,
+                ApiHeaders.MAJOR_VERSION));
   }
 
   /** A node redirects only to the same path and query, so any other location is truncated. */

@@ -63,9 +63,7 @@ public final class ChunkUploader {
         while (!pending.isEmpty() && running.size() < CONCURRENT_UPLOADS) {
           UploadChunk chunk = pending.getFirst();
           InputFile file = offeredFiles.get(chunk.location());
-          if (file == null
-              || (chunk.file() != null
-                  && !ChangeTimes.removeFromVersion(file).equals(chunk.file()))) {
+          if (file == null || !ChangeTimes.removeFromVersion(file).equals(chunk.file())) {
             throw new WinnowException(
                 ErrorCode.INPUT_CHANGED,
                 "The cluster requested "

@@ -15,6 +15,7 @@ import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
@@ -90,6 +91,7 @@ class TableDownloaderTest {
     this.sendsPages = sendsPages;
     startWorker(
         (exchange, body) -> {
+          exchange.getResponseHeaders().set(ApiHeaders.VERSION, ApiHeaders.MAJOR_VERSION + ".0.0");
           exchange.sendResponseHeaders(200, 0);
           exchange.getResponseBody().write(body, 0, body.length / 2);
           exchange.getResponseBody().flush();
@@ -111,6 +113,7 @@ class TableDownloaderTest {
     startWorker(
         (exchange, _) -> {
           requestCount.incrementAndGet();
+          exchange.getResponseHeaders().set(ApiHeaders.VERSION, ApiHeaders.MAJOR_VERSION + ".0.0");
           exchange.sendResponseHeaders(200, 0);
           // No read times out, so only a second request can complete the range.
           while (!testEnded.await(20, TimeUnit.MILLISECONDS)) {
@@ -306,6 +309,7 @@ class TableDownloaderTest {
 
   private static void sendWholeBody(HttpExchange exchange, byte[] body) throws IOException {
     try (exchange) {
+      exchange.getResponseHeaders().set(ApiHeaders.VERSION, ApiHeaders.MAJOR_VERSION + ".0.0");
       exchange.sendResponseHeaders(200, 0);
       exchange.getResponseBody().write(body);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.client.http.CoordinatorConnection.Request;
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.sun.net.httpserver.HttpServer;
@@ -18,10 +19,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sends requests to coordinators that reject the token. */
 @Timeout(120)
@@ -29,6 +33,7 @@ class CoordinatorConnectionTest {
   private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
 
   @TempDir Path directory;
+  private volatile @Nullable String version = ApiHeaders.MAJOR_VERSION + ".1.2";
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<Integer> sentStatuses = new CopyOnWriteArrayList<>();
 
@@ -71,6 +76,27 @@ class CoordinatorConnectionTest {
     assertThat(sentStatuses).containsExactly(401, 401);
   }
 
+  @ParameterizedTest
+  @CsvSource({"200,,before 4.0.0", "400,,before 4.0.0", "200,5.0.0,5.0.0", "404,41.0.0,41.0.0"})
+  void rejectsAnotherMajorVersion(int status, @Nullable String version, String expectedText)
+      throws Exception {
+    this.version = version;
+    CoordinatorConnection connection = createConnection(LONG_TIMEOUT, startServer(status));
+
+    assertThatThrownBy(() -> sendRequest(connection))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE_VERSION)
+        .hasMessageContainingAll(expectedText, "4.x", "upgrade the cluster");
+  }
+
+  @Test
+  void retriesTheFailureOfAProxyThatSendsNoVersion() throws Exception {
+    version = null;
+    CoordinatorConnection connection = createConnection(Duration.ZERO, startServer(502));
+
+    assertThatThrownBy(() -> sendRequest(connection))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CLUSTER_UNAVAILABLE);
+  }
+
   private static void sendRequest(CoordinatorConnection connection) throws InterruptedException {
     connection.sendRequest(
         new Request("GET", "/v1/jobs"), body -> new String(body.readAllBytes(), UTF_8));
@@ -94,7 +120,10 @@ class CoordinatorConnectionTest {
             exchange -> {
               int status = statuses[Math.min(requestCount.getAndIncrement(), statuses.length - 1)];
               sentStatuses.add(status);
-              exchange.sendResponseHeaders(status, -1);
+              if (version != null) {
+                exchange.getResponseHeaders().set(ApiHeaders.VERSION, version);
+              }
+              exchange.sendResponseHeaders(status, 0);
               exchange.close();
             });
     server.start();

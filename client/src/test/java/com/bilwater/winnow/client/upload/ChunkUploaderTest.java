@@ -51,7 +51,7 @@ class ChunkUploaderTest {
     try (ServerSocket worker = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       UploadChunk chunk =
           new UploadChunk(
-              file.location(), 0, CHUNK_BYTES, "http://127.0.0.1:" + worker.getLocalPort());
+              file.location(), 0, CHUNK_BYTES, "http://127.0.0.1:" + worker.getLocalPort(), file);
 
       assertThatThrownBy(() -> uploader.uploadChunks(List.of(chunk), offer, 300))
           .isInstanceOf(SocketTimeoutException.class);
@@ -115,7 +115,11 @@ class ChunkUploaderTest {
     boolean uploadChunk(int timeoutMillis) throws InterruptedException {
       UploadChunk chunk =
           new UploadChunk(
-              file.location(), 0, 4, "http://127.0.0.1:" + server.getAddress().getPort() + "/");
+              file.location(),
+              0,
+              4,
+              "http://127.0.0.1:" + server.getAddress().getPort() + "/",
+              file);
       try {
         uploader.uploadChunks(
             List.of(chunk), Map.of(file.location(), ChangeTimes.addToVersion(file)), timeoutMillis);

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  *     and while a wait of unknown duration blocks it
  * @param late whether it takes or took much longer than its previous run
  * @param inputWaitSeconds the part of {@code loadSeconds} in which it waited for its input
- * @param inputLocation null from a cluster before release 3.0.0
  */
 public record JobStatus(
     String id,
@@ -47,7 +46,7 @@ public record JobStatus(
     @Nullable Long estimatedFinishMillis,
     boolean late,
     double inputWaitSeconds,
-    @Nullable String inputLocation,
+    String inputLocation,
     @Nullable String sideInputLocation) {
   /** Returns whether the job succeeded, but a block of its result has no replica left. */
   public boolean isResultLost() {

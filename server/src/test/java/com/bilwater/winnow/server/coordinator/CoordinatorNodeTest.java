@@ -199,7 +199,8 @@ class CoordinatorNodeTest {
               "id",
               spec,
               new UploadOffer(List.of(new InputFile("/input", 1, "1")), List.of(), false)));
-      cluster.openApi.checkRecord(new UploadChunk("/input", 0, 1, "url"));
+      cluster.openApi.checkRecord(
+          new UploadChunk("/input", 0, 1, "url", new InputFile("/input", 1, "1")));
       cluster.openApi.checkRecord(new WorkerSelector("a", null));
     }
   }

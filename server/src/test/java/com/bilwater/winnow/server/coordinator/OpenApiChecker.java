@@ -26,7 +26,8 @@ final class OpenApiChecker {
 
   /** Asserts that the description allows {@code response}. */
   void checkResponse(HttpResponse<String> response) {
-    String path = response.uri().getPath().replaceFirst("^/v1/jobs/[^/]+", "/v1/jobs/{job}");
+    String path =
+        response.uri().getPath().replaceFirst("^/v1/jobs/(?!wait$)[^/]+", "/v1/jobs/{job}");
     JsonObject responses =
         getPaths()
             .getAsJsonObject(path)

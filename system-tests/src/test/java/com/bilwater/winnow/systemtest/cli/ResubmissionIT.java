@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -348,6 +349,11 @@ class ResubmissionIT {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             changes.add(new Change(path, body));
             HttpResponse<String> response = sendRequest(exchange.getRequestMethod(), path, body);
+            response
+                .headers()
+                .firstValue(ApiHeaders.VERSION)
+                .ifPresent(
+                    version -> exchange.getResponseHeaders().set(ApiHeaders.VERSION, version));
             exchange.sendResponseHeaders(response.statusCode(), 0);
             exchange.getResponseBody().write(response.body().getBytes(UTF_8));
           } catch (Exception e) {

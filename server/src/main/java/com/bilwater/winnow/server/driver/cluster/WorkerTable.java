@@ -27,8 +27,6 @@ public final class WorkerTable {
   private static final long MAX_OVERDUE_MILLIS = 4000;
   private static final int WORKERS_PER_CHEAP_PASS = 128;
   private static final int SCANNED_WORKERS_PER_MILLI = 32;
-  private static final int BUSY_SLOTS_PER_JOB = 4;
-  private static final long BUSY_BYTES_PER_SLOT = 48 << 20;
 
   /** A job that has waited this long, as at a tight cap, uses degraded workers as a last choice. */
   private static final long MAX_EXCLUSION_WAIT_MILLIS = 5000;
@@ -252,18 +250,6 @@ public final class WorkerTable {
 
   public @Nullable WorkerState findById(String id) {
     return workersById.get(id);
-  }
-
-  /**
-   * Returns how many slots a job with {@code inputBytes} should use at most. Each task has a fixed
-   * cost, so spreading a job thinly pays only while cores would otherwise be idle.
-   */
-  public int chooseMaxSlotCount(long inputBytes) {
-    int otherJobCount = context.environment.getClusterView().activeJobCount() - 1;
-    boolean busy = otherJobCount * BUSY_SLOTS_PER_JOB >= getClusterLimits().slotCount();
-    return busy
-        ? Math.clamp(Math.ceilDiv(inputBytes, BUSY_BYTES_PER_SLOT), 1, Integer.MAX_VALUE)
-        : Integer.MAX_VALUE;
   }
 
   /** Returns whether this driver cannot reach most of the workers that the leader finds healthy. */

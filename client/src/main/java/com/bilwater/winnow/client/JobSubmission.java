@@ -1,0 +1,143 @@
+package com.bilwater.winnow.client;
+
+import com.bilwater.winnow.client.http.RetrySchedule;
+import com.bilwater.winnow.client.upload.OfferLister;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.BatchSubmission;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One submission of one job, from the listing of its local files until it leaves LOADING. */
+final class JobSubmission {
+  /** Waits briefly for a change of a job. */
+  @FunctionalInterface
+  interface StatusPoll {
+    JobStatus pollJob(JobStatus previous) throws InterruptedException;
+  }
+
+  private final WinnowClient client;
+  private final OfferLister offers;
+
+  /** The first request, which has the first offer. */
+  private final SubmitRequest request;
+
+  /** Lists the local files, which blocks while their file system does not respond. */
+  JobSubmission(
+      WinnowClient client,
+      String requestId,
+      @Nullable String batchRunId,
+      JobSpec spec,
+      boolean forceUpload) {
+    this.client = client;
+    offers = new OfferLister(spec, forceUpload);
+    UploadOffer offer = offers.findOffer();
+    request =
+        new SubmitRequest(
+            requestId,
+            spec,
+            offer,
+            batchRunId,
+            UUID.randomUUID().toString(),
+            null,
+            SubmissionEvidence.hasWithheldFiles(spec, offer));
+  }
+
+  SubmitRequest getRequest() {
+    return request;
+  }
+
+  JobStatus sendRequest() throws InterruptedException {
+    try {
+      return client.sendSubmission(request);
+    } catch (WinnowException refusal) {
+      return handleRefusal(refusal);
+    }
+  }
+
+  /** Like {@link #sendRequest}, after the request was sent as a part of a batch. */
+  JobStatus handleOutcome(BatchSubmission.Outcome outcome) throws InterruptedException {
+    Reason error = outcome.error();
+    if (error == null) {
+      return client.recordSubmission(Objects.requireNonNull(outcome.job()));
+    }
+    return error.code() == ErrorCode.CLUSTER_UNAVAILABLE
+        ? sendRequest()
+        : handleRefusal(new WinnowException(error));
+  }
+
+  /** A job that starts from its own earlier result has changed its side input itself. */
+  private JobStatus handleRefusal(WinnowException refusal) throws InterruptedException {
+    JobStatus job =
+        refusal.getCode() == ErrorCode.INPUT_CHANGED ? client.findJob(request.requestId()) : null;
+    if (job == null || !SubmissionEvidence.isSideInputOwnResult(client, job)) {
+      throw refusal;
+    }
+    return client.sendSubmission(request.withSideInputResult(job.id()));
+  }
+
+  /** Offers and uploads the input as required, and returns the first status after LOADING. */
+  JobStatus waitForAcceptance(JobStatus firstStatus, StatusPoll poll, Consumer<JobStatus> listener)
+      throws InterruptedException {
+    JobStatus status = firstStatus;
+    UploadOffer offer = request.upload();
+    listener.accept(status);
+    // An offer after which the job still waits has no files, or a marker that another batch
+    // consumed.
+    UploadOffer waitingOffer = status.isWaitingForInput() ? offer : null;
+    RetrySchedule schedule = new RetrySchedule();
+    while (status.state() == JobState.LOADING) {
+      if (offer != null && offer.failure() != null) {
+        // The job is loading another listing.
+        throw new WinnowException(offer.failure());
+      }
+      // The workers may have found the marker first, and the side files may have changed before it.
+      boolean offerFromWait =
+          request.job().waitForInputSeconds() != null
+              && offer != null
+              && (offer.files().isEmpty() || offer.equals(waitingOffer));
+      if (status.isWaitingForInput() || (offerFromWait && isUploadRequired(status))) {
+        offer = offers.findOffer();
+        if (offer != null && !offer.equals(waitingOffer)) {
+          boolean waiting = client.sendSubmission(request.withUpload(offer)).isWaitingForInput();
+          waitingOffer = waiting || offer.files().isEmpty() ? offer : null;
+        }
+      }
+      if (offer != null && isUploadRequired(status)) {
+        try {
+          if (client.uploadListedChunks(status.id(), offers, schedule.getTimeoutMillis())) {
+            schedule = new RetrySchedule();
+          }
+        } catch (IOException e) {
+          schedule.awaitRetry(
+              e, client.getCoordinators().getRetryTimeout(), "The upload of job " + status.id());
+        } catch (WinnowException e) {
+          if (e.getCode() != ErrorCode.INPUT_CHANGED && e.getCode() != ErrorCode.INPUT_UNREADABLE) {
+            throw e;
+          }
+          offer = offers.renewOffer(offer, e.getReason());
+          // Another client may have finished the upload. The catalog refuses only a LOADING job.
+          if (client.getJob(status.id()).state() == JobState.LOADING) {
+            client.sendSubmission(request.withUpload(offer));
+          }
+        }
+      }
+      status = poll.pollJob(status);
+      listener.accept(status);
+    }
+    return status;
+  }
+
+  static boolean isUploadRequired(JobStatus status) {
+    return status.progress() != null && status.progress().uploadRequired();
+  }
+}
