@@ -15,9 +15,11 @@ import java.util.concurrent.atomic.AtomicLong;
 @SuppressWarnings("ImmutableEnumChecker")
 public enum NodeCounter {
   TRANSPORT_SENT_BYTES("", "Bytes sent to other nodes, without TLS and TCP framing."),
-  TRANSPORT_SENT_MESSAGES("", "Requests and replies sent to other nodes."),
+  TRANSPORT_SENT_MESSAGES("", "Messages, replies, and writes of streams sent to other nodes."),
   TRANSPORT_RECEIVED_BYTES("", "Bytes received from other nodes, without TLS and TCP framing."),
-  TRANSPORT_RECEIVED_MESSAGES("", "Requests and replies received from other nodes."),
+  TRANSPORT_RECEIVED_MESSAGES(
+      "", "Messages, replies, and writes of streams received from other nodes."),
+  TRANSPORT_DROPPED_MESSAGES("", "Messages and requests dropped because a queue was full."),
   TRANSPORT_HANDSHAKES("", "Authenticated connections, opened or accepted."),
   TRANSPORT_OPENED_CONNECTIONS("", "TCP connections opened to other nodes."),
   TRANSPORT_ACCEPTED_CONNECTIONS("", "TCP connections accepted on the node port."),

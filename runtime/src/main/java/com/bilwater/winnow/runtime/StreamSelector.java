@@ -7,8 +7,9 @@ import java.util.function.Consumer;
 
 /**
  * Lets one thread serve many sockets. Readiness is level-triggered, and may be spurious. Only that
- * thread may use the selector and its sockets, except for {@link #wakeUp}. Closing a socket or a
- * listener ends its registration without a call of its handler, and so does a socket's deadline.
+ * thread may use the selector and its sockets, except for {@link #wakeUp}, closing a socket, and
+ * writing to a connected one. Closing a socket or a listener ends its registration without a call
+ * of its handler, and so does a socket's deadline.
  */
 public interface StreamSelector extends Closeable {
   /** Runs within {@link #selectSockets}. */

@@ -41,11 +41,11 @@ class RuntimeUsageTest {
           "HttpEndpoint",
           "HttpRelay",
           "MemberLock",
-          "NodeTlsCrypto",
           "OutageDiagnosis",
           "PeerMonitor",
           "RatisLog",
-          "Submission");
+          "Submission",
+          "TlsHandshake");
 
   /** Each matches the full name of a method or constructor, such as {@code a.B.c(long, a.D)}. */
   private static final List<String> FORBIDDEN_CALLS =

@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.node.ResourceStack;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,11 +27,10 @@ import org.slf4j.LoggerFactory;
 final class HandshakeWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(HandshakeWarmUp.class);
 
-  /** Half of these calls open a connection, and half reuse an idle one. */
-  private static final int NODE_CALL_COUNT = 1200;
+  private static final int NODE_HANDSHAKE_COUNT = 600;
 
   /** More than the transport's platform threads, so that virtual threads take the rest. */
-  private static final int CONCURRENT_CALL_COUNT = 96;
+  private static final int CONCURRENT_HANDSHAKE_COUNT = 40;
 
   /** Enough to load the classes of the JDK's TLS, which a node uses only for clients. */
   private static final int HTTPS_HANDSHAKE_COUNT = 8;
@@ -56,19 +56,19 @@ final class HandshakeWarmUp {
   }
 
   private static void runNodeHandshakes(ClusterCredentials credentials) throws IOException {
-    TransportOptions options =
-        TransportOptions.createDefault(true)
-            .withConnectionLimits(CONCURRENT_CALL_COUNT / 2, 2 * CONCURRENT_CALL_COUNT);
-    try (RpcClient<Message> client = RpcClient.create(Message.class, credentials, options);
-        RpcServer<Message> server =
-            RpcServer.bind("127.0.0.1:0", Message.class, credentials, options)) {
+    TransportOptions options = TransportOptions.createDefault(true);
+    try (RpcServer<Message> server =
+        RpcServer.bind("127.0.0.1:0", Message.class, credentials, options)) {
       server.start((request, _) -> Reply.of(request));
       String address = "127.0.0.1:" + server.getPort();
-      for (int count = 0; count < NODE_CALL_COUNT; count += CONCURRENT_CALL_COUNT) {
-        Stream.generate(() -> client.callAsync(address, new Message.Ack(), TIMEOUT))
-            .limit(CONCURRENT_CALL_COUNT)
-            .toList()
-            .forEach(CompletableFuture::join);
+      for (int count = 0; count < NODE_HANDSHAKE_COUNT; count += CONCURRENT_HANDSHAKE_COUNT) {
+        try (ResourceStack clients = new ResourceStack()) {
+          Stream.generate(() -> clients.add(RpcClient.create(Message.class, credentials, options)))
+              .limit(CONCURRENT_HANDSHAKE_COUNT)
+              .map(client -> client.callAsync(address, new Message.Ack(), TIMEOUT))
+              .toList()
+              .forEach(CompletableFuture::join);
+        }
       }
     }
   }

@@ -45,11 +45,16 @@ public final class CpuPriority {
             });
   }
 
+  /** Returns whether the calling thread comes from {@link #createLowPriorityFactory}. */
+  public static boolean isLowPriorityThread() {
+    return LOW_PRIORITY.isBound();
+  }
+
   /**
    * Runs the brief {@code action} and waits for it, on another thread if this one has low priority.
    */
   public static void runAtNormalPriority(Runnable action) {
-    if (!LOW_PRIORITY.isBound()) {
+    if (!isLowPriorityThread()) {
       action.run();
       return;
     }

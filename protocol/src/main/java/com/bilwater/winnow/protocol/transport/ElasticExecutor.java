@@ -29,7 +29,7 @@ public final class ElasticExecutor {
   }
 
   /** Runs {@code action} on a platform thread unless {@code maxThreadCount} are already active. */
-  boolean tryExecute(Runnable action, int maxThreadCount) {
+  private boolean tryExecute(Runnable action, int maxThreadCount) {
     if (activeThreadCount.incrementAndGet() > maxThreadCount) {
       activeThreadCount.decrementAndGet();
       return false;
@@ -46,9 +46,5 @@ public final class ElasticExecutor {
       CpuPriority.runAtNormalPriority(() -> platformThreads.execute(countedAction));
     }
     return true;
-  }
-
-  int getActiveThreadCount() {
-    return activeThreadCount.get();
   }
 }

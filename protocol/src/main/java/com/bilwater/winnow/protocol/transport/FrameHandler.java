@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param <M> the message type
  */
 public interface FrameHandler<M> {
+  /** Returns what both handlers get in place of {@code request}, such as an envelope's content. */
+  default M unwrapRequest(M request) {
+    return request;
+  }
+
   /** Returns whether it has handled the one-way {@code message}. */
   default boolean handleMessage(M message, int encodedBytes) {
     return false;

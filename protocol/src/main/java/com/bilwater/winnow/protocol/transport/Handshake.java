@@ -4,18 +4,21 @@ import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.security.NodeKey;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.StreamSocket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connection setup. Each side sends a greeting: a magic number, the protocol version, its TLS
- * setting and a nonce. The server, then the client, proves that it has a node key with an HMAC of
- * its role and both greetings. The server sends a proof for its newest and its oldest key, which
- * differ during a rotation, and the client answers with its newest key that matches. If TLS is on,
- * a TLS 1.3 handshake follows, so a peer without the key costs no public-key operation.
+ * setting, the kind of connection and a nonce. The server, then the client, proves that it has a
+ * node key with an HMAC of its role and both greetings. The server sends a proof for its newest and
+ * its oldest key, which differ during a rotation, and the client answers with its newest key that
+ * matches. If TLS is on, a TLS 1.3 handshake follows, so a peer without the key costs no public-key
+ * operation.
  */
 final class Handshake {
   static final int PROTOCOL_VERSION = 4;
@@ -23,6 +26,8 @@ final class Handshake {
   static final int GREETING_BYTES = 25;
   static final int PROOF_BYTES = 32;
   static final int SERVER_PROOF_COUNT = 2;
+  private static final int TLS_FLAG = 1;
+  private static final int BULK_FLAG = 2;
   private static final byte SERVER_ROLE = 'S';
   private static final byte CLIENT_ROLE = 'C';
 
@@ -36,64 +41,79 @@ final class Handshake {
     var _ = credentials.getNodeKeys(tlsEnabled);
   }
 
-  Connection authenticateServer(SocketStream socket) throws IOException {
-    byte[] clientGreeting = createGreeting();
-    socket.write(ByteBuffer.wrap(clientGreeting));
+  /**
+   * What a handshake has established.
+   *
+   * @param knownKeys this node's keys at that time, of which {@code key} was used
+   * @param ciphers null without TLS
+   */
+  record Session(
+      boolean bulk, NodeKey key, List<NodeKey> knownKeys, TlsHandshake.@Nullable Ciphers ciphers) {}
+
+  /** Returns the keys that this node accepts now. */
+  List<NodeKey> listKeys() {
+    return credentials.getNodeKeys(tlsEnabled);
+  }
+
+  Session authenticateServer(StreamSocket channel, boolean bulk) throws IOException {
+    HandshakeSocket socket = new HandshakeSocket(channel);
+    byte[] clientGreeting = createGreeting(bulk);
+    socket.writeBytes(clientGreeting);
     byte[] serverGreeting = readGreeting(socket);
     checkCompatibility(serverGreeting);
+    List<NodeKey> keys = listKeys();
     NodeKey key =
         verifyProofs(
             socket,
             SERVER_PROOF_COUNT,
-            credentials.getNodeKeys(tlsEnabled),
+            keys,
             createTranscript(SERVER_ROLE, clientGreeting, serverGreeting));
-    byte[] proof = key.computeMac(createTranscript(CLIENT_ROLE, clientGreeting, serverGreeting));
-    if (tlsEnabled) {
-      return createConnection(socket, TlsStream.connect(socket, proof, createPeers(key)), key);
-    }
-    socket.write(ByteBuffer.wrap(proof));
-    return createConnection(socket, socket, key);
+    socket.writeBytes(
+        key.computeMac(createTranscript(CLIENT_ROLE, clientGreeting, serverGreeting)));
+    var ciphers = tlsEnabled ? TlsHandshake.connect(socket, createPeers(key)) : null;
+    socket.flushOutput();
+    return new Session(bulk, key, keys, ciphers);
   }
 
-  Connection authenticateClient(SocketStream socket) throws IOException {
+  Session authenticateClient(StreamSocket channel) throws IOException {
+    HandshakeSocket socket = new HandshakeSocket(channel);
     byte[] clientGreeting = readGreeting(socket);
-    byte[] serverGreeting = createGreeting();
-    List<NodeKey> keys = credentials.getNodeKeys(tlsEnabled);
+    byte[] serverGreeting = createGreeting(false);
+    List<NodeKey> keys = listKeys();
     byte[] transcript = createTranscript(SERVER_ROLE, clientGreeting, serverGreeting);
+    socket.writeBytes(serverGreeting);
+    socket.writeBytes(keys.getFirst().computeMac(transcript));
+    socket.writeBytes(keys.getLast().computeMac(transcript));
     // Sent before the compatibility check, so that the client can name the mismatch too.
-    socket.write(
-        ByteBuffer.allocate(GREETING_BYTES + SERVER_PROOF_COUNT * PROOF_BYTES)
-            .put(serverGreeting)
-            .put(keys.getFirst().computeMac(transcript))
-            .put(keys.getLast().computeMac(transcript))
-            .flip());
+    socket.flushOutput();
     checkCompatibility(clientGreeting);
     NodeKey key =
         verifyProofs(
             socket, 1, keys, createTranscript(CLIENT_ROLE, clientGreeting, serverGreeting));
-    return createConnection(
-        socket, tlsEnabled ? TlsStream.accept(socket, createPeers(key)) : socket, key);
+    var ciphers = tlsEnabled ? TlsHandshake.accept(socket, createPeers(key)) : null;
+    socket.flushOutput();
+    return new Session(hasFlag(clientGreeting, BULK_FLAG), key, keys, ciphers);
   }
 
   private static PreSharedKeyPeers createPeers(NodeKey key) {
     return new PreSharedKeyPeers(key.derivePreSharedKey());
   }
 
-  private Connection createConnection(SocketStream socket, ByteStream stream, NodeKey key) {
-    return new Connection(socket, stream, () -> credentials.getNodeKeys(tlsEnabled).contains(key));
-  }
-
-  private byte[] createGreeting() {
+  private byte[] createGreeting(boolean bulk) {
     byte[] greeting = new byte[GREETING_BYTES];
     NodeRuntime.getCurrent().getSecureRandom().nextBytes(greeting);
     ByteBuffer.wrap(greeting)
         .putInt(MAGIC_NUMBER)
         .putInt(PROTOCOL_VERSION)
-        .put((byte) (tlsEnabled ? 1 : 0));
+        .put((byte) ((tlsEnabled ? TLS_FLAG : 0) | (bulk ? BULK_FLAG : 0)));
     return greeting;
   }
 
-  private static byte[] readGreeting(SocketStream socket) throws IOException {
+  private static boolean hasFlag(byte[] greeting, int flag) {
+    return (greeting[2 * Integer.BYTES] & flag) != 0;
+  }
+
+  private static byte[] readGreeting(HandshakeSocket socket) throws IOException {
     byte[] greeting = new byte[GREETING_BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(greeting).limit(Integer.BYTES);
     socket.readFully(buffer);
@@ -113,7 +133,7 @@ final class Handshake {
           "The peer uses protocol version %d but this node uses %d; run compatible releases"
               .formatted(peerVersion, PROTOCOL_VERSION));
     }
-    if ((peerGreeting[2 * Integer.BYTES] == 1) != tlsEnabled) {
+    if (hasFlag(peerGreeting, TLS_FLAG) != tlsEnabled) {
       throw new TransportException(
           Kind.AUTHENTICATION_FAILED,
           "TLS is %s on this node but not on the peer; give all nodes the same TLS setting"
@@ -131,7 +151,7 @@ final class Handshake {
 
   /** Reads the peer's proofs, and returns the first of {@code keys} that one of them matches. */
   private static NodeKey verifyProofs(
-      SocketStream socket, int proofCount, List<NodeKey> keys, byte[] transcript)
+      HandshakeSocket socket, int proofCount, List<NodeKey> keys, byte[] transcript)
       throws IOException {
     byte[] proofs = new byte[proofCount * PROOF_BYTES];
     socket.readFully(ByteBuffer.wrap(proofs));

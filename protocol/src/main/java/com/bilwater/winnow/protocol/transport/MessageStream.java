@@ -32,7 +32,8 @@ public interface MessageStream<M> {
    * nothing, if there is no credit, the pages exceed it, or the stream is closed.
    *
    * @param onSent runs once the transport no longer reads {@code pages}, also after a reset. It may
-   *     run on any thread, even within this call, and must neither block nor take a lock.
+   *     run on any thread that uses the connection, even within this call. It must not block, or
+   *     take a lock whose holder may wait.
    */
   boolean trySendPages(MemorySegment pages, long recordCount, Runnable onSent);
 
@@ -40,7 +41,8 @@ public interface MessageStream<M> {
 
   /**
    * Closes the stream, and tells the peer but not this end's handler. Once this returns, the
-   * transport touches no buffer of the stream.
+   * transport touches no buffer of the stream, although a handler method that the loop has already
+   * begun to call may still run.
    */
   void resetStream(Reason reason);
 

@@ -3,88 +3,211 @@ package com.bilwater.winnow.protocol.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.memory.MemoryAccount;
 import com.bilwater.winnow.protocol.message.RequestTypes;
-import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import com.bilwater.winnow.runtime.NodeCounter;
-import com.bilwater.winnow.runtime.NodeRuntime;
-import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decodes one request, runs the handler, and sends its reply or its exception. */
+/**
+ * Decodes requests on the event loop, and passes each to the {@link FrameHandler} or, if that
+ * declines it, to the {@link RequestHandler} on a thread.
+ */
 final class RequestProcessor<M> {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestProcessor.class);
-  private static final int MAX_UNRESERVED_BYTES = 16 << 10;
   private static final int MAX_ERROR_LENGTH = 2000;
 
+  /** Calls with bodies get more, because disk access blocks a virtual thread's carrier. */
+  private static final int MAX_PLATFORM_THREADS = 32;
+
+  private static final int MAX_BODY_PLATFORM_THREADS = 64;
+  private static final int MIN_HANDLER_LIMIT = 2048;
+
+  private static final BodyReader NO_BODY =
+      new BodyReader() {
+        @Override
+        public long getRemainingBytes() {
+          return 0;
+        }
+
+        @Override
+        public void readFully(ByteBuffer destination) throws TransportException {
+          if (destination.hasRemaining()) {
+            throw TransportException.createProtocolError(
+                "Expected " + destination.remaining() + " body bytes but the request has none");
+          }
+        }
+      };
+
+  private final TransportResources resources = TransportResources.getInstance();
+  private final ElasticExecutor executor = new ElasticExecutor("rpc-server");
   private final Class<M> messageType;
-  private final RequestHandler<M> handler;
+  private final RequestHandler<M> requestHandler;
+  private final FrameHandler<M> frameHandler;
   private final TransportOptions options;
 
-  /** Bounds the total size of the large messages that are being received. */
-  private final Semaphore receiveBudgetBytes;
+  /** A request beyond this limit is dropped, as if the network had lost it. */
+  private final Semaphore handlerPermits;
 
-  RequestProcessor(Class<M> messageType, RequestHandler<M> handler, TransportOptions options) {
+  /** The one-way messages whose handlers are running. Their senders do not wait for them. */
+  private final MemoryAccount messageAccount;
+
+  RequestProcessor(
+      Class<M> messageType,
+      RequestHandler<M> requestHandler,
+      FrameHandler<M> frameHandler,
+      TransportOptions options) {
     this.messageType = messageType;
-    this.handler = handler;
+    this.requestHandler = requestHandler;
+    this.frameHandler = frameHandler;
     this.options = options;
-    this.receiveBudgetBytes = new Semaphore(options.maxMessageBytes());
+    handlerPermits = new Semaphore(Math.max(MIN_HANDLER_LIMIT, options.maxServerConnections()));
+    messageAccount = new MemoryAccount("received messages", options.maxMessageBytes());
   }
 
-  /** Processes the request whose header {@code connection} has just read. */
-  void processRequest(Connection connection) throws IOException {
-    byte[] requestBytes = readMessage(connection);
-    Body replyBody = Body.EMPTY;
-    byte[] replyBytes;
+  void handleMessage(byte[] bytes) {
     try {
-      M request = RecordCodec.decode(messageType, requestBytes);
-      RequestTypes.countRequest(NodeCounter.HANDLED_REQUESTS, request);
-      Reply<M> reply = handler.handleRequest(request, connection);
-      replyBody = reply.body();
-      replyBytes = RecordCodec.encode(messageType, reply.message());
-      Connection.checkMessageLength(replyBytes.length, options.maxMessageBytes());
+      M message = decodeRequest(bytes);
+      int byteCount = bytes.length;
+      if (frameHandler.handleMessage(message, byteCount)) {
+        return;
+      } else if (!messageAccount.tryReserve(byteCount)) {
+        NodeCounter.TRANSPORT_DROPPED_MESSAGES.addCount(1);
+      } else if (!tryStartHandler(() -> runMessage(message, byteCount), MAX_PLATFORM_THREADS)) {
+        messageAccount.releaseBytes(byteCount);
+      }
+    } catch (RuntimeException e) {
+      var _ = describeFailure(e);
+    }
+  }
+
+  private void runMessage(M message, int byteCount) {
+    try {
+      var _ = runHandler(message);
     } catch (Exception e) {
-      replyBody.close();
-      if (e instanceof RuntimeException) {
-        LOGGER.warn("Request handler failed", e);
-      }
-      String text = e.toString();
-      byte[] error = text.substring(0, Math.min(text.length(), MAX_ERROR_LENGTH)).getBytes(UTF_8);
-      sendReply(connection, Connection.ERROR_FRAME, error, Body.EMPTY);
-      return;
-    }
-    sendReply(connection, Connection.MESSAGE_FRAME, replyBytes, replyBody);
-  }
-
-  private static void sendReply(Connection connection, byte frameType, byte[] message, Body body)
-      throws IOException {
-    try (body) {
-      connection.discardBody();
-      connection.writeFrame(frameType, message, body);
-    }
-  }
-
-  private byte[] readMessage(Connection connection) throws IOException {
-    int messageLength = connection.getMessageLength();
-    if (messageLength <= MAX_UNRESERVED_BYTES) {
-      return connection.readMessage();
-    }
-    try {
-
-      if (!NodeRuntime.getCurrent()
-          .tryAcquire(receiveBudgetBytes, messageLength, options.stallTimeout())) {
-        throw new TransportException(
-            Kind.TIMEOUT, "No memory became free for a message of " + messageLength + " bytes");
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new TransportException(Kind.CANCELLED, "Interrupted while receiving a message", e);
-    }
-    try {
-      return connection.readMessage();
+      var _ = describeFailure(e);
     } finally {
-      receiveBudgetBytes.release(messageLength);
+      messageAccount.releaseBytes(byteCount);
     }
+  }
+
+  void handleCall(Connection connection, int id, byte[] bytes) {
+    try {
+      M request = decodeRequest(bytes);
+      CompletableFuture<M> reply = frameHandler.startCall(request);
+      if (reply != null) {
+        var _ = reply.whenComplete((_, _) -> answerCall(connection, id, () -> getResult(reply)));
+      } else if (!tryStartHandler(
+          () -> answerCall(connection, id, () -> runHandler(request)), MAX_PLATFORM_THREADS)) {
+        connection.dropRequest();
+      }
+    } catch (RuntimeException e) {
+      connection.sendReply(FrameType.ERROR, id, describeFailure(e).getBytes(UTF_8));
+    }
+  }
+
+  private M getResult(CompletableFuture<M> reply) throws Exception {
+    try {
+      return reply.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    }
+  }
+
+  private M runHandler(M request) throws Exception {
+    Reply<M> reply = requestHandler.handleRequest(request, NO_BODY);
+    reply.body().close();
+    return reply.message();
+  }
+
+  private void answerCall(Connection connection, int id, Callable<M> replySource) {
+    FrameType type = FrameType.ERROR;
+    byte[] payload = "The request handler threw an error".getBytes(UTF_8);
+    try {
+      byte[] reply = RecordCodec.encode(messageType, replySource.call());
+      TransportOptions.checkMessageLength(reply.length, options.maxMessageBytes());
+      type = FrameType.REPLY;
+      payload = reply;
+    } catch (Exception e) {
+      payload = describeFailure(e).getBytes(UTF_8);
+    } finally {
+      connection.sendReply(type, id, payload);
+    }
+  }
+
+  void handleStream(StreamKind kind, WireStream stream, byte[] bytes) {
+    stream.accept(
+        () -> {
+          if (kind == StreamKind.EXCHANGE) {
+            return startExchange(stream, bytes);
+          }
+          EncodedStream<M> encoded = new EncodedStream<>(messageType, stream);
+          return encoded.wrapHandler(frameHandler.acceptStream(decodeRequest(bytes), encoded));
+        });
+  }
+
+  private BodyStream startExchange(WireStream stream, byte[] prefixedRequest) {
+    BodyStream bodies = new BodyStream(resources, stream, options.stallTimeout());
+    M request = decodeRequest(bodies.startInput(prefixedRequest));
+    var _ = tryStartHandler(() -> runExchange(request, bodies), MAX_BODY_PLATFORM_THREADS);
+    return bodies;
+  }
+
+  private void runExchange(M request, BodyStream bodies) {
+    // A failure after the reply message is one of the transfer, not of the request.
+    ErrorCode failureCode = ErrorCode.INTERNAL_ERROR;
+    Reason failure = new Reason(failureCode, "The request handler threw an error");
+    try {
+      Reply<M> reply = requestHandler.handleRequest(request, bodies);
+      try (Body body = reply.body()) {
+        byte[] message = RecordCodec.encode(messageType, reply.message());
+        failureCode = ErrorCode.CLUSTER_UNAVAILABLE;
+        bodies.sendReply(message, body);
+      }
+      failure = null;
+    } catch (Exception e) {
+      failure = new Reason(failureCode, describeFailure(e));
+    } finally {
+      bodies.closeStream(failure);
+    }
+  }
+
+  private boolean tryStartHandler(Runnable action, int maxPlatformThreads) {
+    if (!handlerPermits.tryAcquire()) {
+      NodeCounter.TRANSPORT_DROPPED_MESSAGES.addCount(1);
+      return false;
+    }
+    executor.executeAction(
+        () -> {
+          try {
+            action.run();
+          } finally {
+            handlerPermits.release();
+          }
+        },
+        maxPlatformThreads);
+    return true;
+  }
+
+  private M decodeRequest(byte[] bytes) {
+    M request = RecordCodec.decode(messageType, bytes);
+    RequestTypes.countRequest(NodeCounter.HANDLED_REQUESTS, request);
+    return frameHandler.unwrapRequest(request);
+  }
+
+  /** Logs {@code failure} if it is a defect, and returns its text for the caller. */
+  private static String describeFailure(Exception failure) {
+    if (failure instanceof RuntimeException) {
+      LOGGER.warn("Request handler failed", failure);
+    }
+    String text = failure.toString();
+    return text.substring(0, Math.min(text.length(), MAX_ERROR_LENGTH));
   }
 }

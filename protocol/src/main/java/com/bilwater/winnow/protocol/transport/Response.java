@@ -1,7 +1,7 @@
 package com.bilwater.winnow.protocol.transport;
 
 /**
- * A received reply and its body. It occupies a connection until it is closed.
+ * A received reply and its body. It holds buffers until it is closed.
  *
  * @param <M> the message type
  */
@@ -9,7 +9,7 @@ public interface Response<M> extends BodyReader, AutoCloseable {
   /** Returns the reply message. */
   M getMessage();
 
-  /** Returns the connection to the pool, or closes it if part of the body is unread. */
+  /** Ends the call, also if part of the body is unread. */
   @Override
   void close();
 }

@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 /**
  * Calls the {@link RpcServer} at a "host:port" address. One thread-safe instance serves a process.
  *
- * <p>Each call has a pooled connection to itself, so calls never wait for each other and are not
- * ordered. A call that finds its pooled connection closed is sent once more on a new one; requests
- * must therefore be idempotent.
+ * <p>All requests to an address share a control and a bulk connection, but never wait for each
+ * other's handlers, and are not ordered. A call whose established connection is reset is sent once
+ * more on a new one; requests must therefore be idempotent.
  *
  * @param <M> the type of requests and replies, encoded with {@code RecordCodec}
  */
@@ -18,7 +18,7 @@ public interface RpcClient<M> extends AutoCloseable {
   /** Creates a client that uses TCP. */
   static <M> RpcClient<M> create(
       Class<M> messageType, ClusterCredentials credentials, TransportOptions options) {
-    return new SocketRpcClient<>(messageType, credentials, options);
+    return new MultiplexedClient<>(messageType, new ConnectionTable(credentials, options), options);
   }
 
   /**
@@ -37,8 +37,8 @@ public interface RpcClient<M> extends AutoCloseable {
   }
 
   /**
-   * Makes a call without blocking. The future completes on a transport thread, on failure with a
-   * {@link TransportException}. Cancelling it closes the call's connection.
+   * Makes a call without blocking. The future completes on an event loop, so its callbacks must not
+   * block. It fails with a {@link TransportException}, and cancelling it ends the call.
    */
   CompletableFuture<M> callAsync(String address, M request, Duration timeout);
 
@@ -70,7 +70,7 @@ public interface RpcClient<M> extends AutoCloseable {
   /** Returns whether a call to {@code address} would probably need no handshake. */
   boolean hasIdleConnection(String address);
 
-  /** Fails the current calls to {@code address} with {@code CANCELLED}. */
+  /** Fails the current calls to {@code address} with {@code CANCELLED}, and resets its streams. */
   void cancelCalls(String address);
 
   /** Cancels all calls and closes all connections. */

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.runtime.StreamListener;
@@ -9,32 +8,22 @@ import com.bilwater.winnow.runtime.StreamSocket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.UnresolvedAddressException;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Accepts authenticated connections and passes their requests to a {@link RequestHandler}.
- *
- * <p>An idle connection is parked on a virtual thread and holds no buffer. An active one moves to a
- * platform thread, if one is free, and stays there briefly after each reply, so the next request
- * costs one kernel wake-up. Bulk requests may use more platform threads than others, because disk
- * access on a virtual thread blocks its carrier.
+ * Accepts authenticated connections, and passes their requests to a {@link FrameHandler} on an
+ * event loop, or to a {@link RequestHandler} on a thread.
  *
  * @param <M> the type of requests and replies, encoded with {@code RecordCodec}
  */
 public final class RpcServer<M> implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
-  private static final int MAX_LINGERING_THREADS = 32;
-  private static final int MAX_PLATFORM_THREADS = 64;
-  private static final int LINGER_MILLIS = 2000;
-  private static final int IDLE_TIMEOUT_MILLIS = 600_000;
-
   private static final long ACCEPT_RETRY_NANOS = 5_000_000;
   private static final long MIN_WARNING_INTERVAL_NANOS = 10_000_000_000L;
-  private static final long NOT_EVICTABLE = Long.MAX_VALUE;
 
   /** How long a connection may take to authenticate before a newer one may replace it. */
   private static final long HANDSHAKE_GRACE_NANOS = 5_000_000_000L;
@@ -44,22 +33,28 @@ public final class RpcServer<M> implements AutoCloseable {
   private final int port;
   private final TransportOptions options;
   private final Class<M> messageType;
-  private final Handshake handshake;
-  private final ElasticExecutor executor = new ElasticExecutor("rpc-server");
-  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+  private final ConnectionTable table;
+  private final RpcClient<M> client;
+  private final ElasticExecutor handshakeThreads =
+      TransportResources.getInstance().handshakeThreads;
+
+  /** The sockets whose handshake is running, the oldest first. Its monitor guards it. */
+  private final SequencedMap<StreamSocket, Long> acceptNanosBySocket = new LinkedHashMap<>();
+
   private volatile long nextWarningNanos;
   private volatile @Nullable Thread acceptorThread;
 
   private RpcServer(
       StreamListener listener,
       Class<M> messageType,
-      Handshake handshake,
+      ConnectionTable table,
       TransportOptions options) {
     this.listener = listener;
     this.port = listener.getPort();
     this.messageType = messageType;
-    this.handshake = handshake;
+    this.table = table;
     this.options = options;
+    client = new MultiplexedClient<>(messageType, table, options);
   }
 
   /** Listens on "host:port", where port 0 selects a free one. Requests wait for {@link #start}. */
@@ -69,7 +64,7 @@ public final class RpcServer<M> implements AutoCloseable {
       ClusterCredentials credentials,
       TransportOptions options)
       throws IOException {
-    Handshake handshake = new Handshake(credentials, options.tlsEnabled());
+    ConnectionTable table = new ConnectionTable(credentials, options);
     InetSocketAddress socketAddress = Addresses.parseUnresolvedAddress(address);
     StreamListener listener;
     try {
@@ -77,22 +72,36 @@ public final class RpcServer<M> implements AutoCloseable {
     } catch (IOException | UnresolvedAddressException e) {
       throw new IOException("Cannot listen on " + address + ": " + e, e);
     }
-    return new RpcServer<>(listener, messageType, handshake, options);
+    return new RpcServer<>(listener, messageType, table, options);
   }
 
-  /** Starts serving requests with {@code handler}. */
+  /** Starts serving all requests with {@code handler}. */
   public void start(RequestHandler<M> handler) {
-    RequestProcessor<M> processor = new RequestProcessor<>(messageType, handler, options);
-    acceptorThread = runtime.startThread("rpc-acceptor", () -> acceptConnections(processor));
+    start(handler, new FrameHandler<>() {});
+  }
+
+  /** Starts serving. {@code requestHandler} gets what {@code frameHandler} declines. */
+  public void start(RequestHandler<M> requestHandler, FrameHandler<M> frameHandler) {
+    table.setProcessor(new RequestProcessor<>(messageType, requestHandler, frameHandler, options));
+    acceptorThread = runtime.startThread("rpc-acceptor", this::acceptConnections);
+  }
+
+  /**
+   * Returns a client that shares its connections with this server, and ends with it. A peer that
+   * does the same then needs no connection of its own to {@code advertisedAddress}.
+   */
+  public RpcClient<M> getClient(String advertisedAddress) {
+    table.setOwnAddress(advertisedAddress);
+    return client;
   }
 
   public int getPort() {
     return port;
   }
 
-  /** Returns the number of open connections. */
+  /** Returns the number of accepted connections in use. */
   public int getConnectionCount() {
-    return sessions.size();
+    return table.countInboundConnections();
   }
 
   /** Frees the port and closes all connections. Running handlers are not interrupted. */
@@ -110,24 +119,25 @@ public final class RpcServer<M> implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    sessions.forEach(Session::close);
+    synchronized (acceptNanosBySocket) {
+      acceptNanosBySocket.keySet().forEach(StreamSocket::close);
+    }
+    table.close();
   }
 
-  private void acceptConnections(RequestProcessor<M> processor) {
+  private void acceptConnections() {
     while (listener.isOpen()) {
       try {
-        StreamSocket channel = listener.acceptSocket();
+        StreamSocket socket = listener.acceptSocket();
         NodeCounter.TRANSPORT_ACCEPTED_CONNECTIONS.addCount(1);
-        while (sessions.size() >= options.maxServerConnections() && listener.isOpen()) {
-          evictIdleSession();
+        while (!tryMakeRoom() && listener.isOpen()) {
+          runtime.parkNanos(ACCEPT_RETRY_NANOS);
         }
-        Session session = new Session(channel, processor);
-        sessions.add(session);
-        if (!listener.isOpen()) {
-          session.close();
-        } else {
-          executor.executeAction(session, MAX_LINGERING_THREADS);
+        synchronized (acceptNanosBySocket) {
+          acceptNanosBySocket.put(socket, runtime.getTimeNanos());
         }
+        handshakeThreads.executeAction(
+            () -> runHandshake(socket), ConnectionTable.MAX_HANDSHAKE_THREADS);
       } catch (IOException e) {
         if (listener.isOpen()) {
           logWarning("Cannot accept a connection on port " + port + ": " + e);
@@ -137,21 +147,43 @@ public final class RpcServer<M> implements AutoCloseable {
     }
   }
 
-  /** Closes the longest-idle connection or, if all are active, waits briefly. */
-  private void evictIdleSession() {
-    Session oldestSession = null;
-    long oldestNanos = runtime.getTimeNanos();
-    for (Session session : sessions) {
-      long evictableSinceNanos = session.evictableSinceNanos;
-      if (evictableSinceNanos < oldestNanos) {
-        oldestNanos = evictableSinceNanos;
-        oldestSession = session;
+  /** Makes room for one connection, by ending an overdue handshake or an idle connection. */
+  private boolean tryMakeRoom() {
+    int maxCount = options.maxServerConnections();
+    int handshakeCount;
+    synchronized (acceptNanosBySocket) {
+      var oldest = acceptNanosBySocket.firstEntry();
+      if (oldest != null
+          && runtime.getTimeNanos() - oldest.getValue() > HANDSHAKE_GRACE_NANOS
+          && (2 * acceptNanosBySocket.size() >= maxCount
+              || acceptNanosBySocket.size() + getConnectionCount() >= maxCount)) {
+        acceptNanosBySocket.remove(oldest.getKey());
+        oldest.getKey().close();
       }
+      handshakeCount = acceptNanosBySocket.size();
     }
-    if (oldestSession == null) {
-      runtime.parkNanos(ACCEPT_RETRY_NANOS);
-    } else {
-      oldestSession.close();
+    // Unauthenticated peers can displace only a part of the connections that are in use.
+    return handshakeCount < Math.ceilDiv(maxCount, 2)
+        && table.tryLimitInboundConnections(maxCount - handshakeCount - 1);
+  }
+
+  private void runHandshake(StreamSocket socket) {
+    boolean accepted = false;
+    try {
+      table.acceptSocket(socket);
+      accepted = true;
+    } catch (TransportException e) {
+      logWarning(
+          "Rejected a connection from %s: %s".formatted(socket.describePeer(), e.getMessage()));
+    } catch (IOException e) {
+      LOGGER.debug("A handshake on port {} failed", port, e);
+    } finally {
+      synchronized (acceptNanosBySocket) {
+        acceptNanosBySocket.remove(socket);
+      }
+      if (!accepted) {
+        socket.close();
+      }
     }
   }
 
@@ -161,87 +193,6 @@ public final class RpcServer<M> implements AutoCloseable {
     if (nowNanos >= nextWarningNanos) {
       nextWarningNanos = nowNanos + MIN_WARNING_INTERVAL_NANOS;
       LOGGER.warn("{}", message);
-    }
-  }
-
-  /** One accepted connection. It runs on one thread at a time, and moves between threads. */
-  private final class Session implements Runnable {
-    private final StreamSocket channel;
-    private final SocketStream socket;
-    private final RequestProcessor<M> processor;
-    private @Nullable Connection connection;
-    private boolean headerRead;
-    private volatile long evictableSinceNanos = runtime.getTimeNanos() + HANDSHAKE_GRACE_NANOS;
-
-    Session(StreamSocket channel, RequestProcessor<M> processor) {
-      this.channel = channel;
-      this.socket = new SocketStream(channel);
-      this.processor = processor;
-    }
-
-    @Override
-    public void run() {
-      boolean movedToOtherThread = false;
-      try {
-        if (connection == null) {
-
-          socket.setDeadline(runtime.getTimeNanos() + options.stallTimeout().toNanos());
-          connection = handshake.authenticateClient(socket);
-          connection.setStallTimeout(options.stallTimeout().toNanos());
-        }
-        serveRequests(connection);
-        movedToOtherThread = true;
-      } catch (TransportException e) {
-        logWarning(
-            "Rejected a connection from %s: %s".formatted(channel.describePeer(), e.getMessage()));
-      } catch (IOException e) {
-        LOGGER.debug("Connection on port {} ended", port, e);
-      } finally {
-        if (!movedToOtherThread) {
-          close();
-        }
-      }
-    }
-
-    /** Returns normally only after another thread has taken over the session. */
-    private void serveRequests(Connection connection) throws IOException {
-      boolean virtualThread = runtime.isVirtualThread();
-      while (true) {
-        if (!headerRead) {
-          socket.clearDeadline();
-          if (virtualThread) {
-            if (!connection.awaitFrame(IDLE_TIMEOUT_MILLIS)) {
-              throw new IOException("Idle for " + IDLE_TIMEOUT_MILLIS + " ms");
-            }
-          } else if (executor.getActiveThreadCount() > MAX_LINGERING_THREADS
-              || !connection.awaitFrame(LINGER_MILLIS)) {
-            runtime.startVirtualThread(this);
-            return;
-          }
-          connection.checkKey();
-          evictableSinceNanos = NOT_EVICTABLE;
-          connection.readHeader(options.maxMessageBytes());
-          headerRead = true;
-          boolean bulk = connection.getFrameType() == Connection.BULK_FRAME;
-          if (virtualThread
-              && executor.tryExecute(this, bulk ? MAX_PLATFORM_THREADS : MAX_LINGERING_THREADS)) {
-            return;
-          }
-        }
-        headerRead = false;
-        processor.processRequest(connection);
-        evictableSinceNanos = runtime.getTimeNanos();
-        if (virtualThread) {
-          // A parked virtual thread retains its deepest stack, so a new one does the waiting.
-          runtime.startVirtualThread(this);
-          return;
-        }
-      }
-    }
-
-    void close() {
-      sessions.remove(this);
-      socket.abort(Kind.CANCELLED);
     }
   }
 }

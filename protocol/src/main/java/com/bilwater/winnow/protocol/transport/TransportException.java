@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.transport;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A failed call. Unless the kind says otherwise, the peer may have executed the request. */
@@ -37,6 +38,28 @@ public final class TransportException extends IOException {
   TransportException(Kind kind, String message, @Nullable Throwable cause) {
     super(message, cause);
     this.kind = kind;
+  }
+
+  static TransportException createProtocolError(String message) {
+    return new TransportException(Kind.PROTOCOL_ERROR, message);
+  }
+
+  /** Returns {@code cause} if it is of this class, and otherwise wraps it as {@code kind}. */
+  static TransportException wrapFailure(Kind kind, Exception cause) {
+    return cause instanceof TransportException failure
+        ? failure
+        : new TransportException(
+            kind, cause.getMessage() == null ? cause.toString() : cause.getMessage(), cause);
+  }
+
+  static TransportException createTimeout(Duration timeout) {
+    return new TransportException(Kind.TIMEOUT, "no reply within " + timeout.toMillis() + " ms");
+  }
+
+  /** Returns a copy whose message names the request. */
+  TransportException describeCall(String requestName, String address) {
+    return new TransportException(
+        kind, requestName + " to " + address + " failed: " + getMessage(), getCause());
   }
 
   public Kind getKind() {

@@ -7,9 +7,11 @@ import java.time.Duration;
  *
  * @param tlsEnabled whether connections use TLS; both ends must agree
  * @param maxMessageBytes the largest encoded message; bodies are streamed and have no limit
- * @param maxIdleConnections how many idle connections a client keeps, over all peers
- * @param maxServerConnections a server closes its longest-idle connection to stay within this count
- * @param stallTimeout how long a server waits for a handshake, a message or 1 MiB of a body
+ * @param maxIdleConnections a client retires its longest-idle connection above this count
+ * @param maxServerConnections a server retires its longest-idle connection to stay within this
+ *     count
+ * @param stallTimeout how long a node waits for a handshake, the answer to a ping, or a part of a
+ *     body
  */
 public record TransportOptions(
     boolean tlsEnabled,
@@ -36,6 +38,14 @@ public record TransportOptions(
   public TransportOptions scaleToHeap(long heapBytes) {
     int factor = Math.clamp(heapBytes / BASE_HEAP_BYTES, 1, MAX_CONNECTION_FACTOR);
     return withConnectionLimits(factor * maxIdleConnections, factor * maxServerConnections);
+  }
+
+  static void checkMessageLength(int messageLength, long maxBytes) throws TransportException {
+    if (messageLength < 0 || messageLength > maxBytes) {
+      throw TransportException.createProtocolError(
+          "Message of %s bytes exceeds maxMessageBytes of %d"
+              .formatted(Integer.toUnsignedString(messageLength), maxBytes));
+    }
   }
 
   /** Returns a copy with other connection limits. */

@@ -124,7 +124,7 @@ class NodePortSecurityTest {
   void closesConnectionWithWrongProof() throws IOException {
     try (Socket socket = connect(PLAINTEXT)) {
       authenticate(socket, ClusterCredentials.load(otherDirectory), Handshake.PROTOCOL_VERSION);
-      assertClosedAfter(socket, createFrame(Connection.MESSAGE_FRAME, 1, 0));
+      assertClosedAfter(socket, createCall(1));
     }
   }
 
@@ -132,14 +132,14 @@ class NodePortSecurityTest {
   void closesConnectionWithOtherProtocolVersion() throws IOException {
     try (Socket socket = connect(PLAINTEXT)) {
       authenticate(socket, credentials, Handshake.PROTOCOL_VERSION + 1);
-      assertClosedAfter(socket, createFrame(Connection.MESSAGE_FRAME, 1, 0));
+      assertClosedAfter(socket, createCall(1));
     }
   }
 
   @Test
   void closesConnectionThatSkipsOrDelaysTheHandshake() throws IOException {
     try (Socket socket = connect(PLAINTEXT)) {
-      assertClosedAfter(socket, createFrame(Connection.MESSAGE_FRAME, 1, 0));
+      assertClosedAfter(socket, createCall(1));
     }
     try (Socket socket = connect(new TransportOptions(false, 1024, 4, 4, Duration.ofMillis(50)))) {
       assertClosedAfter(socket, new byte[0]);
@@ -150,10 +150,10 @@ class NodePortSecurityTest {
   void closesConnectionOnMalformedFrame() throws IOException {
     for (byte[] frame :
         List.of(
-            createFrame((byte) 9, 1, 0),
-            createFrame(Connection.MESSAGE_FRAME, -1, 0),
-            createFrame(Connection.MESSAGE_FRAME, Integer.MAX_VALUE, 0),
-            createFrame(Connection.MESSAGE_FRAME, 1, -1))) {
+            new byte[] {99, 0, 0, 0, 1, 0, 0, 0, 1, 1},
+            createCall(-1),
+            createCall(Integer.MAX_VALUE),
+            FrameType.OPEN.encodeFrame(1, new byte[1]).array())) {
       try (Socket socket = connect(PLAINTEXT)) {
         authenticate(socket, credentials, Handshake.PROTOCOL_VERSION);
         assertClosedAfter(socket, frame);
@@ -165,7 +165,7 @@ class NodePortSecurityTest {
   void closesTlsConnectionOnPlaintextFrame() throws IOException {
     try (Socket socket = connect(TLS)) {
       authenticate(socket, credentials, Handshake.PROTOCOL_VERSION, true);
-      assertClosedAfter(socket, createFrame(Connection.MESSAGE_FRAME, 1, 0));
+      assertClosedAfter(socket, createCall(1));
     }
   }
 
@@ -173,8 +173,9 @@ class NodePortSecurityTest {
   void answersMalformedMessageWithError() throws IOException {
     try (Socket socket = connect(PLAINTEXT)) {
       authenticate(socket, credentials, Handshake.PROTOCOL_VERSION);
-      socket.getOutputStream().write(createFrame(Connection.MESSAGE_FRAME, 0, 1));
-      assertThat(socket.getInputStream().read()).isEqualTo(Connection.ERROR_FRAME);
+      socket.getOutputStream().write(FrameType.CALL.encodeFrame(1, new byte[0]).array());
+      assertThat(FrameType.parseCode((byte) socket.getInputStream().read()))
+          .isEqualTo(FrameType.ERROR);
     }
   }
 
@@ -248,11 +249,9 @@ class NodePortSecurityTest {
   }
 
   /** Returns a header followed by the encoding of an empty string. */
-  private static byte[] createFrame(byte type, int messageLength, long bodyLength) {
-    return ByteBuffer.allocate(14)
-        .put(type)
-        .putInt(messageLength)
-        .putLong(bodyLength)
+  private static byte[] createCall(int messageLength) {
+    return FrameType.CALL
+        .putHeader(ByteBuffer.allocate(10), 1, messageLength)
         .put((byte) 1)
         .array();
   }

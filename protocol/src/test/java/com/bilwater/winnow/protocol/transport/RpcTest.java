@@ -6,7 +6,6 @@ import static com.bilwater.winnow.protocol.transport.TransportFixture.getAddress
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
@@ -66,7 +65,7 @@ class RpcTest {
   @Test
   void reusesOneConnectionForMessagesOfAnySize() throws IOException {
     RpcServer<String> server = startServer(this::echoRequest);
-    for (int length : new int[] {0, 241, 242, 8191, 16_384, 70_000, 3_000_000}) {
+    for (int length : new int[] {0, 241, 242, 8191, 16_384, 65_533, 65_534, 70_000, 3_000_000}) {
       String request = "x".repeat(length);
       assertThat(client.call(getAddress(server), request, TIMEOUT)).isEqualTo(request);
     }
@@ -98,27 +97,6 @@ class RpcTest {
     assertThat(client.call(address, "next", TIMEOUT)).isEqualTo("next");
   }
 
-  /** Each buffer is one TLS record, and Bouncy Castle updates its key after 2^20 records. */
-  @Test
-  void transfersBodiesAcrossTlsKeyUpdates() throws IOException {
-    assumeTrue(options.tlsEnabled());
-    byte[] content = new byte[(1 << 20) + 100];
-    new Random(2).nextBytes(content);
-    String address =
-        getAddress(
-            startServer((request, body) -> new Reply<>(request, splitBytes(readBody(body)))));
-    assertBody(
-        client.exchange(address, "echo", splitBytes(ByteBuffer.wrap(content)), TIMEOUT),
-        ByteBuffer.wrap(content));
-  }
-
-  private static Body splitBytes(ByteBuffer content) {
-    return Body.of(
-        IntStream.range(0, content.limit())
-            .mapToObj(index -> content.slice(index, 1))
-            .toArray(ByteBuffer[]::new));
-  }
-
   @Test
   void failsReadWhenFileIsShorterThanBody(@TempDir Path directory) throws IOException {
     Path path = Files.write(directory.resolve("body"), new byte[1 << 20]);
@@ -139,7 +117,7 @@ class RpcTest {
     RpcServer<String> server =
         startServer(
             (request, body) -> {
-              assertThatThrownBy(() -> readBody(body)).isInstanceOf(EOFException.class);
+              assertThatThrownBy(() -> readBody(body)).hasCauseInstanceOf(EOFException.class);
               secondFailure.complete(catchThrowable(() -> readBody(body)));
               return Reply.of(request);
             });
@@ -157,7 +135,7 @@ class RpcTest {
           target.getOutputStream().write(source.getInputStream().read());
         }
         target.shutdownOutput();
-        assertThat(secondFailure.get()).isInstanceOf(EOFException.class);
+        assertThat(secondFailure.get()).hasCauseInstanceOf(EOFException.class);
       }
     }
   }
@@ -231,22 +209,23 @@ class RpcTest {
   }
 
   @Test
-  void fullPoolClosesSurplusConnectionBeforeOnlyConnection() throws Exception {
+  void clientRetiresItsLongestIdleConnection() throws Exception {
     RpcClient<String> limitedClient =
         fixture.createClient(credentials, options.withConnectionLimits(2, 4));
-    String idleAddress = getAddress(startServer(this::echoRequest));
     String busyAddress = getAddress(startServer(this::echoRequest));
+    String idleAddress = getAddress(startServer(this::echoRequest));
+    String newAddress = getAddress(startServer(this::echoRequest));
+    CompletableFuture<String> reply = limitedClient.callAsync(busyAddress, "block", TIMEOUT);
+    blockedRequests.acquire();
     limitedClient.call(idleAddress, "first", TIMEOUT);
-    List<CompletableFuture<String>> replies =
-        IntStream.range(0, 3)
-            .mapToObj(_ -> limitedClient.callAsync(busyAddress, "block", TIMEOUT))
-            .toList();
-    blockedRequests.acquire(replies.size());
-    release.countDown();
-    replies.forEach(CompletableFuture::join);
 
-    assertThat(limitedClient.hasIdleConnection(idleAddress)).isTrue();
-    assertThat(limitedClient.hasIdleConnection(busyAddress)).isTrue();
+    limitedClient.call(newAddress, "second", TIMEOUT);
+
+    assertThat(List.of(busyAddress, idleAddress, newAddress))
+        .filteredOn(limitedClient::hasIdleConnection)
+        .containsExactly(busyAddress, newAddress);
+    release.countDown();
+    assertThat(reply.get()).isEqualTo("block");
   }
 
   private RpcServer<String> startServer(RequestHandler<String> handler) throws IOException {

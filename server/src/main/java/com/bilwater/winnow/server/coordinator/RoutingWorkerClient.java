@@ -89,6 +89,18 @@ final class RoutingWorkerClient extends DelegatingRpcClient<Message> {
     return reply;
   }
 
+  /** The follower forwards the message as a call, and ignores the reply. */
+  @Override
+  public void sendMessage(String address, Message message) {
+    String nextHop = getNextHop(address);
+    client.sendMessage(
+        nextHop,
+        nextHop.equals(address)
+            ? message
+            : new Message.Forward(
+                address, Message.encodeMessage(message), PROBE_TIMEOUT.toMillis()));
+  }
+
   private static void completeReply(
       CompletableFuture<Message> reply, Message message, @Nullable Throwable failure) {
     if (failure == null) {

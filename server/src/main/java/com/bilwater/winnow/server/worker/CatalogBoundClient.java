@@ -3,8 +3,11 @@ package com.bilwater.winnow.server.worker;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
+import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.StreamHandler;
+import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,21 @@ final class CatalogBoundClient extends DelegatingRpcClient<Message> {
   @Override
   public CompletableFuture<Message> callAsync(String address, Message request, Duration timeout) {
     return client.callAsync(address, wrapRequest(request), timeout);
+  }
+
+  @Override
+  public void sendMessage(String address, Message message) {
+    client.sendMessage(address, wrapRequest(message));
+  }
+
+  @Override
+  public MessageStream<Message> openStream(
+      String address,
+      Message request,
+      StreamPriority priority,
+      long expectedBytes,
+      StreamHandler<Message> handler) {
+    return client.openStream(address, wrapRequest(request), priority, expectedBytes, handler);
   }
 
   private Message wrapRequest(Message request) {

@@ -5,9 +5,12 @@ import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.BodyWriter;
 import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
+import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.StreamHandler;
+import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.server.node.CallFailures;
 import java.io.IOException;
@@ -18,8 +21,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the calls for a peer behind a broken path through a third worker, and forwards such calls
- * for others. Callers see no difference. See journal/broken-paths.md.
+ * Sends the requests for a peer behind a broken path through a third worker, and forwards calls
+ * with bodies for others; {@link FrameForwarder} forwards the rest. Callers see no difference. See
+ * journal/broken-paths.md.
  */
 final class RelayingClient extends DelegatingRpcClient<Message> {
   private static final int BUFFER_BYTES = 64 << 10;
@@ -78,7 +82,43 @@ final class RelayingClient extends DelegatingRpcClient<Message> {
         }
       }
     }
-    return super.call(address, request, timeout);
+    String relay = relaysByAddress.get(address);
+    if (relay == null) {
+      return client.call(address, request, timeout);
+    }
+    Message reply = client.call(relay, createForward(address, request, timeout), timeout);
+    if (reply instanceof Message.Unreachable failure) {
+      throw createException(address, relay, failure);
+    }
+    return reply;
+  }
+
+  @Override
+  public void sendMessage(String address, Message message) {
+    String relay = relaysByAddress.get(address);
+    if (relay == null) {
+      client.sendMessage(address, message);
+    } else {
+      client.sendMessage(relay, createForward(address, message, Duration.ZERO));
+    }
+  }
+
+  @Override
+  public MessageStream<Message> openStream(
+      String address,
+      Message request,
+      StreamPriority priority,
+      long expectedBytes,
+      StreamHandler<Message> handler) {
+    String relay = relaysByAddress.get(address);
+    return relay == null
+        ? client.openStream(address, request, priority, expectedBytes, handler)
+        : client.openStream(
+            relay,
+            createForward(address, request, Duration.ZERO),
+            priority,
+            expectedBytes,
+            handler);
   }
 
   @Override

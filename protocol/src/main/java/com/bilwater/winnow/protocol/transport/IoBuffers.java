@@ -1,0 +1,34 @@
+package com.bilwater.winnow.protocol.transport;
+
+import java.nio.ByteBuffer;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * What one thread needs for one non-blocking read or write. Connections own no buffers, and the
+ * process has as many of these as threads have used at once.
+ */
+final class IoBuffers implements AutoCloseable {
+  static final int WIRE_BYTES = 256 << 10;
+
+  private static final Deque<IoBuffers> POOL = new ConcurrentLinkedDeque<>();
+
+  final ByteBuffer wire = ByteBuffer.allocateDirect(WIRE_BYTES);
+
+  /** One TLS record each. They are arrays because the JDK's AES-GCM intrinsic works on arrays. */
+  final byte[] plaintext = new byte[RecordCipher.MAX_RECORD_BYTES];
+
+  final byte[] ciphertext = new byte[RecordCipher.MAX_RECORD_BYTES];
+
+  private IoBuffers() {}
+
+  static IoBuffers borrowBuffers() {
+    IoBuffers buffers = POOL.pollFirst();
+    return buffers == null ? new IoBuffers() : buffers;
+  }
+
+  @Override
+  public void close() {
+    POOL.addFirst(this);
+  }
+}

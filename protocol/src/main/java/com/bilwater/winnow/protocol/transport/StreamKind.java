@@ -1,0 +1,11 @@
+package com.bilwater.winnow.protocol.transport;
+
+/** Who receives a stream. */
+enum StreamKind {
+  /** The server's {@link FrameHandler}. */
+  APPLICATION,
+  /** A call with bodies; see {@link BodyStream}. */
+  EXCHANGE,
+  /** The payload of a message, call or reply that exceeds a frame; see {@link LargeFrames}. */
+  LARGE_FRAME
+}

@@ -1,0 +1,71 @@
+package com.bilwater.winnow.server.worker;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.transport.FrameHandler;
+import com.bilwater.winnow.protocol.transport.MessageStream;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.StreamHandler;
+import com.bilwater.winnow.server.worker.health.FrameForwarder;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the requests that a worker serves on its event loops, where nothing may block. */
+final class WorkerFrameHandler implements FrameHandler<Message> {
+  private final WorkerInfo workerInfo;
+  private final LongSupplier catalogId;
+  private final FrameForwarder forwarder;
+
+  /** Creates a handler that forwards over {@code directClient}. */
+  WorkerFrameHandler(
+      WorkerInfo workerInfo, LongSupplier catalogId, RpcClient<Message> directClient) {
+    this.workerInfo = workerInfo;
+    this.catalogId = catalogId;
+    forwarder = new FrameForwarder(directClient);
+  }
+
+  /** An envelope for another catalog or process stays, and is refused. */
+  @Override
+  public Message unwrapRequest(Message request) {
+    return switch (request) {
+      case Message.ForCatalog bound when bound.catalogId() == catalogId.getAsLong() ->
+          unwrapRequest(Message.decodeMessage(bound.request()));
+      case Message.ForProcess bound when bound.incarnation() == workerInfo.incarnation() ->
+          unwrapRequest(Message.decodeMessage(bound.request()));
+      default -> request;
+    };
+  }
+
+  @Override
+  public boolean handleMessage(Message message, int encodedBytes) {
+    return switch (message) {
+      case Message.Forward _ -> forwarder.handleMessage(message, encodedBytes);
+      default -> false;
+    };
+  }
+
+  @Override
+  public @Nullable CompletableFuture<Message> startCall(Message request) {
+    return switch (request) {
+      case Message.Forward _ -> forwarder.startCall(request);
+      case Message.Probe _ -> CompletableFuture.completedFuture(new Message.Ack());
+      default -> null;
+    };
+  }
+
+  @Override
+  public StreamHandler<Message> acceptStream(Message request, MessageStream<Message> stream) {
+    return switch (request) {
+      case Message.Forward _ -> forwarder.acceptStream(request, stream);
+      case Message.ForCatalog _, Message.ForProcess _ ->
+          throw new WinnowException(
+              ErrorCode.CLUSTER_UNAVAILABLE,
+              "Worker %s is not the process, or lacks the catalog, that the request names"
+                  .formatted(workerInfo.id()));
+      default -> FrameHandler.super.acceptStream(request, stream);
+    };
+  }
+}
