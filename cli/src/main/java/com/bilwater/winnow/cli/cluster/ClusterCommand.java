@@ -148,8 +148,9 @@ public final class ClusterCommand {
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output)
       throws IOException, InterruptedException {
+    WorkerSelector selector = workers.getSelector();
     WinnowClient client = connection.createClient();
-    ClusterStatus status = client.updateWorkers("drain", workers.getSelector());
+    ClusterStatus status = client.updateWorkers("drain", selector);
     Set<String> workerIds =
         status.nodes().stream().map(ClusterStatus.Node::id).collect(Collectors.toSet());
     System.err.println("Draining " + workerIds.size() + " workers");

@@ -157,16 +157,17 @@ public final class WorkerNode implements AutoCloseable {
                 client));
     workerInfo =
         new WorkerInfo(
-            configuration.id(),
-            NodeRuntime.getCurrent().getSecureRandom().nextLong(1, Long.MAX_VALUE),
-            address,
-            endpoint.getUrl(configuration.advertisedHost()),
-            configuration.machineId(),
-            configuration.rack(),
-            coreCount,
-            budget.taskMemoryBytes(),
-            storage.getStoredBytes() + storage.getFreeBytes(),
-            WorkerInfo.State.UP);
+                configuration.id(),
+                NodeRuntime.getCurrent().getSecureRandom().nextLong(1, Long.MAX_VALUE),
+                address,
+                endpoint.getUrl(configuration.advertisedHost()),
+                configuration.machineId(),
+                configuration.rack(),
+                coreCount,
+                budget.taskMemoryBytes(),
+                storage.getStoredBytes() + storage.getFreeBytes(),
+                WorkerInfo.State.UP)
+            .withZone(configuration.zone());
     InputStore inputs =
         new InputStores(
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());

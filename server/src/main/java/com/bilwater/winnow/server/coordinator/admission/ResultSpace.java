@@ -7,6 +7,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,8 +52,8 @@ final class ResultSpace {
     Map<String, Long> bytesByMachineId = new HashMap<>();
     for (WorkerEntry worker : catalog.getWorkers().getEntries()) {
       WorkerInfo info = worker.getInfo();
-      if (info.state() != WorkerInfo.State.UP
-          || detector.getDiskView().getFault(info.id()).failing()) {
+      if (!WorkerEligibility.canStoreReplicas(
+          info, detector.getDiskView().getFault(info.id()).failing())) {
         continue;
       }
       MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);

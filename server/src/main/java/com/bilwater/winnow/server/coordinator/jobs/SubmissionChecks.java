@@ -152,6 +152,7 @@ public final class SubmissionChecks {
         "max_input_fraction",
         fraction,
         "above 0 and at most the cluster's fraction of " + clusterFraction);
+    JobSpec.validateInputReplicas("input_replicas", spec.inputReplicas());
     String output = spec.output();
     if (output != null) {
       S3Location.validateOutput(output);

@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.storage.replication.StoreLatency;
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ public final class Replicator {
 
   /** The input's third replicas are copied to one in this many machines at a time. */
   private static final int MACHINES_PER_OPTIONAL_COPY = 16;
+
+  /** For this long, those copies wait for idle targets while other jobs are active. */
+  private static final long MAX_OPTIONAL_DEFERRAL_MILLIS = 59_000;
 
   private static final int MAX_UNPLACEABLE_BLOCKS = 256;
   private static final long COPY_RETRY_MILLIS = 100;
@@ -83,6 +87,7 @@ public final class Replicator {
   private int reachableReplicaCount;
   private int minDurableCount = ReplicaCounts.MIN_DURABLE_REPLICAS;
   private boolean severalZones;
+  private long optionalDeadlineMillis = Long.MAX_VALUE;
   private boolean thirdReplicasRequired;
   private int moveCount;
   private boolean shortOfCapacity;
@@ -218,6 +223,10 @@ public final class Replicator {
       return null;
     }
     Priority priority = getPriority(block);
+    if (priority == Priority.OPTIONAL) {
+      optionalDeadlineMillis =
+          Math.min(optionalDeadlineMillis, context.getTimeMillis() + MAX_OPTIONAL_DEFERRAL_MILLIS);
+    }
     requireNonNull(queues.get(priority)).add(block);
     return priority;
   }
@@ -242,7 +251,7 @@ public final class Replicator {
         count--) {
       Block block = queue.removeFirst();
       if (enqueueBlock(block) == priority) {
-        replicateBlock(block);
+        replicateBlock(block, priority);
       }
     }
   }
@@ -270,7 +279,7 @@ public final class Replicator {
         && !isReplicated(block);
   }
 
-  private void replicateBlock(Block block) {
+  private void replicateBlock(Block block, Priority priority) {
     if (!block.isAvailable() || context.getTimeMillis() < block.nextCopyMillis) {
       return;
     }
@@ -316,12 +325,21 @@ public final class Replicator {
       shortOfCapacity |= worker == null && !hedge;
       if (worker == null
           || (hedge && worker.isStoringSlowly(now))
-          || isAtCopyLimit(worker, block)) {
+          || isAtCopyLimit(worker, block)
+          || (priority == Priority.OPTIONAL && isOptionalCopyDeferred(worker))) {
         return;
       }
       copyBlock(block, worker);
       expectedHolders.add(worker.getInfo());
     }
+  }
+
+  /** Copies to busy workers would lengthen the other jobs; see journal/engine-replicas.md. */
+  private boolean isOptionalCopyDeferred(WorkerState target) {
+    ClusterView view = context.environment.getClusterView();
+    return context.getTimeMillis() < optionalDeadlineMillis
+        && view.activeJobCount() > 1
+        && !view.idleWorkerIds().contains(target.getInfo().id());
   }
 
   /** Concurrent large copies over the slow link of a fallback target would all time out. */

@@ -25,12 +25,20 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
+/**
+ * Admits a loaded job, and commits its acceptance once the input is fsynced on as many machines as
+ * {@code input-replicas} says, in two zones if there are several.
+ */
 final class Acceptance implements CommitQueue.Commit {
   /** Covers the page headers and block trailers of a small result. */
   private static final long RESULT_OVERHEAD_BYTES = 64 << 10;
+
+  private static final String SINGLE_ZONE_NOTE =
+      "Only one zone could store the input at acceptance. It is copied to a second when one"
+          + " returns";
 
   /** Names the plan record with the limits, under which rounds start before they are logged. */
   record LimitsName() {}
@@ -46,6 +54,7 @@ final class Acceptance implements CommitQueue.Commit {
   private final List<String> columns;
   private final InputStatistics statistics;
   private final Planner planner;
+  private final int replicaCount;
   private List<List<ClusterLimits>> checkedTiers = List.of();
   private Planner.@Nullable Choice choice;
 
@@ -75,6 +84,8 @@ final class Acceptance implements CommitQueue.Commit {
     fileCount = loader.getSources().parts().size();
     uploadBytes = loader.getUploadBytes();
     statistics = combineStatistics(collector, sideCollector, loader.getSources().countBytes());
+    replicaCount = job.context.assignment.inputPolicy().replicaCount();
+    job.storage.replicator.setMinDurableCount(replicaCount);
     JobSpec spec = job.context.assignment.spec();
     spec.checkRowCounts(statistics, fileCount);
     LatencyCheck.checkWeights(spec, statistics, columns);
@@ -109,11 +120,13 @@ final class Acceptance implements CommitQueue.Commit {
    * @throws WinnowException if the job would be refused with every worker up
    */
   boolean ensurePlanned() {
-    List<ClusterLimits> upTiers = job.workers.listMemoryTiers(worker -> !worker.isDown());
-    List<ClusterLimits> memberTiers = job.workers.listMemoryTiers();
+    List<ClusterLimits> upTiers =
+        reserveThirdReplica(job.workers.listMemoryTiers(worker -> !worker.isDown()));
+    List<ClusterLimits> memberTiers = reserveThirdReplica(job.workers.listMemoryTiers());
     List<ClusterLimits> healthyTiers =
-        job.workers.listDurableMemoryTiers(
-            worker -> !worker.isDown() && !job.workers.isFaulty(worker));
+        reserveThirdReplica(
+            job.workers.listDurableMemoryTiers(
+                worker -> !worker.isDown() && !job.workers.isFaulty(worker)));
     if (!checkedTiers.equals(List.of(healthyTiers, upTiers, memberTiers))) {
       checkedTiers = List.of(healthyTiers, upTiers, memberTiers);
       choice = planner.findPlan(healthyTiers).or(() -> planner.findPlan(upTiers)).orElse(null);
@@ -140,6 +153,11 @@ final class Acceptance implements CommitQueue.Commit {
         .flatMap(limits -> planner.repeatPlan(limits, tiers));
   }
 
+  private List<ClusterLimits> reserveThirdReplica(List<ClusterLimits> tiers) {
+    int copyCount = replicaCount - ReplicaCounts.MIN_DURABLE_REPLICAS;
+    return tiers.stream().map(tier -> tier.withExtraInputCopies(copyCount)).toList();
+  }
+
   private Planner.Choice getChoice() {
     return Objects.requireNonNull(choice);
   }
@@ -151,8 +169,9 @@ final class Acceptance implements CommitQueue.Commit {
   /** Returns the job's peak disk use, either in its rounds or while its upload is still stored. */
   long getPlannedDiskBytes() {
     return Math.max(
-        getChoice().plan().diskBytes(),
-        uploadBytes + ReplicaCounts.MIN_DURABLE_REPLICAS * countLoadedBytes());
+        getChoice().plan().diskBytes()
+            + getChoice().limits().extraInputCopyCount() * countLoadedBytes(),
+        uploadBytes + replicaCount * countLoadedBytes());
   }
 
   long getPlannedResultBytes() {
@@ -168,7 +187,7 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public @Nullable Manifest prepareManifest() {
-    if (!job.lineage.ensureReplicated(loadStage)) {
+    if (!job.lineage.ensureReplicated(loadStage) || !ensureThirdReplicas()) {
       return null;
     }
     for (Task task : loadStage.tasks) {
@@ -181,6 +200,23 @@ final class Acceptance implements CommitQueue.Commit {
     return new Manifest.Input(statistics, getChoice().limits(), loadStage.createRecords(), sources);
   }
 
+  /** The blocks of a task that has run again start with two replicas. */
+  private boolean ensureThirdReplicas() {
+    if (replicaCount < ReplicaCounts.FULL_REPLICAS) {
+      return true;
+    }
+    loadStage
+        .getBlocks(_ -> true)
+        .forEach(block -> job.storage.blocks.requireReplicas(block, replicaCount, true));
+    return job.lineage.ensureReplicated(loadStage);
+  }
+
+  private List<String> listNotes() {
+    return job.workers.isReducedToOneZone()
+        ? Stream.concat(notes.stream(), Stream.of(SINGLE_ZONE_NOTE)).toList()
+        : notes;
+  }
+
   @Override
   public CatalogMessage.DriverRequest createRequest(ManifestPointer manifest) {
     InputReport report =
@@ -190,7 +226,7 @@ final class Acceptance implements CommitQueue.Commit {
             statistics.byteCount(),
             statistics.countSourceRows(),
             statistics.schema().getMetricName(),
-            notes);
+            listNotes());
     return new CatalogMessage.AcceptJob(
         job.context.lease,
         manifest,
@@ -204,6 +240,7 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public void finishCommit() {
+    job.storage.replicator.setMinDurableCount(ReplicaCounts.MIN_DURABLE_REPLICAS);
     loadStage.discardRunTables();
     job.scheduler.adoption.setCommittedStageCount(1);
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);

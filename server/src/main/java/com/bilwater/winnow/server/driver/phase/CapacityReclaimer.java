@@ -46,7 +46,7 @@ public final class CapacityReclaimer {
     job.storage.blocks.setDeletionDeferrable(false);
     job.storage.diskRebalancer.startMoves();
     if (job.context.pollDiskFailures(MIN_DISK_FAILURES + job.workers.getRing().size() / 16)) {
-      reduceReplication();
+      reduceReplication(getInputReplicaCount());
       deleteUnplannedBlocks();
       if (job.context.getDiskStallMillis() > STALL_MILLIS) {
         discardLaterStages();
@@ -65,7 +65,7 @@ public final class CapacityReclaimer {
     nextDiskCheckMillis = now + WorkerDisk.FAILURE_BACKOFF_MILLIS;
     List<WorkerState> ring = job.workers.getRing();
     if (2 * ring.stream().filter(worker -> worker.disk.isFull()).count() > ring.size()) {
-      reduceReplication();
+      reduceReplication(getInputReplicaCount());
       job.storage.replicaRebalancer.deleteSurplusReplicas();
     }
   }
@@ -108,14 +108,19 @@ public final class CapacityReclaimer {
         stage.getBlocks(OutputKind::isCapped).forEach(job.storage.blocks::retireBlock);
       }
     }
-    reduceReplication();
+    reduceReplication(job.storage.replicator.getMinDurableCount());
+  }
+
+  /** Only a stall reduces an accepted input below this count. */
+  private int getInputReplicaCount() {
+    return job.context.assignment.inputPolicy().replicaCount();
   }
 
   /**
-   * Gives up the third replicas of the input and the manifests, and postpones the result's until
-   * its shuffle is retired.
+   * Reduces the input and the manifests to {@code inputReplicaCount}, and postpones the result's
+   * third replicas until its shuffle is retired.
    */
-  private void reduceReplication() {
+  private void reduceReplication(int inputReplicaCount) {
     job.reloader.discardUnneededReloads();
     boolean shuffleRetained =
         !job.commits.isEmpty()
@@ -123,16 +128,14 @@ public final class CapacityReclaimer {
                 .anyMatch(task -> task.isFinished() || task.stage.writesBlocks);
     for (Stage stage : job.lineage.getStages()) {
       if (stage.getIndex() == 0 || shuffleRetained) {
-        stage.getBlocks(_ -> true).forEach(CapacityReclaimer::dropThirdReplica);
+        int replicaCount =
+            stage.getIndex() == 0 ? inputReplicaCount : ReplicaCounts.MIN_DURABLE_REPLICAS;
+        stage.getBlocks(_ -> true).forEach(block -> block.limitReplicas(replicaCount));
       }
     }
     job.storage.blocks.getBlocks().stream()
         .filter(Block::isRaw)
-        .forEach(CapacityReclaimer::dropThirdReplica);
-  }
-
-  private static void dropThirdReplica(Block block) {
-    block.limitReplicas(ReplicaCounts.MIN_DURABLE_REPLICAS);
+        .forEach(block -> block.limitReplicas(inputReplicaCount));
   }
 
   private int findFirstIncompleteStageIndex() {

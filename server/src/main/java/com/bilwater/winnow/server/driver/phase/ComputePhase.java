@@ -95,11 +95,20 @@ final class ComputePhase implements Phase {
             .max()
             .orElseThrow();
     writtenRecords = ReplicaCounts.MIN_DURABLE_REPLICAS * statistics.recordCount();
-    thirdReplicaPending =
-        plan.storedRecords() + 2 * statistics.recordCount() <= cap.clusterStoredRecords();
-    if (thirdReplicaPending) {
+    if (job.context.assignment.inputPolicy().replicaCount() == ReplicaCounts.FULL_REPLICAS) {
+      requireThirdReplicas();
+    } else if (plan.storedRecords() + 2 * statistics.recordCount() <= cap.clusterStoredRecords()) {
+      thirdReplicaPending = true;
       writtenRecords += statistics.recordCount();
     }
+  }
+
+  private void requireThirdReplicas() {
+    thirdReplicaPending = false;
+    loadStage
+        .getBlocks(_ -> true)
+        .forEach(
+            block -> job.storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
   }
 
   /**
@@ -147,12 +156,7 @@ final class ComputePhase implements Phase {
         && job.commits.isEmpty()
         && job.context.getTimeMillis() - startMillis
             > job.context.settings.thirdReplicaDelayMillis()) {
-      thirdReplicaPending = false;
-      loadStage
-          .getBlocks(_ -> true)
-          .forEach(
-              block ->
-                  job.storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
+      requireThirdReplicas();
     }
     while (round == null
         ? (hasCapacityForRound() && hasHeapForRound()) || job.commits.isEmpty()
