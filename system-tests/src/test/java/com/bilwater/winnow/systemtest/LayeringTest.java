@@ -87,7 +87,6 @@ class LayeringTest {
           "server.coordinator.service",
           "server.coordinator.api",
           "server.coordinator",
-          "server.worker.dispatch",
           "server.worker.relay",
           "server.worker.health",
           "server.worker.membership",

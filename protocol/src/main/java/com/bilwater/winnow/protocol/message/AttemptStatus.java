@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runMillis the time since the attempt left the queue, until it ended; -1 if it never did
  * @param progress a counter that grows whenever the attempt reads, writes or checks cancellation
- * @param output that of a SUCCEEDED attempt, until its driver has acknowledged {@link
- *     DriverMessage.AttemptFinished}
+ * @param output that of a SUCCEEDED attempt, until its driver has seen it
  * @param replicaFailures replicas that it could not read, even if another one served it
  */
 public record AttemptStatus(
@@ -33,6 +32,10 @@ public record AttemptStatus(
     RUNNING,
     SUCCEEDED,
     FAILED
+  }
+
+  public boolean hasEnded() {
+    return state == State.SUCCEEDED || state == State.FAILED;
   }
 
   public AttemptStatus withoutOutput() {

@@ -18,7 +18,7 @@ public sealed interface DriverMessage extends Message {
   }
 
   /** A one-way message that the host passes to the driver with this lease, or drops. */
-  sealed interface Report extends DriverMessage permits ListingMessage.WorkerListing {
+  sealed interface Report extends DriverMessage permits StageReport, ListingMessage.WorkerListing {
     JobLease lease();
   }
 
@@ -72,12 +72,40 @@ public sealed interface DriverMessage extends Message {
       implements Request {}
 
   /**
-   * Sent once, as soon as an attempt ends. If it is lost, the driver's next query finds out.
+   * The status of each attempt that the driver's latest {@link TaskMessage.RunStage} has named.
+   * Only the first report of an attempt's end, and the reply to a call, has its output.
    *
-   * @param workerIdle whether the worker now has a core without work of any job
+   * @param sequence orders the reports of one worker process
+   * @param appliedSequence that of the latest message, which arrived {@code elapsedMillis} ago
+   * @param relayAddresses the relays through which the worker reports
+   * @param idle whether the worker has a core without work of any job
    */
-  record AttemptFinished(JobLease lease, AttemptStatus status, boolean workerIdle)
-      implements Request {}
+  record StageReport(
+      JobLease lease,
+      String workerId,
+      long incarnation,
+      long sequence,
+      long appliedSequence,
+      long elapsedMillis,
+      List<String> relayAddresses,
+      List<AttemptStatus> statuses,
+      long freeDiskBytes,
+      boolean idle)
+      implements Report {
+    public StageReport withoutOutputs() {
+      return new StageReport(
+          lease,
+          workerId,
+          incarnation,
+          sequence,
+          appliedSequence,
+          elapsedMillis,
+          relayAddresses,
+          statuses.stream().map(AttemptStatus::withoutOutput).toList(),
+          freeDiskBytes,
+          idle);
+    }
+  }
 
   /** From the coordinator on behalf of the client, or from a worker that validates a chunk. */
   record ListUploads(JobLease lease, boolean fromClient) implements Request {}

@@ -18,7 +18,6 @@ public sealed interface Message
         BlockMessage,
         MigrationMessage,
         AdoptionMessage,
-        DispatchMessage,
         RelayMessage,
         ListingMessage,
         DriverMessage {

@@ -12,21 +12,11 @@ import java.util.Set;
 public final class RequestTypes {
   /** These add an address or an identity to one request, and are not counted themselves. */
   private static final Set<Class<?>> QUALIFIERS =
-      Set.of(
-          Message.ForCatalog.class,
-          Message.ForProcess.class,
-          DispatchMessage.DispatchedCall.class,
-          RelayMessage.Delivery.class);
+      Set.of(Message.ForCatalog.class, Message.ForProcess.class, RelayMessage.Delivery.class);
 
   /** These are counted in addition to their content. */
   private static final Set<Class<?>> CARRIERS =
-      Set.of(
-          Message.Forward.class,
-          RelayMessage.Gather.class,
-          MembershipMessage.Relay.class,
-          DispatchMessage.Batch.class,
-          DispatchMessage.StartCall.class,
-          DispatchMessage.CallDriver.class);
+      Set.of(Message.Forward.class, RelayMessage.Gather.class, MembershipMessage.Relay.class);
 
   private RequestTypes() {}
 
@@ -43,11 +33,6 @@ public final class RequestTypes {
       case Message.Forward envelope -> countEncodedRequest(counter, envelope.request());
       case RelayMessage.Delivery delivery -> countEncodedRequest(counter, delivery.payload());
       case MembershipMessage.Relay relay -> countEncodedRequest(counter, relay.request());
-      case DispatchMessage.DispatchedCall call -> countEncodedRequest(counter, call.request());
-      case DispatchMessage.CallDriver call -> countEncodedRequest(counter, call.request());
-      case DispatchMessage.StartCall start -> countRequest(counter, start.call());
-      case DispatchMessage.Batch batch ->
-          batch.messages().forEach(bytes -> countEncodedRequest(counter, bytes));
       default -> {}
     }
   }

@@ -3,7 +3,9 @@ package com.bilwater.winnow.protocol.message;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,27 +13,34 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface TaskMessage extends Message {
   /**
-   * Starts, cancels and queries attempts. A driver sends it when it has a change, and every 1 to 10
-   * s as a keepalive while it has attempts on the worker. The worker remembers a finished or
-   * cancelled attempt for some minutes and never starts one twice. It cancels attempts that no
-   * request has named for a minute.
+   * Starts and cancels attempts, and names all others whose end the driver has not seen. The worker
+   * answers with {@link DriverMessage.StageReport}s: one-way, or as the reply to a call. It
+   * remembers a finished or cancelled attempt for some minutes and never starts one twice. It
+   * cancels attempts that no message has named for a minute.
    *
    * @param workerIncarnation another incarnation rejects the request, because it does not know what
    *     the attempts have written
    * @param dequeuedIds the attempts to cancel only if they are still queued
    */
-  record UpdateAttempts(
+  record RunStage(
       JobLease lease,
       long workerIncarnation,
       String driverAddress,
       List<Attempt> started,
       List<Long> cancelledIds,
       List<Long> dequeuedIds,
-      List<Long> queriedIds)
-      implements TaskMessage {}
-
-  /** The status of each attempt that the request named, and the worker's space for blocks. */
-  record AttemptStatuses(List<AttemptStatus> statuses, long freeDiskBytes) implements TaskMessage {}
+      List<Long> queriedIds,
+      ReportRequest report)
+      implements TaskMessage {
+    /** Returns every attempt that this message names. */
+    public Set<Long> listAttemptIds() {
+      Set<Long> ids = new LinkedHashSet<>(cancelledIds);
+      ids.addAll(dequeuedIds);
+      ids.addAll(queriedIds);
+      started.forEach(attempt -> ids.add(attempt.attemptId()));
+      return ids;
+    }
+  }
 
   /**
    * A writer's {@code request} for its output. Another incarnation rejects it, because it has

@@ -19,30 +19,34 @@ class RequestTypesTest {
   }
 
   @Test
-  void countsBatchAndEachCallInIt() {
-    var route = new DispatchMessage.Route("host:1", "dispatcher:1");
-    var call = new DispatchMessage.DispatchedCall(route, encodeMessage(PROBE));
-    byte[] start = encodeMessage(new DispatchMessage.StartCall(1, "worker:1", 1000, call));
-    byte[] check = encodeMessage(new DispatchMessage.CheckCall(1));
-    Message batch = new DispatchMessage.Batch(List.of(start, start, check));
-    assertThat(countRequest(Message.ForCatalog.wrapRequest(1, batch)))
-        .isEqualTo(Map.of("Batch", 1L, "StartCall", 2L, "Probe", 2L, "CheckCall", 1L));
+  void countsEachMessageOfTheRelayTreeOnce() {
+    var route = RelayMessage.Route.createDirect(new Holder("host:1", 1));
+    byte[] payload = encodeMessage(PROBE);
+    Map<Message, String> labelsByMessage =
+        Map.of(
+            new RelayMessage.Delivery(route, 1, payload), "Probe",
+            new RelayMessage.Gather(route, 0, List.of(payload)), "Probe",
+            new RelayMessage.Gather(route, 0, List.of(payload, payload)), "Gather");
+    labelsByMessage.forEach(
+        (message, label) ->
+            assertThat(countRequest(Message.ForCatalog.wrapRequest(1, message)))
+                .isEqualTo(Map.of(label, 1L)));
   }
 
   @Test
   void countsRelayedRequests() {
-    Message call = new DispatchMessage.CallDriver("host:1", encodeMessage(PROBE));
-    assertThat(countRequest(new Message.Forward("worker:1", encodeMessage(call), 1000)))
-        .isEqualTo(Map.of("Forward", 1L, "CallDriver", 1L, "Probe", 1L));
+    assertThat(countRequest(new Message.Forward("worker:1", encodeMessage(PROBE), 1000)))
+        .isEqualTo(Map.of("Forward", 1L, "Probe", 1L));
     assertThat(countRequest(new MembershipMessage.Relay(encodeMessage(PROBE))))
         .isEqualTo(Map.of("Relay", 1L, "Probe", 1L));
   }
 
   @Test
   void countsMalformedContentUnderOneLabel() {
-    List<byte[]> contents = List.of(new byte[0], new byte[4], new byte[] {1, 2, 3, 4});
-    assertThat(countRequest(new DispatchMessage.Batch(contents)))
-        .isEqualTo(Map.of("Batch", 1L, "MalformedRecordException", 3L));
+    for (byte[] content : List.of(new byte[0], new byte[4], new byte[] {1, 2, 3, 4})) {
+      assertThat(countRequest(new Message.ForCatalog(1, content)))
+          .isEqualTo(Map.of("MalformedRecordException", 1L));
+    }
   }
 
   /** Uses a counter that no transport changes, because other tests share this process. */

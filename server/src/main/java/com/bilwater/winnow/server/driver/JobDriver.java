@@ -242,9 +242,9 @@ public final class JobDriver {
     return phase instanceof LoadPhase load ? load.getActiveUploads() : List.of();
   }
 
-  /** Asks for the status of an attempt whose notification the host has dropped. */
-  public void pollAttempt(long attemptId) {
-    job.scheduler.pollAttempt(attemptId);
+  /** Checks the worker at {@code address}, whose connection to the host has broken. */
+  public void handleDisconnect(String address) {
+    job.scheduler.recordDisconnect(address);
     job.context.requestAdvance();
   }
 
@@ -254,6 +254,7 @@ public final class JobDriver {
     job.context.runAction(
         () -> {
           switch (report) {
+            case DriverMessage.StageReport stageReport -> job.scheduler.applyReport(stageReport);
             case ListingMessage.WorkerListing listing ->
                 job.context
                     .listingConsumers
@@ -270,10 +271,6 @@ public final class JobDriver {
       case DriverMessage.RequestQuota quotaRequest -> job.scheduler.requestQuota(quotaRequest);
       case DriverMessage.QuotaReplicated report -> {
         job.context.runAction(() -> job.storage.quotas.applyReport(report));
-        yield new Message.Ack();
-      }
-      case DriverMessage.AttemptFinished finished -> {
-        job.context.runAction(() -> job.scheduler.applyNotification(finished));
         yield new Message.Ack();
       }
       case DriverMessage.GetSources _ -> listedSources;

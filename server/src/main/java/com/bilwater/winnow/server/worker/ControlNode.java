@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.MonotonicClock;
@@ -10,35 +11,35 @@ import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.task.WorkExecutor;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The threads, clock and transport on which a worker process runs its {@link ControlRouter}. */
 final class ControlNode implements ControlRouter.Node, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ControlNode.class);
 
   /** Beyond this many listings, one that stalls gives up its input thread soon. */
   private static final int MAX_LONG_TIMEOUT_LISTINGS = 4;
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
-  private final ScheduledExecutorService timer = runtime.startEventLoop("control");
+  private final ActionLoop loop = new ActionLoop("control");
   private final AtomicInteger listingCount = new AtomicInteger();
+  private final String ownAddress;
+  private final Consumer<RelayMessage> localHandler;
   private final RpcClient<Message> client;
   private final MembershipAgent membership;
   private final WorkExecutor executor;
   private final ObjIntConsumer<DriverMessage.Report> reportConsumer;
 
   ControlNode(
+      String ownAddress,
+      Consumer<RelayMessage> localHandler,
       RpcClient<Message> client,
       MembershipAgent membership,
       WorkExecutor executor,
       ObjIntConsumer<DriverMessage.Report> reportConsumer) {
+    this.ownAddress = ownAddress;
+    this.localHandler = localHandler;
     this.client = client;
     this.membership = membership;
     this.executor = executor;
@@ -52,24 +53,16 @@ final class ControlNode implements ControlRouter.Node, AutoCloseable {
 
   @Override
   public void scheduleAction(long delayMillis, Runnable action) {
-    try {
-      var _ = timer.schedule(() -> runAction(action), delayMillis, TimeUnit.MILLISECONDS);
-    } catch (RejectedExecutionException _) {
-      // The worker is closing.
-    }
-  }
-
-  private static void runAction(Runnable action) {
-    try {
-      action.run();
-    } catch (RuntimeException e) {
-      LOG.error("Handling a control message failed", e);
-    }
+    loop.scheduleAction(delayMillis, action);
   }
 
   @Override
-  public void sendMessage(String address, Message message) {
-    client.sendMessage(address, message);
+  public void sendMessage(String address, RelayMessage message) {
+    if (address.equals(ownAddress)) {
+      loop.scheduleAction(0, () -> localHandler.accept(message));
+    } else {
+      client.sendMessage(address, message);
+    }
   }
 
   @Override
@@ -99,6 +92,6 @@ final class ControlNode implements ControlRouter.Node, AutoCloseable {
 
   @Override
   public void close() {
-    timer.shutdownNow();
+    loop.close();
   }
 }

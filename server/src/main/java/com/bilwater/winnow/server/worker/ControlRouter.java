@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.worker.input.BatchLister;
@@ -14,6 +15,7 @@ import com.bilwater.winnow.server.worker.input.ListingService;
 import com.bilwater.winnow.server.worker.relay.RelayEnvironment;
 import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import com.bilwater.winnow.server.worker.relay.RelayTree;
+import com.bilwater.winnow.server.worker.task.StageReporter;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -35,16 +37,23 @@ public final class ControlRouter {
   private final RelayTree tree;
   private final BatchLister lister;
   private final ListingService listings;
+  private final StageReporter stages;
 
-  public ControlRouter(WorkerInfo worker, RelayLimits limits, Node node) {
+  public ControlRouter(
+      WorkerInfo worker, RelayLimits limits, Node node, StageReporter.Environment attempts) {
     this.node = node;
     tree = new RelayTree(Holder.create(worker), limits, node, this::handlePayload);
     lister = new BatchLister(tree, node, node::runWithFreshView);
     listings = new ListingService(worker, tree, node, node::startListing);
+    stages = new StageReporter(worker, tree, attempts);
   }
 
   public RelayTree getTree() {
     return tree;
+  }
+
+  public StageReporter getStages() {
+    return stages;
   }
 
   /** Returns the reply to a call. */
@@ -60,6 +69,7 @@ public final class ControlRouter {
   private void handlePayload(Message message, int encodedBytes, RelayMessage.Route route) {
     switch (message) {
       case DriverMessage.Report report -> node.postReport(report, encodedBytes);
+      case TaskMessage.RunStage request -> stages.handleMessage(request, route);
       case ListingMessage.ListLocations request -> listings.listLocations(request, route);
       case ListingMessage.Listings answers -> lister.forwardListings(answers);
       default -> throw createUnexpected(message);

@@ -24,11 +24,10 @@ import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.runtime.NodeRuntime;
-import com.bilwater.winnow.server.driver.cluster.DriverSettings;
-import com.bilwater.winnow.server.driver.cluster.RequestLimits;
 import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.server.worker.download.DownloadHandler;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
+import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -112,13 +111,13 @@ public final class EmbeddedCluster implements AutoCloseable {
                 Map.of(),
                 false,
                 TIMEOUT);
-        // The drivers of every other worker use dispatchers, as in a large cluster.
-        RequestLimits limits = DriverSettings.DEFAULTS.requestLimits();
+        // The drivers of every other worker use relays, as in a large cluster.
+
         WorkerNode worker =
             WorkerNode.start(
                 configuration,
                 algorithms,
-                index % 2 == 0 ? new RequestLimits(limits.storeCount(), 1) : limits);
+                index % 2 == 0 ? RelayLimits.MINIMAL : RelayLimits.DEFAULTS);
         cluster.workers.put(id, cluster.resources.add(worker).getWorkerInfo());
       }
       return cluster;

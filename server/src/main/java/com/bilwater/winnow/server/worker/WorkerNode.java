@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
-import com.bilwater.winnow.protocol.message.DispatchMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -38,7 +37,6 @@ import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.store.BlockDirectory;
 import com.bilwater.winnow.server.storage.store.StorageEnvironment;
-import com.bilwater.winnow.server.worker.dispatch.DispatchService;
 import com.bilwater.winnow.server.worker.download.DownloadHandler;
 import com.bilwater.winnow.server.worker.driverhost.DriverHost;
 import com.bilwater.winnow.server.worker.driverhost.EpochFences;
@@ -68,7 +66,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +76,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final ResourceStack resources;
@@ -91,7 +89,7 @@ public final class WorkerNode implements AutoCloseable {
   private final CoordinatorClient coordinators;
   private final MembershipAgent membership;
   private final HealthAgent health;
-  private final DispatchService dispatch;
+
   private final StorageService storage;
   private final TaskService tasks;
   private final DriverHost drivers;
@@ -109,7 +107,7 @@ public final class WorkerNode implements AutoCloseable {
   private WorkerNode(
       WorkerConfiguration configuration,
       AlgorithmRegistry algorithms,
-      RequestLimits requestLimits,
+      RelayLimits relayLimits,
       ResourceStack resources)
       throws IOException {
     this.resources = resources;
@@ -143,9 +141,7 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.coordinatorAddresses()));
     membership = resources.add(new MembershipAgent(coordinators));
     health = resources.add(new HealthAgent(transport, membership::requestHeartbeat));
-    dispatch =
-        resources.add(new DispatchService(address, health.getClient(), membership::isSuspect));
-    RpcClient<Message> client = dispatch.getClient();
+    RpcClient<Message> client = health.getClient();
     storage =
         resources.add(
             new StorageService(
@@ -177,15 +173,18 @@ public final class WorkerNode implements AutoCloseable {
     outputStore = new S3OutputStore(configuration.outputRoots(), configuration.environment());
     executor =
         new WorkExecutor(algorithms, storage, inputs, inputCalls, outputStore, client, budget);
-    tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
+    tasks =
+        resources.add(new TaskService(budget, executor, fences::checkLease, this::reportChange));
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
       tasks.populateMemory();
     }
-    control = createControlRouter(client);
-    DriverSettings settings = createDriverSettings(configuration, requestLimits);
+    control = createControlRouter(client, relayLimits);
+    DriverSettings settings = createDriverSettings(configuration);
     drivers = resources.add(createDriverHost(algorithms, settings));
     fences.addListener(tasks::cancelStaleAttempts);
     fences.addListener(drivers::stopStaleDrivers);
+    fences.addListener(control.getStages()::discardSubscriptions);
+    client.addDisconnectListener(drivers::postDisconnect);
     directoryId = DataDirectory.readDirectoryId(directory);
     diskIdentity = DiskInspector.readIdentity(directory, configuration.inputRoots());
     checksums = resources.add(new ChecksumService(storage, client));
@@ -211,12 +210,12 @@ public final class WorkerNode implements AutoCloseable {
     resources.<AutoCloseable>add(watcher::interrupt);
   }
 
-  private static DriverSettings createDriverSettings(
-      WorkerConfiguration configuration, RequestLimits requestLimits) {
+  private static DriverSettings createDriverSettings(WorkerConfiguration configuration) {
     return new DriverSettings(
         configuration.waitTimeout().toMillis(),
         DriverSettings.DEFAULTS.thirdReplicaDelayMillis(),
-        requestLimits);
+        RequestLimits.create(
+            configuration.createMemoryBudget().heapBytes(), configuration.coreCount()));
   }
 
   private void addTransferRoutes(
@@ -241,19 +240,15 @@ public final class WorkerNode implements AutoCloseable {
   /** Starts a worker. It registers in the background, and keeps trying until a leader answers. */
   public static WorkerNode start(WorkerConfiguration configuration, AlgorithmRegistry algorithms)
       throws IOException {
-    return start(
-        configuration,
-        algorithms,
-        RequestLimits.create(
-            configuration.createMemoryBudget().heapBytes(), configuration.coreCount()));
+    return start(configuration, algorithms, RelayLimits.DEFAULTS);
   }
 
   static WorkerNode start(
-      WorkerConfiguration configuration, AlgorithmRegistry algorithms, RequestLimits requestLimits)
+      WorkerConfiguration configuration, AlgorithmRegistry algorithms, RelayLimits relayLimits)
       throws IOException {
     ResourceStack resources = new ResourceStack();
     try {
-      WorkerNode node = new WorkerNode(configuration, algorithms, requestLimits, resources);
+      WorkerNode node = new WorkerNode(configuration, algorithms, relayLimits, resources);
       node.startServices(configuration);
       node.startCrashReport(configuration.dataDirectory());
       return node;
@@ -371,11 +366,19 @@ public final class WorkerNode implements AutoCloseable {
     return tasks.getActivity(lease);
   }
 
-  private ControlRouter createControlRouter(RpcClient<Message> client) {
+  private ControlRouter createControlRouter(RpcClient<Message> client, RelayLimits limits) {
     return new ControlRouter(
         workerInfo,
-        RelayLimits.DEFAULTS,
-        resources.add(new ControlNode(client, membership, executor, this::postReport)));
+        limits,
+        resources.add(
+            new ControlNode(
+                workerInfo.address(),
+                message -> control.getTree().handleMessage(message),
+                client,
+                membership,
+                executor,
+                this::postReport)),
+        resources.add(new StageEnvironment(tasks, storage, workerInfo.slotCount())));
   }
 
   private DriverHost createDriverHost(AlgorithmRegistry algorithms, DriverSettings settings) {
@@ -383,11 +386,15 @@ public final class WorkerNode implements AutoCloseable {
         workerInfo,
         algorithms,
         settings,
-        dispatch,
+        health.getClient(),
         control.getTree(),
         coordinators,
         membership,
         fences);
+  }
+
+  private void reportChange(JobLease lease, long attemptId) {
+    control.getStages().reportChange(lease, attemptId);
   }
 
   private void postReport(DriverMessage.Report report, int encodedBytes) {
@@ -402,14 +409,8 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
-  /** Starts a request that a {@link DispatchMessage} has carried, whose reply has no body. */
-  private Future<Message> startRequest(Message request, BodyReader body) {
-    if (request instanceof DriverMessage.Request driverRequest) {
-      return drivers.submitRequest(driverRequest);
-    }
-    FutureTask<Message> reply = new FutureTask<>(() -> handleRequest(request, body).message());
-    reply.run();
-    return reply;
+  private static Reply<Message> awaitReply(Future<Message> reply) throws Exception {
+    return Reply.of(NodeRuntime.getCurrent().awaitResult(reply, REPLY_TIMEOUT));
   }
 
   private Reply<Message> handleRequest(Message request, BodyReader body) throws Exception {
@@ -445,13 +446,7 @@ public final class WorkerNode implements AutoCloseable {
           membership.awaitRegistration();
           yield storage.handleRequest(store, body);
         }
-        case TaskMessage.UpdateAttempts update -> {
-          workerInfo.requireIncarnation(update.workerIncarnation());
-          membership.awaitRegistration();
-          yield Reply.of(
-              new TaskMessage.AttemptStatuses(
-                  tasks.updateAttempts(update), storage.getFreeBytes()));
-        }
+        case TaskMessage.RunStage stage -> awaitReply(control.getStages().startCall(stage));
         case TaskMessage.GetActivity(JobLease lease) -> Reply.of(storage.describeActivity(lease));
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.CleanUpExport cleanup -> {
@@ -465,15 +460,14 @@ public final class WorkerNode implements AutoCloseable {
           workerInfo.requireIncarnation(listing.workerIncarnation());
           yield Reply.of(partLister.listParts(listing));
         }
-        case ListingMessage call -> Reply.of(control.startCall(call).get());
+        case ListingMessage call -> awaitReply(control.startCall(call));
         case RelayMessage message -> {
           control.getTree().handleMessage(message);
           yield Reply.of(new Message.Ack());
         }
         case TaskMessage.ReadPart read ->
             RemotePartSource.readPart(partLister.inputs(), partLister.calls(), read);
-        case DispatchMessage _, DriverMessage.Request _ ->
-            Reply.of(dispatch.handleRequest(request, inner -> startRequest(inner, body)));
+        case DriverMessage.Request call -> awaitReply(drivers.submitRequest(call));
         case Message.Forward forward -> health.forwardRequest(forward, body);
         case Message.Probe probe -> HealthAgent.answerProbe(probe);
         case DriverMessage.StartDriver start ->

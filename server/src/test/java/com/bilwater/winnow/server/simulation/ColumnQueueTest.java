@@ -90,7 +90,7 @@ class ColumnQueueTest extends ScriptedScenario {
     assertJobSucceeds();
 
     long updateCount =
-        getMessages(TaskMessage.UpdateAttempts.class)
+        getMessages(TaskMessage.RunStage.class)
             .filter(
                 update ->
                     update.started().stream()

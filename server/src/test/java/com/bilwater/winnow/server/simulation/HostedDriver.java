@@ -87,8 +87,23 @@ final class HostedDriver implements DriverEnvironment {
     };
   }
 
-  void pollAttempt(long attemptId) {
-    driver.pollAttempt(attemptId);
+  void handleDisconnect(String address) {
+    if (driver != null) {
+      host.cluster.driverExecutor.accept(() -> driver.handleDisconnect(address));
+    }
+  }
+
+  private void observeLaunches(Message request) {
+    if (request instanceof TaskMessage.RunStage update) {
+      update
+          .started()
+          .forEach(attempt -> host.cluster.launchListener.accept(update.lease(), attempt));
+    }
+  }
+
+  @Override
+  public void avoidRelay(WorkerInfo worker) {
+    host.control.router.getTree().recordLoss(worker.address());
   }
 
   @Override
@@ -125,11 +140,7 @@ final class HostedDriver implements DriverEnvironment {
   @Override
   public void callWorker(
       WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
-    if (request instanceof TaskMessage.UpdateAttempts update) {
-      update
-          .started()
-          .forEach(attempt -> host.cluster.launchListener.accept(update.lease(), attempt));
-    }
+    observeLaunches(request);
     host.callNode(
         worker.address(),
         request,
@@ -145,6 +156,7 @@ final class HostedDriver implements DriverEnvironment {
 
   @Override
   public void sendToWorkers(List<RelayMessage.Envelope> envelopes) {
+    envelopes.forEach(envelope -> observeLaunches(Message.decodeMessage(envelope.payload())));
     host.control.router.getTree().scatterMessages(getClusterView(), envelopes);
   }
 

@@ -32,7 +32,7 @@ class LargeClusterTest extends ScriptedScenario {
             sentMessages.stream()
                 .filter(
                     sent ->
-                        sent.message() instanceof TaskMessage.UpdateAttempts update
+                        sent.message() instanceof TaskMessage.RunStage update
                             && update.started().stream()
                                 .anyMatch(attempt -> attempt.label().contains("(map)")))
                 .map(SentMessage::target)

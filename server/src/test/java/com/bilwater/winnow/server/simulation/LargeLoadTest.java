@@ -132,7 +132,7 @@ class LargeLoadTest extends ScriptedScenario {
   }
 
   private static boolean startsReduce(Message message) {
-    return message instanceof TaskMessage.UpdateAttempts update
+    return message instanceof TaskMessage.RunStage update
         && update.started().stream()
             .map(SyntheticTask::findTask)
             .anyMatch(task -> task != null && task.isReduceTask());

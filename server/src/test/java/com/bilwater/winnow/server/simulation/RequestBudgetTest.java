@@ -28,24 +28,25 @@ class RequestBudgetTest {
   private static final Map<String, List<Integer>> EXPECTED_COUNTS =
       Map.ofEntries(
           Map.entry("Ack", List.of(13, 8, 6)),
-          Map.entry("AttemptFinished", List.of(920, 1238, 1368)),
-          Map.entry("CommitBatch", List.of(20, 20, 18)),
-          Map.entry("DeleteBlocks", List.of(127, 93, 70)),
-          Map.entry("Gather", List.of(6, 7, 28)),
-          Map.entry("Heartbeat", List.of(430, 873, 1149)),
-          Map.entry("ListLocations", List.of(18, 94, 240)),
-          Map.entry("Listings", List.of(18, 94, 241)),
-          Map.entry("QuotaReplicated", List.of(318, 325, 413)),
+          Map.entry("CommitBatch", List.of(22, 19, 18)),
+          Map.entry("DeleteBlocks", List.of(142, 76, 76)),
+          Map.entry("Gather", List.of(4, 6, 199)),
+          Map.entry("Heartbeat", List.of(435, 874, 1181)),
+          Map.entry("ListLocations", List.of(20, 96, 250)),
+          Map.entry("Listings", List.of(20, 96, 250)),
+          Map.entry("QuotaReplicated", List.of(316, 327, 426)),
           Map.entry("RecordListing", List.of(3, 3, 3)),
           Map.entry("RequestListing", List.of(3, 3, 3)),
-          Map.entry("RequestQuota", List.of(0, 317, 424)),
+          Map.entry("RequestQuota", List.of(0, 329, 427)),
           Map.entry("ReserveDisk", List.of(6, 6, 6)),
-          Map.entry("Scatter", List.of(0, 0, 8)),
+          Map.entry("RunStage", List.of(925, 1157, 1255)),
+          Map.entry("Scatter", List.of(0, 0, 47)),
+          Map.entry("StageReport", List.of(1183, 1371, 1640)),
           Map.entry("StartDriver", List.of(6, 6, 6)),
-          Map.entry("StoreBlock", List.of(132, 518, 780)),
-          Map.entry("StoreOutput", List.of(599, 594, 763)),
-          Map.entry("UpdateAttempts", List.of(897, 1213, 1232)),
-          Map.entry("WritePages", List.of(0, 66, 154)));
+          Map.entry("StoreBlock", List.of(132, 471, 735)),
+          Map.entry("StoreOutput", List.of(593, 598, 790)),
+          Map.entry("WorkerListing", List.of(1, 0, 0)),
+          Map.entry("WritePages", List.of(0, 75, 148)));
 
   private static final int MAX_ROUND_TRIPS = 32;
   private static final int SEED_COUNT = 4;

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.simulation;
 
-import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.TaskOutput;
@@ -21,13 +20,17 @@ final class RerunChecker {
     this.cluster = cluster;
     cluster.network.interceptor =
         (_, _, message) -> {
-          if (message instanceof DriverMessage.AttemptFinished(var _, AttemptStatus status, var _)
-              && status.output() != null) {
+          if (message instanceof DriverMessage.StageReport report) {
             // By then the driver has received the message.
             cluster.loop.scheduleAction(
                 10,
                 () ->
-                    outputs.putIfAbsent(tasksByAttemptId.get(status.attemptId()), status.output()));
+                    report.statuses().stream()
+                        .filter(status -> status.output() != null)
+                        .forEach(
+                            status ->
+                                outputs.putIfAbsent(
+                                    tasksByAttemptId.get(status.attemptId()), status.output())));
           }
           return message;
         };

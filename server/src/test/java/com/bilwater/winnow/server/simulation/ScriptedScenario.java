@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -15,7 +16,9 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.repair.ReplicaAudit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -110,8 +113,18 @@ abstract class ScriptedScenario {
     return sentMessages.stream().map(SentMessage::message).filter(type::isInstance).map(type::cast);
   }
 
+  /** Returns the first reported end of each attempt. */
+  Stream<AttemptStatus> getFinalStatuses() {
+    Map<Long, AttemptStatus> statusesById = new LinkedHashMap<>();
+    getMessages(DriverMessage.StageReport.class)
+        .flatMap(report -> report.statuses().stream())
+        .filter(AttemptStatus::hasEnded)
+        .forEach(status -> statusesById.putIfAbsent(status.attemptId(), status));
+    return statusesById.values().stream();
+  }
+
   List<Attempt> getStartedAttempts() {
-    return getMessages(TaskMessage.UpdateAttempts.class)
+    return getMessages(TaskMessage.RunStage.class)
         .flatMap(update -> update.started().stream())
         .toList();
   }
@@ -129,8 +142,7 @@ abstract class ScriptedScenario {
   /** Returns the blocks that the successful {@code attempts} have reported. */
   List<SimulatedBlock> getWrittenBlocks(List<Attempt> attempts) {
     List<Long> attemptIds = attempts.stream().map(Attempt::attemptId).toList();
-    return getMessages(DriverMessage.AttemptFinished.class)
-        .map(DriverMessage.AttemptFinished::status)
+    return getFinalStatuses()
         .filter(status -> attemptIds.contains(status.attemptId()) && status.output() != null)
         .flatMap(status -> status.output().streams().stream())
         .flatMap(stream -> stream.blocks().stream())
@@ -143,7 +155,7 @@ abstract class ScriptedScenario {
     return sentMessages.stream()
         .flatMap(
             sent ->
-                sent.message() instanceof TaskMessage.UpdateAttempts update
+                sent.message() instanceof TaskMessage.RunStage update
                     ? update.started().stream()
                         .filter(attempt -> workType.isInstance(attempt.work()))
                         .map(_ -> sent.target())

@@ -68,6 +68,10 @@ final class SimulatedAttempt {
         : new AttemptStatus(id, state, getRunMillis(), progress, null, null, List.of());
   }
 
+  void releaseOutput() {
+    finalStatus = finalStatus == null ? null : finalStatus.withoutOutput();
+  }
+
   @Nullable Attempt findUnfinishedAttempt() {
     return attempt;
   }
@@ -315,15 +319,7 @@ final class SimulatedAttempt {
       worker.cluster.checker.addHeldRecords(
           job, worker.disk.machineId, -attempt.bufferedRecords() - attempt.prefetchRecords());
       setWriteBufferRecords(0);
-      worker.scheduleAction(
-          0,
-          () ->
-              worker.callNode(
-                  driverAddress,
-                  new DriverMessage.AttemptFinished(
-                      lease, finalStatus, worker.executor.hasFreeSlot()),
-                  1000,
-                  _ -> {}));
+      worker.control.router.getStages().reportChange(lease, id);
     }
     attempt = null;
     worker.executor.releaseSlot(this);

@@ -2,7 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ListingMessage;
-import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.worker.ControlRouter;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ final class SimulatedControl implements ControlRouter.Node {
 
   SimulatedControl(SimulatedWorker worker) {
     this.worker = worker;
-    router = new ControlRouter(worker.info, worker.cluster.relayLimits, this);
+    router = new ControlRouter(worker.info, worker.cluster.relayLimits, this, worker.executor);
   }
 
   @Override
@@ -35,8 +35,12 @@ final class SimulatedControl implements ControlRouter.Node {
   }
 
   @Override
-  public void sendMessage(String address, Message message) {
-    worker.cluster.network.sendMessage(worker, address, message);
+  public void sendMessage(String address, RelayMessage message) {
+    worker.cluster.network.sendMessage(worker, address, message, () -> handleDisconnect(address));
+  }
+
+  private void handleDisconnect(String address) {
+    List.copyOf(worker.drivers.values()).forEach(driver -> driver.handleDisconnect(address));
   }
 
   @Override

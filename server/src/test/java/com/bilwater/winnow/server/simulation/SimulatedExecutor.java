@@ -1,27 +1,30 @@
 package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
-import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.server.worker.task.OutputRecordTable;
+import com.bilwater.winnow.server.worker.task.StageReporter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The model of a worker's task service: one attempt per slot, and a FIFO queue. */
-final class SimulatedExecutor {
+final class SimulatedExecutor implements StageReporter.Environment {
   /** An attempt that has succeeded on this worker. */
   record Success(String label, Class<?> workType, long workBytes, List<Long> blockIds) {}
 
@@ -48,22 +51,18 @@ final class SimulatedExecutor {
             .flatMap(attempt -> Stream.ofNullable(attempt.findUnfinishedAttempt())));
   }
 
-  Message updateAttempts(TaskMessage.UpdateAttempts request) {
-    worker.info.requireIncarnation(request.workerIncarnation());
+  @Override
+  public void updateAttempts(TaskMessage.RunStage request) {
     worker.checkLease(request.lease());
     Map<Long, SimulatedAttempt> attempts =
         attemptsByLease.computeIfAbsent(request.lease(), _ -> new LinkedHashMap<>());
-    List<SimulatedAttempt> namedAttempts = new ArrayList<>();
     LongFunction<SimulatedAttempt> lookup =
-        attemptId -> {
-          namedAttempts.add(
-              attempts.computeIfAbsent(
-                  attemptId,
-                  _ ->
-                      new SimulatedAttempt(
-                          worker, request.lease(), request.driverAddress(), attemptId)));
-          return namedAttempts.getLast();
-        };
+        attemptId ->
+            attempts.computeIfAbsent(
+                attemptId,
+                _ ->
+                    new SimulatedAttempt(
+                        worker, request.lease(), request.driverAddress(), attemptId));
     request.cancelledIds().forEach(attemptId -> lookup.apply(attemptId).cancelAttempt());
     request.dequeuedIds().forEach(attemptId -> lookup.apply(attemptId).dequeueAttempt());
     for (Attempt started : request.started()) {
@@ -81,9 +80,42 @@ final class SimulatedExecutor {
             attemptId -> {
               var _ = lookup.apply(attemptId);
             });
-    return new TaskMessage.AttemptStatuses(
-        namedAttempts.stream().map(SimulatedAttempt::getStatus).toList(),
-        worker.disk.getFreeBytes());
+  }
+
+  @Override
+  public List<AttemptStatus> getStatuses(JobLease lease, Collection<Long> attemptIds) {
+    return findAttempts(lease, attemptIds).map(SimulatedAttempt::getStatus).toList();
+  }
+
+  @Override
+  public void releaseOutputs(JobLease lease, Collection<Long> attemptIds) {
+    findAttempts(lease, attemptIds).forEach(SimulatedAttempt::releaseOutput);
+  }
+
+  private Stream<SimulatedAttempt> findAttempts(JobLease lease, Collection<Long> attemptIds) {
+    return attemptIds.stream()
+        .map(attemptsByLease.getOrDefault(lease, Map.of())::get)
+        .filter(Objects::nonNull);
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return worker.getTimeMillis();
+  }
+
+  @Override
+  public void scheduleAction(long delayMillis, Runnable action) {
+    worker.scheduleAction(delayMillis, action);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return hasFreeSlot();
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return worker.disk.getFreeBytes();
   }
 
   void recordSuccess(JobLease lease, Attempt attempt, TaskOutput output) {

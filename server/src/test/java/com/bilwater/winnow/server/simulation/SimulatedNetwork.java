@@ -107,14 +107,17 @@ final class SimulatedNetwork {
     }
   }
 
-  /** Sends a one-way message. Its sender learns of no failure. */
-  void sendMessage(SimulatedProcess source, String target, Message message) {
-    Call call = new Call(source, target, null);
+  /** Sends a one-way message. Its sender learns only of a broken connection. */
+  void sendMessage(SimulatedProcess source, String target, Message message, Runnable onDisconnect) {
+    Call call = new Call(source, target, _ -> onDisconnect.run());
     Message payload = findOnlyPayload(message);
     requestListener.accept(payload);
     Consumer<Message> receiver =
         delivered -> {
           SimulatedProcess process = processes.get(target);
+          if (!process.isAlive()) {
+            call.resetConnection();
+          }
           process.runAction(
               () -> process.handleRequest(replacePayload(message, delivered), _ -> {}));
         };

@@ -70,6 +70,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
     executor = new SimulatedExecutor(this);
     control = new SimulatedControl(this);
     fences.addListener(this::stopStaleDrivers);
+    fences.addListener(control.router.getStages()::discardSubscriptions);
     fences.addListener(
         (jobId, minEpoch) ->
             executor.discardAttempts(lease -> lease.jobId() == jobId && lease.epoch() < minEpoch));
@@ -145,7 +146,9 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
           onReply.accept(replicator.describeActivity(lease));
       case TaskMessage.CheckMarker _ ->
           onReply.accept(new TaskMessage.MarkerReport(SimulatedInput.MARKER));
-      case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));
+      case TaskMessage.RunStage stage -> {
+        var _ = control.router.getStages().startCall(stage).thenAccept(onReply);
+      }
       case RelayMessage message -> control.router.getTree().handleMessage(message);
       case ListingMessage call -> {
         var _ = control.router.startCall(call).thenAccept(onReply);

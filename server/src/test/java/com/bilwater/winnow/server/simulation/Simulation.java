@@ -103,7 +103,9 @@ final class Simulation {
     loop.logEvent(scenario.name(), topology);
     cluster =
         new SimulatedCluster(
-            loop, topology, loop.drawBoolean(0.3) ? RelayLimits.MINIMAL : RelayLimits.DEFAULTS);
+            loop,
+            topology,
+            topology.machineCount() % 3 == 0 ? RelayLimits.MINIMAL : RelayLimits.DEFAULTS);
     faults = new FaultInjector(cluster);
   }
 

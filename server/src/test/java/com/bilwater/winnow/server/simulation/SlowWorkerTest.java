@@ -178,7 +178,7 @@ class SlowWorkerTest extends ScriptedScenario {
         "the reduce task starts", () -> !getStartedAttempts(SyntheticTask::isReduceTask).isEmpty());
     String reader =
         sentMessages.stream()
-            .filter(sent -> sent.message() instanceof TaskMessage.UpdateAttempts)
+            .filter(sent -> sent.message() instanceof TaskMessage.RunStage)
             .toList()
             .getLast()
             .target();
@@ -243,7 +243,7 @@ class SlowWorkerTest extends ScriptedScenario {
             sentMessages.stream()
                 .filter(
                     sent ->
-                        sent.message() instanceof TaskMessage.UpdateAttempts update
+                        sent.message() instanceof TaskMessage.RunStage update
                             && update.started().stream()
                                 .anyMatch(attempt -> attempt.attemptId() >= firstId))
                 .map(SentMessage::target)
@@ -278,7 +278,7 @@ class SlowWorkerTest extends ScriptedScenario {
     return sentMessages.stream()
         .flatMap(
             sent ->
-                sent.message() instanceof TaskMessage.UpdateAttempts update
+                sent.message() instanceof TaskMessage.RunStage update
                     ? update.started().stream()
                         .map(SyntheticTask::findTask)
                         .filter(task -> task != null && filter.test(task))

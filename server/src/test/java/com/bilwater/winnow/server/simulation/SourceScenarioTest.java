@@ -143,7 +143,7 @@ class SourceScenarioTest {
     List<String> untriedAddresses = new ArrayList<>(addresses);
     cluster.network.interceptor =
         (source, target, message) -> {
-          if (message instanceof TaskMessage.UpdateAttempts
+          if (message instanceof TaskMessage.RunStage
               && untriedAddresses.remove(target)
               && untriedAddresses.isEmpty()) {
             cluster.getWorker(target).killProcess();

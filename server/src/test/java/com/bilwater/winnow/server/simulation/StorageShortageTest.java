@@ -127,8 +127,7 @@ class StorageShortageTest extends ScriptedScenario {
     waitUntil("the third replicas are deleted", () -> haveReplicaCount(blocks, 2));
     assertThat(getMessages(Message.Failure.class)).as("failed writes").isEmpty();
     assertThat(getWrittenBlocks(getStartedAttempts(task -> task.roundIndex() == 1))).isEmpty();
-    assertThat(getMessages(DriverMessage.AttemptFinished.class))
-        .allMatch(finished -> finished.status().failure() == null);
+    assertThat(getFinalStatuses()).allMatch(status -> status.failure() == null);
 
     cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
     assertJobSucceeds();
@@ -202,13 +201,12 @@ class StorageShortageTest extends ScriptedScenario {
     Set<String> delayedAddresses = new HashSet<>();
     cluster.network.delayRule =
         (source, _, message) -> {
-          if (message instanceof DriverMessage.AttemptFinished finished
-              && finished.status().attemptId() == reduceId) {
+          if (message instanceof DriverMessage.StageReport report
+              && report.statuses().stream()
+                  .anyMatch(status -> status.hasEnded() && status.attemptId() == reduceId)) {
             delayedAddresses.add(source);
           }
-          return delayedAddresses.contains(source)
-                  && (message instanceof DriverMessage.AttemptFinished
-                      || message instanceof TaskMessage.AttemptStatuses)
+          return delayedAddresses.contains(source) && message instanceof DriverMessage.StageReport
               ? 8000
               : 0;
         };
@@ -231,7 +229,7 @@ class StorageShortageTest extends ScriptedScenario {
     loop.advanceTime(500);
 
     assertThat(getWrittenBlocks(getStartedAttempts(firstMap))).as("map outputs").hasSize(8);
-    assertThat(getMessages(TaskMessage.UpdateAttempts.class))
+    assertThat(getMessages(TaskMessage.RunStage.class))
         .anyMatch(update -> update.cancelledIds().contains(rerunId));
     delayTasks(_ -> false, 0);
     assertJobSucceeds();
@@ -256,9 +254,7 @@ class StorageShortageTest extends ScriptedScenario {
     long digestId = getStartedAttempts().getLast().attemptId();
     waitUntil(
         "the digest is reported",
-        () ->
-            getMessages(DriverMessage.AttemptFinished.class)
-                .anyMatch(finished -> finished.status().attemptId() == digestId));
+        () -> getFinalStatuses().anyMatch(status -> status.attemptId() == digestId));
 
     assertThat(getEntry().execution().rounds()).hasSize(1);
     Predicate<SyntheticTask> firstReduce = task -> task.isReduceTask() && task.roundIndex() == 0;

@@ -53,7 +53,7 @@ class UnequalCoresTest extends ScriptedScenario {
   }
 
   private static boolean startsTaskWithSplits(Message message) {
-    return message instanceof TaskMessage.UpdateAttempts update
+    return message instanceof TaskMessage.RunStage update
         && update.started().stream().anyMatch(attempt -> attempt.maxThreadCount() == SPLIT_COUNT);
   }
 }

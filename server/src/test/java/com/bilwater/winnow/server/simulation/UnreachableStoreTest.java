@@ -3,7 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import org.junit.jupiter.api.Test;
@@ -24,8 +24,8 @@ class UnreachableStoreTest extends ScriptedScenario {
     assertJobSucceeds();
     assertThat(findWorkers(TaskWork.WriteObject.class).map(cluster::getWorker))
         .anyMatch(worker -> worker.health.storeTimeoutMillis > 0);
-    assertThat(getMessages(DriverMessage.AttemptFinished.class))
-        .extracting(finished -> finished.status().failure())
+    assertThat(getFinalStatuses())
+        .extracting(AttemptStatus::failure)
         .noneMatch(failure -> failure != null && failure.code() == ErrorCode.OUTPUT_UNWRITABLE);
   }
 

@@ -122,11 +122,8 @@ class WorkerLossTest extends ScriptedScenario {
     SimulatedWorker writer = cluster.getWorker(copy.source());
     SimulatedBlock block =
         job.blocks.get(((TaskMessage.StoreOutput) copy.message()).request().blockId());
-    assertThat(getMessages(DriverMessage.AttemptFinished.class))
-        .noneMatch(
-            finished ->
-                finished.status().output() != null
-                    && !finished.status().output().streams().isEmpty());
+    assertThat(getFinalStatuses())
+        .noneMatch(status -> status.output() != null && !status.output().streams().isEmpty());
     assertThat(getHolders(block)).contains(writer);
 
     long lastAttemptId =
@@ -142,7 +139,7 @@ class WorkerLossTest extends ScriptedScenario {
         .isNotEmpty()
         .noneMatch(
             sent ->
-                sent.message() instanceof TaskMessage.AttemptStatuses reply
+                sent.message() instanceof DriverMessage.StageReport reply
                     && reply.statuses().stream()
                         .anyMatch(status -> status.attemptId() <= lastAttemptId));
     assertJobSucceeds();

@@ -8,8 +8,10 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReportRequest;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -117,15 +119,15 @@ class HungInputTest {
   private List<AttemptStatus> updateAttempts(WorkerInfo worker, List<Attempt> started)
       throws IOException {
     Message request =
-        new TaskMessage.UpdateAttempts(
+        new TaskMessage.RunStage(
             HUNG_LEASE,
             worker.incarnation(),
             worker.address(),
             started,
             List.of(),
             List.of(),
-            ATTEMPT_IDS);
-    return ((TaskMessage.AttemptStatuses) client.call(worker.address(), request, TIMEOUT))
-        .statuses();
+            ATTEMPT_IDS,
+            new ReportRequest(0, 1, 0, 10_000));
+    return ((DriverMessage.StageReport) client.call(worker.address(), request, TIMEOUT)).statuses();
   }
 }

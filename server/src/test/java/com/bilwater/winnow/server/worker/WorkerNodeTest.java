@@ -18,6 +18,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReportRequest;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -169,8 +170,8 @@ class WorkerNodeTest {
             "winnow_transport_opened_connections_total",
             "winnow_transport_accepted_connections_total",
             "winnow_transport_peers_total",
-            "winnow_sent_requests_total{type=\"UpdateAttempts\"}",
-            "winnow_handled_requests_total{type=\"UpdateAttempts\"}",
+            "winnow_sent_requests_total{type=\"CommitBatch\"}",
+            "winnow_handled_requests_total{type=\"StartDriver\"}",
             "winnow_created_block_files_total",
             "winnow_fsyncs_total{purpose=\"BLOCK\"}",
             "winnow_fsyncs_total{purpose=\"DIRECTORY\"}",
@@ -309,8 +310,15 @@ class WorkerNodeTest {
     JobLease lease = new JobLease(0, 1);
     for (Message request :
         List.of(
-            new TaskMessage.UpdateAttempts(
-                lease, incarnation, "", List.of(), List.of(1L), List.of(), List.of()),
+            new TaskMessage.RunStage(
+                lease,
+                incarnation,
+                "",
+                List.of(),
+                List.of(1L),
+                List.of(),
+                List.of(),
+                new ReportRequest(0, 1, 0, 1000)),
             new TaskMessage.ListParts(directory.toString(), null, incarnation),
             new TaskMessage.StoreOutput(
                 incarnation, new BlockMessage.StoreBlock(lease, 1, List.of(), true, 1)))) {

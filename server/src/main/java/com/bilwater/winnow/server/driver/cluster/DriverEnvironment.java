@@ -39,6 +39,9 @@ public interface DriverEnvironment {
    */
   void sendToWorkers(List<RelayMessage.Envelope> envelopes);
 
+  /** Uses another relay for the group of {@code worker}, which only a direct call has reached. */
+  void avoidRelay(WorkerInfo worker);
+
   /**
    * Calls the leading coordinator. If none answers within a few seconds, the reply is {@link
    * Message.Unreachable}.

@@ -10,8 +10,8 @@ package com.bilwater.winnow.server.driver.cluster;
 public record RequestLimits(int storeCount, int updateCount) {
   private static final int MIN_STORE_COUNT = 256;
   private static final int UPDATES_PER_CORE = 96;
-  private static final int DISPATCHED_UPDATE_FACTOR = 6;
-  private static final int DISPATCHED_STORE_FACTOR = 2;
+  private static final int LARGE_CLUSTER_UPDATE_FACTOR = 6;
+  private static final int LARGE_CLUSTER_STORE_FACTOR = 2;
 
   /** The heap per pending request, which covers its connection and the host's other drivers. */
   private static final long HEAP_BYTES_PER_REQUEST = 160 << 10;
@@ -23,16 +23,11 @@ public record RequestLimits(int storeCount, int updateCount) {
     return new RequestLimits(storeCount, Math.min(storeCount, UPDATES_PER_CORE * coreCount));
   }
 
-  /** Returns whether the host is too small to have connections to {@code workerCount} workers. */
-  public boolean requiresDispatchers(int workerCount) {
-    return workerCount > updateCount;
-  }
-
-  /** Returns the limits for a cluster. A request through a dispatcher needs no connection. */
+  /** Returns the limits for a cluster. A large one has more requests in flight at equal latency. */
   public RequestLimits scaleToCluster(int workerCount) {
-    return requiresDispatchers(workerCount)
+    return workerCount > updateCount
         ? new RequestLimits(
-            DISPATCHED_STORE_FACTOR * storeCount, DISPATCHED_UPDATE_FACTOR * updateCount)
+            LARGE_CLUSTER_STORE_FACTOR * storeCount, LARGE_CLUSTER_UPDATE_FACTOR * updateCount)
         : this;
   }
 

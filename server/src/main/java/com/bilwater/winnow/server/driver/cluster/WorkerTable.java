@@ -101,9 +101,7 @@ public final class WorkerTable {
               Math.min(ReplicaCounts.MIN_DURABLE_REPLICAS, countUpMachines(_ -> false)));
     }
     long now = context.getTimeMillis();
-    // The threshold follows the latency of the other workers, so overload is not taken for failure.
-    long overdueMillis =
-        Math.min(MAX_OVERDUE_MILLIS, MIN_OVERDUE_MILLIS + (long) (6 * meanLatencyMillis));
+    long overdueMillis = getOverdueMillis();
     degradedWorkerCount = 0;
     for (WorkerState worker : ring) {
       worker.updateDiskFault(disks.getFault(worker.getInfo().id()));
@@ -330,6 +328,11 @@ public final class WorkerTable {
   /** Returns false for a worker that an operator has removed. */
   public boolean isMember(WorkerState worker) {
     return membership.containsKey(worker.getInfo().id());
+  }
+
+  /** Returns a timeout that follows the workers' latency, so overload is not taken for failure. */
+  public long getOverdueMillis() {
+    return Math.min(MAX_OVERDUE_MILLIS, MIN_OVERDUE_MILLIS + (long) (6 * meanLatencyMillis));
   }
 
   public void recordLatency(long latencyMillis) {

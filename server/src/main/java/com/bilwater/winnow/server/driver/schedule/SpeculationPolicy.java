@@ -189,7 +189,7 @@ final class SpeculationPolicy {
     if (task.moveCount >= MAX_MOVES) {
       return;
     }
-    long queuedMillis = attempt.statusMillis - attempt.launchMillis - MIN_QUEUE_MILLIS;
+    long queuedMillis = now - attempt.launchMillis - MIN_QUEUE_MILLIS;
     if (selector.isSuspect(attempt.worker, task.getWorkBytes())) {
       if (attempts.launchAttempt(task, selector.findFreeWorkers(task, false))) {
         task.moveCount++;

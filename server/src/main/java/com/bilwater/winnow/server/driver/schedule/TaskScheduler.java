@@ -45,7 +45,7 @@ public final class TaskScheduler {
   private final AttemptTable attempts;
   private final SpeculationPolicy speculation;
   private final ShuffleReplication shuffleReplication;
-  private final AttemptDispatcher dispatcher;
+  private final StageMessenger messenger;
   private final WorkerMap<WorkerLoad> loads = new WorkerMap<>(WorkerLoad::new);
   private final Set<Task> activeTasks = new LinkedHashSet<>();
   private final WaitingTasks waitingTasks = new WaitingTasks();
@@ -71,13 +71,12 @@ public final class TaskScheduler {
     speculation =
         new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
     adoption = new Adoption(context, storage, this);
-    dispatcher =
-        new AttemptDispatcher(context, workers, storage, adoption, loads, this::applyStatus);
+    messenger = new StageMessenger(context, workers, storage, adoption, loads, this::applyStatus);
   }
 
   /** Sets the size of the job. Larger jobs have longer critical paths and run first. */
   public void setInputBytes(long inputBytes) {
-    dispatcher.setInputBytes(inputBytes);
+    messenger.setInputBytes(inputBytes);
   }
 
   /** Returns the reply to {@code request}. */
@@ -251,7 +250,7 @@ public final class TaskScheduler {
           }
           return true;
         });
-    dispatcher.sendUpdates();
+    messenger.sendUpdates();
   }
 
   private void advanceTask(Task task, int maxStageIndex, long now) {
@@ -335,20 +334,13 @@ public final class TaskScheduler {
     }
   }
 
-  /** Sends the worker of the attempt an update in the next pass. */
-  public void pollAttempt(long attemptId) {
-    TaskAttempt attempt = attempts.findAttempt(attemptId);
-    if (attempt != null) {
-      loads.getValue(attempt.worker).updateRequired = true;
-    }
+  /** Checks the worker at {@code address}, whose connection has broken, in the next pass. */
+  public void recordDisconnect(String address) {
+    messenger.recordDisconnect(address);
   }
 
-  public void applyNotification(DriverMessage.AttemptFinished notification) {
-    TaskAttempt attempt = attempts.findAttempt(notification.status().attemptId());
-    if (attempt != null && notification.workerIdle()) {
-      loads.getValue(attempt.worker).idleReportMillis = context.getTimeMillis();
-    }
-    applyStatus(notification.status());
+  public void applyReport(DriverMessage.StageReport report) {
+    messenger.applyReport(report);
   }
 
   /** Applies what a worker reported about an attempt. Late and repeated reports are ignored. */

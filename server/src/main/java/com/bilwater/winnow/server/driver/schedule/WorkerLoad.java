@@ -1,8 +1,8 @@
 package com.bilwater.winnow.server.driver.schedule;
 
-import com.bilwater.winnow.protocol.message.AttemptStatus;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One job's attempts on one worker, and how fast the worker has run earlier ones. */
 final class WorkerLoad {
@@ -46,9 +46,6 @@ final class WorkerLoad {
   /** When the last attempt update was sent, or last was unnecessary. */
   long lastPollMillis;
 
-  /** The located runs in the last attempt update. */
-  int updateRunCount;
-
   private double observedRunMillis;
   private double expectedRunMillis;
 
@@ -65,13 +62,13 @@ final class WorkerLoad {
         || (sampledIdle && nowMillis - lastLaunchMillis > IDLE_SAMPLE_DELAY_MILLIS);
   }
 
-  boolean hasQueuedAttempt() {
+  @Nullable TaskAttempt findAttempt(long attemptId) {
     for (TaskAttempt attempt : attempts) {
-      if (attempt.state == AttemptStatus.State.QUEUED) {
-        return true;
+      if (attempt.id == attemptId) {
+        return attempt;
       }
     }
-    return false;
+    return null;
   }
 
   void recordRunTime(long runMillis, double expectedMillis) {

@@ -351,10 +351,13 @@ final class WorkerSelector {
   }
 
   private boolean isAvoided(WorkerState worker, long localBytes) {
-    return isSuspect(worker, localBytes)
-        || (loads.getValue(worker).getSlowdown() > MAX_SLOWDOWN
-            && context.getTimeMillis() - loads.getValue(worker).lastLaunchMillis
-                < SLOW_WORKER_RETRY_MILLIS);
+    return isSuspect(worker, localBytes) || isSlow(worker);
+  }
+
+  private boolean isSlow(WorkerState worker) {
+    return loads.getValue(worker).getSlowdown() > MAX_SLOWDOWN
+        && context.getTimeMillis() - loads.getValue(worker).lastLaunchMillis
+            < SLOW_WORKER_RETRY_MILLIS;
   }
 
   /** Returns the healthy workers that can start {@code task} and have no work of any job. */
@@ -369,6 +372,7 @@ final class WorkerSelector {
       if (isIdle(worker)
           && now >= loads.getValue(worker).reservedUntilMillis
           && worker.isHealthy()
+          && !isSlow(worker)
           && !placement.isMachineAvoided(worker)
           && loads.getValue(worker).usedSlotCount < worker.getInfo().slotCount()
           && reachesInput(task, worker)

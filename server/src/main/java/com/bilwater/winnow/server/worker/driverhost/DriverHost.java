@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.driver.JobDriver;
@@ -24,7 +25,6 @@ import com.bilwater.winnow.server.node.CallFailures;
 import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.node.WorkThreadName;
 import com.bilwater.winnow.server.policy.ClusterView;
-import com.bilwater.winnow.server.worker.dispatch.DispatchService;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.relay.RelayTree;
@@ -54,7 +54,7 @@ public final class DriverHost implements AutoCloseable {
   private final WorkerInfo host;
   private final AlgorithmRegistry algorithms;
   private final DriverSettings settings;
-  private final DispatchService dispatch;
+  private final RpcClient<Message> client;
   private final RelayTree relays;
   private final CoordinatorClient coordinators;
   private final MembershipAgent membership;
@@ -66,14 +66,12 @@ public final class DriverHost implements AutoCloseable {
   private final ScheduledExecutorService eventLoop = runtime.startEventLoop("driver");
   private final MemoryAccount reportAccount =
       new MemoryAccount("driver reports", Runtime.getRuntime().maxMemory() / 12);
-  private final NotificationQueue notifications =
-      new NotificationQueue(eventLoop, Runtime.getRuntime().maxMemory());
 
   public DriverHost(
       WorkerInfo host,
       AlgorithmRegistry algorithms,
       DriverSettings settings,
-      DispatchService dispatch,
+      RpcClient<Message> client,
       RelayTree relays,
       CoordinatorClient coordinators,
       MembershipAgent membership,
@@ -81,7 +79,7 @@ public final class DriverHost implements AutoCloseable {
     this.host = host;
     this.algorithms = algorithms;
     this.settings = settings;
-    this.dispatch = dispatch;
+    this.client = client;
     this.relays = relays;
     this.coordinators = coordinators;
     this.membership = membership;
@@ -110,28 +108,37 @@ public final class DriverHost implements AutoCloseable {
   /** Passes {@code request} to its driver, and returns the reply. */
   public Future<Message> submitRequest(DriverMessage.Request request) {
     HostedDriver hosted = drivers.get(request.lease());
-    if (hosted != null && request instanceof DriverMessage.AttemptFinished notification) {
-      long attemptId = notification.status().attemptId();
-      return notifications.postNotification(
-          notification,
-          () -> dispatchRequest(request),
-          () -> hosted.runEvent(() -> hosted.pollAttempt(attemptId)));
-    }
     Future<Message> reply = eventLoop.submit(() -> dispatchRequest(request));
     return hosted != null && request instanceof DriverMessage.QuotaReplicated
         ? CompletableFuture.completedFuture(new Message.Ack())
         : reply;
   }
 
-  /** Passes {@code report} to its driver, unless too many wait for the drivers' thread. */
+  /**
+   * Passes {@code report} to its driver. If too many wait for the drivers' thread, it is dropped or
+   * loses its outputs, and the driver fetches those at its own pace.
+   */
   public void postReport(DriverMessage.Report report, int encodedBytes) {
     HostedDriver hosted = drivers.get(report.lease());
-    if (hosted != null && reportAccount.tryReserve(encodedBytes)) {
+    if (hosted == null) {
+      return;
+    }
+    if (reportAccount.tryReserve(encodedBytes)) {
       eventLoop.execute(
           () -> {
             reportAccount.releaseBytes(encodedBytes);
-            hosted.runEvent(() -> hosted.handleReport(report));
+            hosted.runEvent(() -> hosted.runOnDriver(driver -> driver.handleReport(report)));
           });
+    } else if (report instanceof DriverMessage.StageReport stageReport) {
+      DriverMessage.Report summary = stageReport.withoutOutputs();
+      hosted.postEvent(() -> hosted.runOnDriver(driver -> driver.handleReport(summary)));
+    }
+  }
+
+  /** Tells the drivers that the connection to {@code address} has broken. */
+  public void postDisconnect(String address) {
+    for (HostedDriver hosted : drivers.values()) {
+      hosted.postEvent(() -> hosted.runOnDriver(driver -> driver.handleDisconnect(address)));
     }
   }
 
@@ -268,13 +275,11 @@ public final class DriverHost implements AutoCloseable {
     @Override
     public void callWorker(
         WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
-      ClusterView view = getClusterView();
       Duration timeout = Duration.ofMillis(timeoutMillis);
       Message call = Message.ForProcess.wrapRequest(worker, request);
       var _ =
-          (settings.requestLimits().requiresDispatchers(view.workers().size())
-                  ? dispatch.dispatchCall(view, worker, call, timeout)
-                  : dispatch.getClient().callAsync(worker.address(), call, timeout))
+          client
+              .callAsync(worker.address(), call, timeout)
               .whenComplete(
                   (reply, failure) -> {
                     Message message = failure == null ? reply : convertFailure(failure);
@@ -285,6 +290,11 @@ public final class DriverHost implements AutoCloseable {
     @Override
     public void sendToWorkers(List<RelayMessage.Envelope> envelopes) {
       relays.scatterMessages(getClusterView(), envelopes);
+    }
+
+    @Override
+    public void avoidRelay(WorkerInfo worker) {
+      relays.recordLoss(worker.address());
     }
 
     @Override
@@ -320,15 +330,9 @@ public final class DriverHost implements AutoCloseable {
       eventLoop.execute(() -> runEvent(event));
     }
 
-    void handleReport(DriverMessage.Report report) {
+    void runOnDriver(Consumer<JobDriver> action) {
       if (driver != null) {
-        driver.handleReport(report);
-      }
-    }
-
-    void pollAttempt(long attemptId) {
-      if (driver != null) {
-        driver.pollAttempt(attemptId);
+        action.accept(driver);
       }
     }
 

@@ -1,6 +1,6 @@
 package com.bilwater.winnow.server.worker.relay;
 
-import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
 
 /** A worker's clock and one-way messages. Thread-safe, and no method blocks. */
 public interface RelayEnvironment {
@@ -10,5 +10,6 @@ public interface RelayEnvironment {
   /** Runs {@code action}, which must not block, later and on any thread. */
   void scheduleAction(long delayMillis, Runnable action);
 
-  void sendMessage(String address, Message message);
+  /** Sends a message, which is handled later also if {@code address} is the worker's own. */
+  void sendMessage(String address, RelayMessage message);
 }

@@ -51,12 +51,16 @@ final class RelaySelector {
       return null;
     }
     group.lastRelayAddress = null;
-    for (int step = 0; step < RELAYS_PER_GROUP && group.lastRelayAddress == null; step++) {
+    // An overloaded origin suspects every relay, and must not connect to all members instead.
+    long earliestEndMillis = Long.MAX_VALUE;
+    for (int step = 0; step < RELAYS_PER_GROUP && earliestEndMillis > nowMillis; step++) {
       int relayIndex = (firstRelayIndex + step) % RELAYS_PER_GROUP;
       WorkerInfo member = group.members.get(relayIndex * group.members.size() / RELAYS_PER_GROUP);
-      if (WorkerEligibility.isEligible(member, WorkerUse.RELAY, view)
-          && nowMillis >= backoffEndsByAddress.getOrDefault(member.address(), Long.MIN_VALUE)) {
+      long endMillis = backoffEndsByAddress.getOrDefault(member.address(), Long.MIN_VALUE);
+      if (endMillis < earliestEndMillis
+          && WorkerEligibility.isEligible(member, WorkerUse.RELAY, view)) {
         group.lastRelayAddress = member.address();
+        earliestEndMillis = endMillis;
       }
     }
     return group.lastRelayAddress;

@@ -56,7 +56,9 @@ public final class RelayTree {
   public void scatterMessages(ClusterView view, List<Envelope> envelopes) {
     planner
         .planScatter(view, envelopes, environment.getTimeMillis())
-        .forEach(transmission -> sendMessage(transmission.address(), transmission.message()));
+        .forEach(
+            transmission ->
+                environment.sendMessage(transmission.address(), transmission.message()));
   }
 
   /** Avoids the relay of the worker at {@code address}, which a direct call has reached. */
@@ -66,7 +68,7 @@ public final class RelayTree {
 
   /** Sends {@code report} at once. Each relay may hold it for {@code maxDelayMillis}. */
   public void sendReport(Route route, Message report, int maxDelayMillis) {
-    sendMessage(
+    environment.sendMessage(
         route.getLastAddress(),
         new Gather(route, maxDelayMillis, List.of(Message.encodeMessage(report))));
   }
@@ -74,7 +76,7 @@ public final class RelayTree {
   /** Sends {@code payloads} within {@code maxDelayMillis}, with any others for {@code route}. */
   public void forwardReports(Route route, List<byte[]> payloads, int maxDelayMillis) {
     if (route.getLastAddress().equals(self.address())) {
-      sendMessage(self.address(), new Gather(route, maxDelayMillis, payloads));
+      environment.sendMessage(self.address(), new Gather(route, maxDelayMillis, payloads));
       return;
     }
     long deadlineMillis = environment.getTimeMillis() + maxDelayMillis;
@@ -108,10 +110,11 @@ public final class RelayTree {
   public void handleMessage(RelayMessage message) {
     switch (message) {
       case Scatter(Route route, List<Envelope> envelopes, List<Scatter> branches) -> {
-        branches.forEach(branch -> sendMessage(branch.route().getLastAddress(), branch));
+        branches.forEach(
+            branch -> environment.sendMessage(branch.route().getLastAddress(), branch));
         for (Envelope envelope : envelopes) {
           for (Holder recipient : envelope.recipients()) {
-            sendMessage(
+            environment.sendMessage(
                 recipient.address(),
                 new Delivery(route, recipient.incarnation(), envelope.payload()));
           }
@@ -131,14 +134,6 @@ public final class RelayTree {
           }
         }
       }
-    }
-  }
-
-  private void sendMessage(String address, RelayMessage message) {
-    if (address.equals(self.address())) {
-      environment.scheduleAction(0, () -> handleMessage(message));
-    } else {
-      environment.sendMessage(address, message);
     }
   }
 }

@@ -10,27 +10,26 @@ import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.ColumnHeap;
-import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
-import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.WorkThreadName;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import com.bilwater.winnow.stores.source.MetadataPermit;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The worker's side of {@link TaskMessage.UpdateAttempts}: it tracks each attempt from its start
- * request until its status has been kept for some minutes or its epoch is fenced.
+ * The worker's side of {@link TaskMessage.RunStage}: it tracks each attempt from its start request
+ * until its status has been kept for some minutes or its epoch is fenced.
  */
 public final class TaskService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskService.class);
@@ -49,7 +48,7 @@ public final class TaskService implements AutoCloseable {
   private static final long UNPOPULATED_BYTES = 16 << 20;
 
   private static final int OUTPUT_RECORD_HEAP_DIVISOR = 16;
-  private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration ORPHAN_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STATUS_RETENTION = Duration.ofMinutes(3);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
@@ -57,7 +56,7 @@ public final class TaskService implements AutoCloseable {
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final AttemptExecutor executor;
   private final Consumer<JobLease> leaseChecker;
-  private final RpcClient<Message> client;
+  private final ObjLongConsumer<JobLease> changeListener;
   private final int coreCount;
   private final int columnCapacityKib;
 
@@ -73,22 +72,28 @@ public final class TaskService implements AutoCloseable {
 
   /**
    * A driver's attempt ids ascend, so a start up to this id is minutes late, as after a pause of
-   * its dispatcher, and may repeat a finished attempt.
+   * its relay, and may repeat a finished attempt.
    */
   private final Map<JobLease, Long> maxForgottenIdsByLease = new HashMap<>();
 
   private final Map<String, Long> outcomeCounts = new ConcurrentSkipListMap<>();
   private final Thread expiryThread;
 
-  /** Creates the service; {@code leaseChecker} throws if a lease is stale. */
+  /**
+   * Creates the service.
+   *
+   * @param leaseChecker throws if a lease is stale
+   * @param changeListener receives each attempt whose driver must see its status at once; must not
+   *     block
+   */
   public TaskService(
       MemoryBudget budget,
       AttemptExecutor executor,
       Consumer<JobLease> leaseChecker,
-      RpcClient<Message> client) {
+      ObjLongConsumer<JobLease> changeListener) {
     this.executor = executor;
     this.leaseChecker = leaseChecker;
-    this.client = client;
+    this.changeListener = changeListener;
     coreCount = budget.coreCount();
     columnCapacityKib = Math.clamp((budget.heapBytes() / 5) >> 10, 1, Integer.MAX_VALUE);
     freeColumnKib = new Semaphore(columnCapacityKib);
@@ -104,9 +109,8 @@ public final class TaskService implements AutoCloseable {
         Math.clamp(pool.getCapacityBytes() - UNPOPULATED_BYTES, 0, MAX_POPULATED_BYTES));
   }
 
-  /** Applies {@code request} and returns the status of each attempt that it names. */
-  public List<AttemptStatus> updateAttempts(TaskMessage.UpdateAttempts request) {
-    Map<Long, TrackedAttempt> named = new LinkedHashMap<>();
+  /** Applies {@code request}, and keeps the attempts that it names from expiring. */
+  public void updateAttempts(TaskMessage.RunStage request) {
     synchronized (this) {
       // Checked under the lock, so a fence that is raised later also finds these attempts.
       leaseChecker.accept(request.lease());
@@ -114,14 +118,10 @@ public final class TaskService implements AutoCloseable {
           attemptsByLease.computeIfAbsent(request.lease(), _ -> new HashMap<>());
       for (long attemptId : request.cancelledIds()) {
         // An unknown attempt is recorded too, because its start request may arrive later.
-        TrackedAttempt tracked = attempts.computeIfAbsent(attemptId, TrackedAttempt::new);
-        tracked.cancelAttempt();
-        named.put(attemptId, tracked);
+        attempts.computeIfAbsent(attemptId, TrackedAttempt::new).cancelAttempt();
       }
       for (long attemptId : request.dequeuedIds()) {
-        TrackedAttempt tracked = attempts.getOrDefault(attemptId, new TrackedAttempt(attemptId));
-        tracked.dequeueAttempt();
-        named.put(attemptId, tracked);
+        attempts.computeIfAbsent(attemptId, TrackedAttempt::new).dequeueAttempt();
       }
       for (Attempt attempt : request.started()) {
         TrackedAttempt tracked = attempts.computeIfAbsent(attempt.attemptId(), TrackedAttempt::new);
@@ -135,15 +135,29 @@ public final class TaskService implements AutoCloseable {
                 request.driverAddress(),
                 attempt,
                 () -> isOtherJobQueued(request.lease().jobId())));
-        named.put(attempt.attemptId(), tracked);
       }
-      for (long attemptId : request.queriedIds()) {
-        TrackedAttempt tracked = attempts.get(attemptId);
-        named.put(attemptId, tracked == null ? new TrackedAttempt(attemptId) : tracked);
-      }
+      findAttempts(request.lease(), request.listAttemptIds())
+          .forEach(TrackedAttempt::recordRequest);
     }
     scheduler.startTasks();
-    return named.values().stream().map(TrackedAttempt::reportStatus).toList();
+  }
+
+  /** Returns the status of each of {@code attemptIds}, which is UNKNOWN without its start. */
+  public List<AttemptStatus> getStatuses(JobLease lease, Collection<Long> attemptIds) {
+    return findAttempts(lease, attemptIds).stream().map(TrackedAttempt::getStatus).toList();
+  }
+
+  /** Drops the outputs of attempts whose end their driver has seen. */
+  public void releaseOutputs(JobLease lease, Collection<Long> attemptIds) {
+    findAttempts(lease, attemptIds).forEach(TrackedAttempt::releaseOutput);
+  }
+
+  private synchronized List<TrackedAttempt> findAttempts(
+      JobLease lease, Collection<Long> attemptIds) {
+    Map<Long, TrackedAttempt> attempts = attemptsByLease.getOrDefault(lease, Map.of());
+    return attemptIds.stream()
+        .map(id -> Objects.requireNonNullElseGet(attempts.get(id), () -> new TrackedAttempt(id)))
+        .toList();
   }
 
   /** Cancels and forgets the job's attempts with an epoch below {@code minEpoch}. */
@@ -301,8 +315,11 @@ public final class TaskService implements AutoCloseable {
       }
     }
 
-    synchronized AttemptStatus reportStatus() {
+    synchronized void recordRequest() {
       lastRequestNanos = runtime.getTimeNanos();
+    }
+
+    synchronized AttemptStatus getStatus() {
       boolean admitted = state == AttemptStatus.State.QUEUED && !scheduler.isQueued(this);
       return finalStatus != null
           ? finalStatus
@@ -351,20 +368,11 @@ public final class TaskService implements AutoCloseable {
       AttemptContext finished = requireNonNull(context);
       context = null;
       thread = null;
-      Message notification =
-          new DriverMessage.AttemptFinished(
-              finished.getLease(), requireNonNull(finalStatus), getLoad().isIdle(coreCount));
-      var _ =
-          client
-              .callAsync(finished.getDriverAddress(), notification, NOTIFICATION_TIMEOUT)
-              .thenAccept(this::releaseOutput);
+      changeListener.accept(finished.getLease(), attemptId);
     }
 
-    /** A driver that has acknowledged the final status ignores all later ones. */
-    private synchronized void releaseOutput(Message notificationReply) {
-      if (notificationReply instanceof Message.Ack) {
-        finalStatus = requireNonNull(finalStatus).withoutOutput();
-      }
+    synchronized void releaseOutput() {
+      finalStatus = finalStatus == null ? null : finalStatus.withoutOutput();
     }
 
     private synchronized AttemptContext markRunning(AsyncInterrupter threadInterrupter) {

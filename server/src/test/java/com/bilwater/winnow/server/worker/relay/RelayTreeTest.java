@@ -176,12 +176,12 @@ class RelayTreeTest {
     }
 
     @Override
-    public void sendMessage(String target, Message message) {
+    public void sendMessage(String target, RelayMessage message) {
       peersByAddress.computeIfAbsent(address, _ -> new HashSet<>()).add(target);
       messageCountsByAddress.merge(address, 1, Integer::sum);
       messageCountsByAddress.merge(target, 1, Integer::sum);
       if (!silentAddresses.contains(target)) {
-        scheduleAction(1, () -> trees.get(target).handleMessage((RelayMessage) message));
+        scheduleAction(1, () -> trees.get(target).handleMessage(message));
       }
     }
   }

@@ -9,20 +9,14 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.AttemptStatus.State;
-import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
-import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReportRequest;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.Reply;
-import com.bilwater.winnow.protocol.transport.RpcClient;
-import com.bilwater.winnow.protocol.transport.RpcServer;
-import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import com.bilwater.winnow.stores.source.MetadataPermit;
-import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.spi.AbstractInterruptibleChannel;
 import java.time.Duration;
@@ -50,38 +44,31 @@ class TaskServiceTest {
   private final BlockingQueue<AttemptStatus> notifications = new LinkedBlockingQueue<>();
   private final Semaphore finishPermits = new Semaphore(0);
   private final HungChannel channel = new HungChannel();
-  private volatile Message notificationReply = new Message.Failure(AttemptContext.CANCELLATION);
+
   private final CompletableFuture<AttemptContext> firstContext = new CompletableFuture<>();
   private JobLease lease = LEASE;
-  private RpcServer<Message> driver;
-  private RpcClient<Message> client;
+
   private TaskService service;
 
   @BeforeEach
-  void startService() throws IOException {
-    ClusterCredentials credentials = ClusterCredentials.generateInMemory();
-    TransportOptions options = TransportOptions.createDefault(false);
-    client = RpcClient.create(Message.class, credentials, options);
-    driver = RpcServer.bind("127.0.0.1:0", Message.class, credentials, options);
-    driver.start(
-        (request, _) -> {
-          notifications.add(((DriverMessage.AttemptFinished) request).status());
-          return Reply.of(notificationReply);
-        });
+  void startService() {
     service =
         new TaskService(
             new MemoryBudget(1, 0, MEMORY_BYTES, 4096, false),
             new BlockingExecutor(),
             _ -> {},
-            client);
+            (changedLease, attemptId) ->
+                NodeRuntime.getCurrent()
+                    .startVirtualThread(
+                        () ->
+                            notifications.addAll(
+                                service.getStatuses(changedLease, List.of(attemptId)))));
   }
 
   @AfterEach
   void stopService() {
     finishPermits.release(100);
     service.close();
-    client.close();
-    driver.close();
   }
 
   @Test
@@ -98,14 +85,14 @@ class TaskServiceTest {
 
   @Test
   void releasesOutputThatTheDriverHasAcknowledged() throws InterruptedException {
-    notificationReply = new Message.Ack();
+
     finishPermits.release(2);
     startAttempt(1, 64);
     assertThat(notifications.take().output().digest()).isEqualTo(1);
 
-    while (queryAttempt(1).output() != null) {
-      Thread.sleep(5);
-    }
+    service.releaseOutputs(LEASE, List.of(1L));
+
+    assertThat(queryAttempt(1).output()).isNull();
 
     assertThat(startAttempt(1, 64).state()).isEqualTo(State.SUCCEEDED);
     assertThat(startedIds).containsExactly(1L);
@@ -205,11 +192,18 @@ class TaskServiceTest {
     startedIds.take();
     startAttempt(2, 64);
 
-    List<AttemptStatus> statuses =
-        service.updateAttempts(
-            new TaskMessage.UpdateAttempts(
-                LEASE, 1, "", List.of(), List.of(), List.of(1L, 2L), List.of()));
+    service.updateAttempts(
+        new TaskMessage.RunStage(
+            LEASE,
+            1,
+            "",
+            List.of(),
+            List.of(),
+            List.of(1L, 2L),
+            List.of(),
+            new ReportRequest(1, 1, 0, 1000)));
 
+    List<AttemptStatus> statuses = service.getStatuses(LEASE, List.of(1L, 2L));
     assertThat(statuses)
         .extracting(AttemptStatus::state)
         .containsExactly(State.RUNNING, State.FAILED);
@@ -232,8 +226,8 @@ class TaskServiceTest {
     startAttempt(1, 64);
     service.cancelStaleAttempts(LEASE.jobId(), LEASE.epoch() + 1);
     finishPermits.release();
-    assertThat(notifications.take().state()).isEqualTo(State.FAILED);
-    assertThat(queryAttempt(1).state()).isEqualTo(State.UNKNOWN);
+    assertThat(notifications.take().state()).isEqualTo(State.UNKNOWN);
+    assertThat(service.getOutcomeCounts()).containsOnlyKeys("CANCELLED");
   }
 
   @Test
@@ -281,12 +275,18 @@ class TaskServiceTest {
 
   private AttemptStatus sendUpdate(
       List<Attempt> started, List<Long> cancelledIds, List<Long> queriedIds) {
-    String address = "127.0.0.1:" + driver.getPort();
-    return service
-        .updateAttempts(
-            new TaskMessage.UpdateAttempts(
-                lease, 1, address, started, cancelledIds, List.of(), queriedIds))
-        .getFirst();
+    var request =
+        new TaskMessage.RunStage(
+            lease,
+            1,
+            "driver:1",
+            started,
+            cancelledIds,
+            List.of(),
+            queriedIds,
+            new ReportRequest(1, 1, 0, 1000));
+    service.updateAttempts(request);
+    return service.getStatuses(lease, request.listAttemptIds()).getFirst();
   }
 
   /** Like a file channel, it closes on an interrupt, which waits until its read returns. */

@@ -1,0 +1,68 @@
+package com.bilwater.winnow.server.worker;
+
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.server.node.MonotonicClock;
+import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.task.StageReporter;
+import com.bilwater.winnow.server.worker.task.TaskService;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Runs a worker process's {@link StageReporter}. It has its own thread, because a slow disk must
+ * not delay the messages that the worker relays for others.
+ */
+final class StageEnvironment implements StageReporter.Environment, AutoCloseable {
+  private final ActionLoop loop = new ActionLoop("stages");
+  private final TaskService tasks;
+  private final StorageService storage;
+  private final int coreCount;
+
+  StageEnvironment(TaskService tasks, StorageService storage, int coreCount) {
+    this.tasks = tasks;
+    this.storage = storage;
+    this.coreCount = coreCount;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return MonotonicClock.getTimeMillis();
+  }
+
+  @Override
+  public void scheduleAction(long delayMillis, Runnable action) {
+    loop.scheduleAction(delayMillis, action);
+  }
+
+  @Override
+  public void updateAttempts(TaskMessage.RunStage request) {
+    tasks.updateAttempts(request);
+  }
+
+  @Override
+  public List<AttemptStatus> getStatuses(JobLease lease, Collection<Long> attemptIds) {
+    return tasks.getStatuses(lease, attemptIds);
+  }
+
+  @Override
+  public void releaseOutputs(JobLease lease, Collection<Long> attemptIds) {
+    tasks.releaseOutputs(lease, attemptIds);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return tasks.getLoad().isIdle(coreCount);
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return storage.getFreeBytes();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}
