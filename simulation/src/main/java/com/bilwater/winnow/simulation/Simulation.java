@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,6 +21,8 @@ public final class Simulation {
   private final SimulatedNetwork network;
   private final RandomGenerator random;
   private final List<SimulatedMachine> machines = new ArrayList<>();
+  private long actionEventCount = Long.MAX_VALUE;
+  private Runnable eventAction = () -> {};
 
   /** Starts nodes, injects faults and checks invariants, on a simulated thread. */
   @FunctionalInterface
@@ -81,6 +84,19 @@ public final class Simulation {
     return Duration.ofNanos(scheduler.getTimeNanos());
   }
 
+  public long getEventCount() {
+    return scheduler.getEventCount();
+  }
+
+  /**
+   * Runs {@code action}, which must not block, after {@code eventCount} further events. It replaces
+   * an earlier one.
+   */
+  public void runAfterEvents(long eventCount, Runnable action) {
+    actionEventCount = Math.max(eventCount, getEventCount() + eventCount);
+    eventAction = action;
+  }
+
   /** Adds an observation to the trace hash, so that a replay must repeat it. */
   public void traceValue(long value) {
     scheduler.traceValue(value);
@@ -96,7 +112,15 @@ public final class Simulation {
                   scenario.runScenario(this);
                   finished.set(true);
                 });
-    if (!scheduler.runUntil(finished::get, TIME_LIMIT)) {
+    BooleanSupplier condition =
+        () -> {
+          if (getEventCount() >= actionEventCount) {
+            actionEventCount = Long.MAX_VALUE;
+            eventAction.run();
+          }
+          return finished.get();
+        };
+    if (!scheduler.runUntil(condition, TIME_LIMIT)) {
       var failure = new AssertionError("The scenario is deadlocked or exceeds " + TIME_LIMIT);
       failure.setStackTrace(thread.getStackTrace());
       throw failure;

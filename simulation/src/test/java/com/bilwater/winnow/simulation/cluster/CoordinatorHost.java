@@ -34,11 +34,16 @@ final class CoordinatorHost extends SimulatedNode<CoordinatorService> {
   private final ClusterCredentials credentials;
   private final List<byte[]> committedCommands = new ArrayList<>();
   private long term;
+  private Catalog catalog = new Catalog();
 
   CoordinatorHost(SimulatedMachine machine, ClusterCredentials credentials) {
     super(machine);
     this.credentials = credentials;
     startProcess();
+  }
+
+  Catalog getCatalog() {
+    return catalog;
   }
 
   /** Runs an idempotent request as the HTTP API would, and retries it as a client would. */
@@ -68,7 +73,8 @@ final class CoordinatorHost extends SimulatedNode<CoordinatorService> {
   protected CoordinatorService startService() throws IOException {
     TransportOptions options =
         TransportOptions.createDefault(false).withConnectionLimits(1024, MAX_CONNECTIONS);
-    CatalogStateMachine stateMachine = new CatalogStateMachine(new Catalog());
+    catalog = new Catalog();
+    CatalogStateMachine stateMachine = new CatalogStateMachine(catalog);
     CoordinatorService started =
         new CoordinatorService(
             stateMachine,

@@ -10,6 +10,8 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.simulation.SimulatedNode;
 import com.bilwater.winnow.simulation.Simulation;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real coordinator service and real workers, each of which has a copy of the input files. */
 final class SimulatedCluster {
@@ -28,9 +31,10 @@ final class SimulatedCluster {
   static final AlgorithmRegistry ALGORITHMS =
       new AlgorithmRegistry(
           List.of(
-              new NamedVertexAlgorithm(new MsfAlgorithm()),
-              new NamedVertexAlgorithm(new MatchingAlgorithm()),
-              new KMeansAlgorithm()));
+              new ObservedAlgorithm(new NamedVertexAlgorithm(new MsfAlgorithm())),
+              new ObservedAlgorithm(new NamedVertexAlgorithm(new MatchingAlgorithm())),
+              new ObservedAlgorithm(new KMeansAlgorithm()),
+              new ObservedAlgorithm(new RepartitionAlgorithm())));
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -65,6 +69,18 @@ final class SimulatedCluster {
 
   List<SimulatedNode<?>> getNodes() {
     return Stream.<SimulatedNode<?>>concat(Stream.of(coordinator), workers.stream()).toList();
+  }
+
+  /** Returns the host of an unfinished job's driver, if it has one. It does not block. */
+  @Nullable SimulatedNode<?> findDriverHost(String requestId) {
+    JobEntry job = coordinator.getCatalog().findJobByRequestId(requestId);
+    WorkerProcess host = job == null || job.isFinished() ? null : job.driver().host();
+    return host == null
+        ? null
+        : workers.stream()
+            .filter(worker -> worker.getAddress().startsWith(host.workerId() + ":"))
+            .findFirst()
+            .orElseThrow();
   }
 
   /** Submits a job, and returns its final status. */
