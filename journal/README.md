@@ -16,6 +16,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [engine-cap](engine-cap.md) | Why holders enforce the input-fraction cap |
 | [engine-stages](engine-stages.md) | Groups, batch listings, stage messages, widths and idle workers |
 | [engine-recovery](engine-recovery.md) | Task keys, adoption, resumed readers and priority |
+| [adoption](adoption.md) | How a successor finds and trusts its predecessor's work, and what that saves |
 | [engine-replicas](engine-replicas.md) | Loss probabilities of replica placements |
 | [engine-interfaces](engine-interfaces.md) | The signatures and messages that the parts share, and the files of each part |
 

@@ -1,6 +1,6 @@
 # Adopting finished output, and resuming readers
 
-Part of [the engine's design](engine.md).
+Part of [the engine's design](engine.md). [adoption](adoption.md) has what was built instead of the logged plans, labels and record blocks below.
 
 ## Problem
 
