@@ -3,10 +3,15 @@ package com.bilwater.winnow.algorithms.msf;
 import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
+import com.bilwater.winnow.algorithms.graph.EdgeReader;
 import com.bilwater.winnow.algorithms.graph.EdgeSorter;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -14,10 +19,10 @@ import java.util.function.Consumer;
  * Selects, from one split of an {@link Operation.Select}, exactly the edges that precede a limit.
  * Excluded edges are never selected.
  *
- * <p>The first limit is extrapolated from the first edges. If it proves too low, the inputs are
- * read again without it. Whenever the buffer is full, the limit falls to the median of a sample of
- * it, so the expected time is linear in any input order. The output depends only on the records,
- * not on batches.
+ * <p>The first limit is extrapolated from the first edges, or from one sorted run. If it proves too
+ * low, the inputs are read again without it. Whenever the buffer is full, the limit falls to the
+ * median of a sample of it, so the expected time is linear in any input order. The output depends
+ * only on the records, not on batches.
  */
 final class EdgeSelector {
   private static final int SAMPLE_SIZE = 1024;
@@ -39,6 +44,9 @@ final class EdgeSelector {
   /** The buffer size at which the limit is next lowered. */
   private long maxSize;
 
+  /** The edges that {@link #skipToQuantile} has yet to pass. */
+  private long remainingRank;
+
   EdgeSelector(MsfTask task, Operation.Select select, TaskContext context) {
     this.task = task;
     this.select = select;
@@ -52,11 +60,13 @@ final class EdgeSelector {
     boolean extrapolated =
         select.maxSplitEdgeCount() > EXTRAPOLATED_EDGE_COUNT / 2
             && Runs.countRecords(context.getInputs()) > select.getSplitCapacity();
-    if (extrapolated) {
-      readInputs(EXTRAPOLATED_EDGE_COUNT);
+    if (extrapolated && InputScanner.hasSortedInputs(context)) {
+      readInputs(findRunQuantile(), select.getSplitCapacity());
+    } else if (extrapolated) {
+      readInputs(getExcludedLimit(), EXTRAPOLATED_EDGE_COUNT);
     }
     if (buffer.getSize() <= select.maxSplitEdgeCount() / 2) {
-      readInputs(select.getSplitCapacity());
+      readInputs(getExcludedLimit(), select.getSplitCapacity());
     }
     while (buffer.getSize() > select.maxSplitEdgeCount()) {
       lowerLimit(getTargetCount());
@@ -85,11 +95,41 @@ final class EdgeSelector {
     return select.maxSplitEdgeCount() * 7L / 8;
   }
 
-  private void readInputs(long firstMaxSize) {
+  private Edge getExcludedLimit() {
+    return new Edge(task.excludedKey(), Long.MIN_VALUE, Long.MIN_VALUE);
+  }
+
+  /** Returns the limit that the longest input suggests, which is the least likely to be a slice. */
+  private Edge findRunQuantile() {
+    List<Run> runs = context.getInputs();
+    Run longest = Collections.max(runs, Comparator.comparingLong(Run::recordCount));
+    limit = getExcludedLimit();
+    remainingRank =
+        longest.recordCount() * getTargetCount() / Runs.countRecords(runs) + RANK_MARGIN;
+    EdgeReader reader = new EdgeReader(task.weightedInput(), select.scanner().batchRows());
+    select.scanner().readRunStart(context, runs.indexOf(longest), reader, this::skipToQuantile);
+    return limit;
+  }
+
+  /** Returns false once it has set the limit, which follows all edges of the quantile's weight. */
+  private boolean skipToQuantile(EdgeBatch edges) {
+    edges.keepEdgesBefore(limit, indexes);
+    task.weightRange().removeExcludedEdges(edges);
+    if (remainingRank >= edges.getSize()) {
+      remainingRank -= edges.getSize();
+      return true;
+    }
+    limit = new Edge(edges.getKeys()[(int) remainingRank] + 1, Long.MIN_VALUE, Long.MIN_VALUE);
+    return false;
+  }
+
+  private void readInputs(Edge firstLimit, long firstMaxSize) {
     buffer.truncate(0);
-    limit = new Edge(task.excludedKey(), Long.MIN_VALUE, Long.MIN_VALUE);
+    limit = firstLimit;
     maxSize = firstMaxSize;
-    select.scanner().readInputs(context, task.weightedInput(), this::addEdges);
+    select
+        .scanner()
+        .readLightEdges(context, task.weightedInput(), () -> limit.key(), this::addEdges);
   }
 
   private void addEdges(EdgeBatch edges) {

@@ -3,8 +3,11 @@ package com.bilwater.winnow.algorithms.msf;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeReader;
 import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Reads the inputs of a task in sequence.
@@ -12,18 +15,76 @@ import java.util.function.Consumer;
  * @param readerRecords the reader's prefetch limit
  */
 record InputScanner(int readerBytes, long readerRecords, int batchRows) {
+  private static final int PREFETCH_DIVISOR = 128;
+
   long getBufferedRecords() {
     return readerRecords + batchRows;
   }
 
   /** Passes each batch to {@code consumer}, which may modify it. */
   void readInputs(TaskContext context, boolean weighted, Consumer<EdgeBatch> consumer) {
-    long allocatedBytes = context.getMemory().getAllocatedBytes();
+    readRuns(
+        context,
+        0,
+        context.getInputs().size(),
+        readerRecords,
+        new EdgeReader(weighted, batchRows),
+        edges -> {
+          consumer.accept(edges);
+          return true;
+        });
+  }
+
+  /**
+   * As {@link #readInputs}, but may omit the edges whose keys exceed {@code maxKey}, which must
+   * never rise. Of a sorted run it reads little more than the others.
+   */
+  void readLightEdges(
+      TaskContext context, boolean weighted, LongSupplier maxKey, Consumer<EdgeBatch> consumer) {
+    if (!hasSortedInputs(context)) {
+      readInputs(context, weighted, consumer);
+      return;
+    }
     EdgeReader reader = new EdgeReader(weighted, batchRows);
+    for (int index = 0; index < context.getInputs().size(); index++) {
+      readRunStart(
+          context,
+          index,
+          reader,
+          edges -> {
+            long lastKey = edges.getKeys()[edges.getSize() - 1];
+            consumer.accept(edges);
+            return lastKey <= maxKey.getAsLong();
+          });
+    }
+  }
+
+  static boolean hasSortedInputs(TaskContext context) {
+    return !context.getInputs().isEmpty()
+        && context.getInputs().stream().allMatch(Run::isSortedByWeight);
+  }
+
+  /** Reads one input until {@code consumer} returns false, and prefetches little beyond that. */
+  void readRunStart(
+      TaskContext context, int index, EdgeReader reader, Predicate<EdgeBatch> consumer) {
+    long prefetchRecords =
+        Math.max(2L * batchRows, context.getInputs().get(index).recordCount() / PREFETCH_DIVISOR);
+    readRuns(context, index, index + 1, Math.min(readerRecords, prefetchRecords), reader, consumer);
+  }
+
+  private void readRuns(
+      TaskContext context,
+      int fromIndex,
+      int toIndex,
+      long prefetchRecords,
+      EdgeReader reader,
+      Predicate<EdgeBatch> consumer) {
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
     try (RecordReader source =
-        context.openInputs(0, context.getInputs().size(), readerBytes, readerRecords)) {
-      while (reader.readEdges(source)) {
-        consumer.accept(reader.getEdges());
+        context.openInputs(fromIndex, toIndex, readerBytes, prefetchRecords)) {
+      boolean reading = true;
+      while (reading) {
+        reading = reader.readEdges(source) && consumer.test(reader.getEdges());
       }
     }
     context.getMemory().releaseTo(allocatedBytes);

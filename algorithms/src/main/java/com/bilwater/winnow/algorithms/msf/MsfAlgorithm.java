@@ -68,6 +68,11 @@ public final class MsfAlgorithm implements Algorithm {
   }
 
   @Override
+  public boolean acceptsSortedInput() {
+    return true;
+  }
+
+  @Override
   public InputShape getInputShape() {
     return InputShape.EDGES;
   }

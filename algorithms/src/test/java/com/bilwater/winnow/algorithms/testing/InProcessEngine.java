@@ -121,7 +121,12 @@ public final class InProcessEngine {
       RecordTable state = input.tasks().get(task).state();
       inputRuns.addAll(
           engine.loadTable(
-              task, OutputKind.ROUND_RECORDS, firstRow, input.tasks().get(task).records(), true));
+              task,
+              OutputKind.ROUND_RECORDS,
+              firstRow,
+              input.tasks().get(task).records(),
+              input.tasks().get(task).partition(),
+              true));
       if (state != null) {
         sideRuns.addAll(
             engine.loadTable(
@@ -129,6 +134,7 @@ public final class InProcessEngine {
                 OutputKind.ROUND_STATE,
                 firstRow,
                 state,
+                0,
                 !statistics.schema().hasStringIds()));
       }
     }
@@ -145,7 +151,12 @@ public final class InProcessEngine {
   }
 
   private List<Run> loadTable(
-      int task, OutputKind kind, long firstRow, RecordTable table, boolean splitsRuns) {
+      int task,
+      OutputKind kind,
+      long firstRow,
+      RecordTable table,
+      int partition,
+      boolean splitsRuns) {
     StoredStream stream = new StoredStream(kind, cap);
     stream.loadTable(table, firstRow);
     streams.put(new StoredStream.Key(0, task, kind), stream);
@@ -167,7 +178,7 @@ public final class InProcessEngine {
               kind,
               firstRow + offset,
               recordCount,
-              0,
+              partition,
               random.nextInt(limits.workerCount())));
       offset += recordCount;
     }

@@ -4,7 +4,9 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.names.LoadWriter;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
+import com.bilwater.winnow.core.page.WeightSorter;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
 import com.bilwater.winnow.core.statistics.SketchOptions;
@@ -16,7 +18,36 @@ import org.jspecify.annotations.Nullable;
 /** The output of a job's load tasks. */
 public record LoadedInput(List<Task> tasks, InputStatistics statistics) {
   /** The records of one task, and its side input or name bindings. */
-  public record Task(RecordTable records, @Nullable RecordTable state) {}
+  public record Task(RecordTable records, @Nullable RecordTable state, int partition) {
+    public Task(RecordTable records, @Nullable RecordTable state) {
+      this(records, state, 0);
+    }
+  }
+
+  /** Stores weighted edges as sorted runs of {@code runRows}, each as a task. */
+  public static LoadedInput sortByWeight(JobInput input, int runRows) {
+    List<Task> tasks = new ArrayList<>();
+    RecordBatch batch = new RecordBatch(WeightSorter.TYPES);
+    try (CheckedTaskMemory memory =
+        new CheckedTaskMemory(Arena.ofConfined(), WeightSorter.getRequiredBytes(runRows), 0)) {
+      WeightSorter sorter =
+          new WeightSorter(
+              memory,
+              runRows,
+              () -> {
+                RecordTable run = new RecordTable(WeightSorter.TYPES);
+                tasks.add(new Task(run, null, Run.SORTED_INPUT_PARTITION));
+                return run::appendBatch;
+              });
+      int rowCount = input.records().getRowCount();
+      for (int row = 0; row < rowCount; row += batch.getCapacity()) {
+        input.records().copyRows(row, Math.min(batch.getCapacity(), rowCount - row), batch);
+        sorter.writeBatch(batch);
+      }
+      sorter.finishRun();
+    }
+    return new LoadedInput(tasks, input.computeStatistics());
+  }
 
   /** Returns {@code input} stored unchanged, which is how release 1.0.0 stored string ids. */
   public static LoadedInput storeUnchanged(JobInput input) {

@@ -40,6 +40,14 @@ public interface Algorithm {
     return false;
   }
 
+  /**
+   * Returns whether loading may store weighted edges as runs that are {@linkplain
+   * Run#isSortedByWeight sorted by weight}. No result may then depend on row numbers or row order.
+   */
+  default boolean acceptsSortedInput() {
+    return false;
+  }
+
   /** Returns whether results depend on {@link InputStatistics#unseededVertexCount}. */
   default boolean needsUnseededVertexCount() {
     return false;
@@ -71,7 +79,8 @@ public interface Algorithm {
   /**
    * Returns the program that executes the plan of {@link #planJob} for the same arguments.
    *
-   * @param input the loaded input in row order; empty if it has no record
+   * @param input the loaded input, in row order unless {@link #acceptsSortedInput}; empty if it has
+   *     no record
    * @param sideInput the loaded side input as ROUND_STATE runs, which a round may broadcast. It has
    *     the input's columns without the weight. A graph has no side input; these runs are the name
    *     bindings of its load tasks.

@@ -49,6 +49,11 @@ public abstract class DelegatingAlgorithm implements Algorithm {
   }
 
   @Override
+  public boolean acceptsSortedInput() {
+    return delegate.acceptsSortedInput();
+  }
+
+  @Override
   public boolean needsUnseededVertexCount() {
     return delegate.needsUnseededVertexCount();
   }

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.input.InputObservations;
 import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.page.WeightSorter;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputSchema;
@@ -105,13 +106,31 @@ public sealed interface TaskWork {
    * @param readerBytes the task memory that reading the inspected files can use
    * @param nameCacheBytes the cache of each load task for string ids. The stored bindings depend on
    *     it, so the driver sets it
+   * @param sortedRunRows the size of the runs that each load task sorts by weight, or 0 if it keeps
+   *     the order of the rows. The driver sets it too
    */
   record Inspection(
       InputSchema schema,
       List<String> sourceColumns,
       byte[] layout,
       long readerBytes,
-      int nameCacheBytes) {
+      int nameCacheBytes,
+      int sortedRunRows) {
+    public Inspection(
+        InputSchema schema,
+        List<String> sourceColumns,
+        byte[] layout,
+        long readerBytes,
+        int nameCacheBytes) {
+      this(schema, sourceColumns, layout, readerBytes, nameCacheBytes, 0);
+    }
+
+    /** Returns the task memory that a load task needs besides its reader. */
+    public long getWriterBytes() {
+      return nameCacheBytes
+          + (sortedRunRows == 0 ? 0 : WeightSorter.getRequiredBytes(sortedRunRows));
+    }
+
     public List<String> listSourceColumns() {
       return IntStream.range(0, sourceColumns.size())
           .mapToObj(
@@ -123,7 +142,11 @@ public sealed interface TaskWork {
     }
 
     public Inspection withNameCache(int byteCount) {
-      return new Inspection(schema, sourceColumns, layout, readerBytes, byteCount);
+      return new Inspection(schema, sourceColumns, layout, readerBytes, byteCount, sortedRunRows);
+    }
+
+    public Inspection withSortedRuns(int rowCount) {
+      return new Inspection(schema, sourceColumns, layout, readerBytes, nameCacheBytes, rowCount);
     }
   }
 

@@ -220,7 +220,7 @@ public final class InputReloader implements InputRecovery {
         new SourceTask(
             stage,
             readSource,
-            source.inspection().nameCacheBytes(),
+            source.inspection(),
             worker ->
                 new TaskWork.LoadInput(
                     source.inspection(),

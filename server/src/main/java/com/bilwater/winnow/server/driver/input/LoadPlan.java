@@ -25,7 +25,8 @@ record LoadPlan(
     int nameCacheBytes,
     int maxSlotCount,
     int machineCount,
-    long countedRecords) {
+    long countedRecords,
+    int sortedRunRows) {
   /** Distinguishes the plans of the main and the side input. */
   record Name(OutputKind kind) {}
 

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.StrictInput;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
+import com.bilwater.winnow.core.page.WeightSorter;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.statistics.InputSchema;
@@ -46,8 +47,8 @@ public final class SourceLoader {
   private static final long MAX_STRING_ID_TASK_BYTES = 512 << 20;
 
   /**
-   * Memory beside a name cache, for an upload buffer and a part that is compressed unlike the
-   * inspected ones.
+   * Memory beside a name cache or a sorter, for an upload buffer and a part that is compressed
+   * unlike the inspected ones.
    */
   private static final long MIN_READER_BYTES = 12 << 20;
 
@@ -375,7 +376,8 @@ public final class SourceLoader {
       sources = getSources().removeChangeTimes();
     }
     groups = earlier.findGroups(getSources());
-    inspection = found.withNameCache(earlier.nameCacheBytes());
+    inspection =
+        found.withNameCache(earlier.nameCacheBytes()).withSortedRuns(earlier.sortedRunRows());
     maxSlotCount = earlier.maxSlotCount();
     machineCount = Math.min(machineCount, earlier.machineCount());
     context.logEvent("continues an earlier load of " + locator.getLocation());
@@ -486,12 +488,17 @@ public final class SourceLoader {
         : MIN_TASK_BYTES;
   }
 
-  /**
-   * Returns a size that lets every core of every worker load, and that a task's input could fill.
-   */
+  /** Returns a size that a task's input could fill. */
   private int chooseNameCacheBytes(TaskWork.Inspection found) {
     long taskBytes = groups.stream().mapToLong(SourceSet::countBytes).max().orElse(0);
-    long byteCount = Math.min(4 * taskBytes, workers.getClusterLimits().slotMemoryBytes());
+    long byteCount = Math.min(4 * taskBytes, getMaxWriterBytes(found));
+    return Math.clamp(byteCount, VertexIdEncoder.MIN_CACHE_BYTES, VertexIdEncoder.MAX_CACHE_BYTES)
+        & -TaskMemory.ALIGNMENT_BYTES;
+  }
+
+  /** Returns the task memory beside a reader with which every core of every worker can load. */
+  private long getMaxWriterBytes(TaskWork.Inspection found) {
+    long byteCount = workers.getClusterLimits().slotMemoryBytes();
     for (WorkerState worker : workers.getRing()) {
       WorkerInfo info = worker.getInfo();
       byteCount =
@@ -501,8 +508,22 @@ public final class SourceLoader {
                   info.taskMemoryBytes() / info.slotCount() - found.readerBytes(),
                   info.taskMemoryBytes() - MIN_READER_BYTES));
     }
-    return Math.clamp(byteCount, VertexIdEncoder.MIN_CACHE_BYTES, VertexIdEncoder.MAX_CACHE_BYTES)
-        & -TaskMemory.ALIGNMENT_BYTES;
+    return byteCount;
+  }
+
+  /** Lets the load tasks sort their edges by weight, unless they already have a plan. */
+  public void allowSortedRuns() {
+    TaskWork.Inspection found = getInspection();
+    if (plan == null && found.schema().getTypes().equals(WeightSorter.TYPES)) {
+      int slotCount = Math.min(maxSlotCount, workers.getClusterLimits().slotCount());
+      inspection =
+          found.withSortedRuns(
+              SortedRunSize.chooseRowCount(
+                  getSources().countBytes() / Math.max(1, slotCount),
+                  getMaxWriterBytes(found),
+                  context.assignment.maxInputFraction(),
+                  countedRecords));
+    }
   }
 
   /** Appends this input's load tasks to {@code loadStage}. */
@@ -521,7 +542,7 @@ public final class SourceLoader {
           new SourceTask(
               loadStage,
               describeSource(group, Long.MAX_VALUE),
-              found.nameCacheBytes(),
+              found,
               worker ->
                   new TaskWork.LoadInput(
                       found,
@@ -561,7 +582,8 @@ public final class SourceLoader {
               getInspection().nameCacheBytes(),
               maxSlotCount,
               machineCount,
-              countedRecords);
+              countedRecords,
+              getInspection().sortedRunRows());
     }
     scheduler.adoption.publishPlan(
         LoadPlan.Name.class, new LoadPlan.Name(getOutputKind()), LoadPlan.class, plan);

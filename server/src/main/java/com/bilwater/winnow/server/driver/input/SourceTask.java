@@ -54,7 +54,7 @@ public final class SourceTask extends Task {
   private static final byte[] NO_SUMMARY = {};
   private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
 
-  private final long minMemoryBytes;
+  private final Resources writerResources;
   private @Nullable TaskKey workKey;
   private Source source;
   private Function<WorkerState, TaskWork> workFactory;
@@ -76,18 +76,21 @@ public final class SourceTask extends Task {
       Source source,
       Function<WorkerState, TaskWork> workFactory,
       @Nullable Consumer<byte[]> summaryConsumer) {
-    this(stage, source, 0, workFactory, summaryConsumer);
+    this(stage, source, null, workFactory, summaryConsumer);
   }
 
-  /** Creates a task that cannot run with less than {@code minMemoryBytes}. */
+  /** Creates a task that stores records as {@code inspection} says, if that is set. */
   SourceTask(
       Stage stage,
       Source source,
-      long minMemoryBytes,
+      TaskWork.@Nullable Inspection inspection,
       Function<WorkerState, TaskWork> workFactory,
       @Nullable Consumer<byte[]> summaryConsumer) {
     super(stage);
-    this.minMemoryBytes = minMemoryBytes;
+    writerResources =
+        inspection == null
+            ? new Resources(0, 0, 1)
+            : new Resources(inspection.getWriterBytes(), inspection.sortedRunRows(), 1);
 
     this.source = source;
     this.workFactory = workFactory;
@@ -132,7 +135,10 @@ public final class SourceTask extends Task {
 
   @Override
   protected Resources getResources(RecordCap cap) {
-    return new Resources(minMemoryBytes, Resources.createStreaming(cap).bufferedRecords(), 1);
+    return new Resources(
+        writerResources.memoryBytes(),
+        writerResources.bufferedRecords() + Resources.createStreaming(cap).bufferedRecords(),
+        1);
   }
 
   @Override

@@ -334,6 +334,9 @@ public final class LoadPhase implements Phase {
             mainLoader.getSchema().weighted() && algorithm.needsUnseededVertexCount(),
             algorithm.getWeightLimits(spec, mainLoader.getSchema()));
     collector = new InputStatisticsCollector(mainLoader.getSchema(), sketch);
+    if (algorithm.acceptsSortedInput()) {
+      mainLoader.allowSortedRuns();
+    }
     mainLoader.addLoadTasks(stage, sketch, collector::mergeState);
     if (sideLoader != null) {
       sideCollector = new InputStatisticsCollector(sideLoader.getSchema(), sketch);

@@ -8,6 +8,8 @@ import com.bilwater.winnow.core.input.InputObservations;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.names.LoadWriter;
 import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.page.WeightSorter;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
@@ -84,7 +86,7 @@ final class InputTask {
     for (TaskWork.SourceSplit split : splits) {
       memoryBytes = Math.max(memoryBytes, getReadMemoryBytes(layout, split.source()));
     }
-    return memoryBytes + inspection.nameCacheBytes();
+    return memoryBytes + inspection.getWriterBytes();
   }
 
   private static long getReadMemoryBytes(InputLayout layout, TaskWork.SourceFile source) {
@@ -153,6 +155,12 @@ final class InputTask {
     output.setSkippedRanges(work.skippedRanges());
     InputStatisticsCollector statistics =
         new InputStatisticsCollector(work.inspection().schema(), work.sketch());
+    int runRows = work.inspection().sortedRunRows();
+    WeightSorter sorter =
+        runRows == 0
+            ? null
+            : new WeightSorter(
+                memory, runRows, () -> output.startRun(work.kind(), Run.SORTED_INPUT_PARTITION));
     LoadWriter writer =
         new LoadWriter(
             statistics,
@@ -160,7 +168,7 @@ final class InputTask {
             memory,
             work.inspection().nameCacheBytes(),
             work.kind(),
-            kind -> output.startRun(kind, 0));
+            kind -> sorter == null ? output.startRun(kind, 0) : sorter);
     InputLayout layout = decodeLayout(work.inspection());
     InputReader loadReader = reader.withSkipConsumer(statistics::addOmittedRows);
     InputObservations.Collector observer = new InputObservations.Collector(layout.schema());
@@ -178,9 +186,13 @@ final class InputTask {
           split.start(),
           split.end(),
           batch -> {
+            context.checkCancellation();
             observer.addBatch(batch);
             writer.writeBatch(batch);
           });
+    }
+    if (sorter != null) {
+      sorter.finishRun();
     }
     return RecordCodec.encode(
         TaskWork.LoadSummary.class,
