@@ -110,6 +110,9 @@ public sealed interface MembershipMessage extends Message {
       HealthReport health)
       implements MembershipMessage {}
 
+  /** A one-way message of an idle worker, whose last {@link Heartbeat} still holds. */
+  record Keepalive(String workerId, long incarnation) implements MembershipMessage {}
+
   /**
    * Asks whether a job has ended.
    *
@@ -150,6 +153,8 @@ public sealed interface MembershipMessage extends Message {
    * @param catalogVersion identifies the latest committed change of a job or setting
    * @param upgradeId distinguishes the catalogs that were upgraded to release 3.0.0, whose catalog
    *     ids are all 0. It is 0 for any other catalog.
+   * @param requiredVersion a worker that has stored an older version stores {@code catalogVersion}
+   *     at once
    */
   record HeartbeatReply(
       @Nullable ViewUpdate view,
@@ -163,9 +168,10 @@ public sealed interface MembershipMessage extends Message {
       ProbePlan probePlan,
       long generationId,
       long catalogVersion,
-      long upgradeId)
+      long upgradeId,
+      long requiredVersion)
       implements MembershipMessage {
-    /** Creates the reply of a catalog that was not upgraded. */
+    /** Creates the reply of a catalog that was not upgraded, and requires no version. */
     public HeartbeatReply(
         @Nullable ViewUpdate view,
         List<String> suspectAddresses,
@@ -190,6 +196,7 @@ public sealed interface MembershipMessage extends Message {
           probePlan,
           generationId,
           catalogVersion,
+          0,
           0);
     }
   }

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  */
 final class CredentialWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialWatcher.class);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(1);
 
   private final Path directory;
   private final ClusterCredentials credentials;
@@ -35,7 +36,11 @@ final class CredentialWatcher implements AutoCloseable {
   private void pollFiles() {
     try {
       while (true) {
-        NodeRuntime.getCurrent().sleep(POLL_INTERVAL);
+        NodeRuntime.getCurrent()
+            .sleep(
+                lastReadSets.equals(appliedSets) && lastProblem.isEmpty()
+                    ? POLL_INTERVAL
+                    : CONFIRMATION_INTERVAL);
         checkFiles();
       }
     } catch (InterruptedException _) {

@@ -85,9 +85,19 @@ final class WorkerReporter implements MembershipAgent.Participant {
   }
 
   @Override
+  public boolean isIdle() {
+    TaskLoad load = tasks.getLoad();
+    return load.runningCount() + load.queuedCount() == 0
+        && drivers.getProgress().isEmpty()
+        && storage.getDamagedJobIds().isEmpty()
+        && health.isNormal();
+  }
+
+  @Override
   public void applyReply(
       MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply) {
     catalogPosition.advanceVersion(reply.catalogVersion(), reply.upgradeId(), startedWithBlocks);
+    catalogPosition.requireVersion(reply.requiredVersion());
     health.applyReply(reply);
     storage.clearDamagedJobIds(heartbeat.damagedJobIds());
     for (JobLease lease : reply.revokedLeases()) {

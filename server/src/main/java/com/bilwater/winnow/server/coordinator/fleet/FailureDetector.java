@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.coordinator.health.FleetHealth;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import com.bilwater.winnow.server.policy.ClusterView;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,28 +29,18 @@ import org.slf4j.LoggerFactory;
  * <p>A worker with a late heartbeat is suspect, and is probed. A refused connection declares it
  * down at once, a probe timeout marks it unresponsive so that its drivers move, and silence for the
  * whole worker timeout declares it down. A new leader starts every timer afresh, and a leader that
- * was itself paused does not count the pause, so neither declares a live worker down.
+ * was itself paused does not count the pause, so neither declares a live worker down. While most
+ * heartbeats are delayed, every one of the {@link Timeouts} is longer.
  *
  * <p>A worker that accepts no requests may still send heartbeats, and its drivers would then hold
  * their leases without progress. So the hosts of drivers are probed even while they are punctual.
  */
 public final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
-  private static final int MIN_INTERVAL_MILLIS = 100;
-  private static final int MAX_HEARTBEATS_PER_SECOND = 1_000;
-
-  /** Beyond this base interval the heartbeat rate falls, to half at twice as many workers. */
-  private static final int FULL_RATE_INTERVAL_MILLIS = 1_000;
-
-  private static final long LATENESS_MARGIN_MILLIS = 300;
-  private static final long FAILOVER_GRACE_MILLIS = 1_000;
   private static final long LEADER_PAUSE_MILLIS = 250;
-  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
   private static final int SCANS_PER_INTERVAL = 8;
-  private static final int JOIN_TIMEOUT_FACTOR = 6;
   private static final double MAX_LATE_SHARE = 0.1;
-  private static final long MIN_MISSED_HEARTBEATS = 8;
-  private static final int MAX_FAILED_HOST_PROBES = 2;
+  private static final int MIN_OVERLOADED_FLEET_SIZE = 3;
   private static final int MAX_CONCURRENT_PROBES = 32;
   private static final int MAX_REPORTED_SUSPECTS = ClusterView.MAX_SUSPECT_COUNT;
   private static final int MAX_IDLE_IDS = 32;
@@ -70,6 +61,11 @@ public final class FailureDetector {
     boolean unresponsive;
     boolean declaringDown;
     MembershipMessage.@Nullable Heartbeat heartbeat;
+    final DelayWindow delays = new DelayWindow();
+
+    boolean isDriverHost() {
+      return heartbeat != null && !heartbeat.drivers().isEmpty();
+    }
   }
 
   private final WorkerTable workers;
@@ -86,6 +82,7 @@ public final class FailureDetector {
   private int nextIdleIndex;
   private int probeCount;
   private long lateCount;
+  private long fleetDelayMillis;
   private long checkMillis;
   private long nextScanMillis = Long.MIN_VALUE;
   private long scannedVersion;
@@ -109,19 +106,43 @@ public final class FailureDetector {
 
   public void recordHeartbeat(WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
     Liveness liveness = getLiveness(worker);
-    liveness.heartbeatMillis = environment.getTimeMillis();
-    if (liveness.heartbeat == null) {
-      lastJoinMillis = liveness.heartbeatMillis;
-    }
+    recordArrival(liveness);
     liveness.heartbeat = heartbeat;
     health.recordReport(
         worker.getInfo(), heartbeat.health(), heartbeat.slow(), liveness.heartbeatMillis);
-    liveness.unresponsive = false;
     liveness.reportMillis = liveness.heartbeatMillis;
     diskFaults.recordFault(
         worker.getProcess(),
         new DiskView.Fault(
             heartbeat.usage().damageCount(), health.hasFailingDisk(worker.getInfo())));
+  }
+
+  /** Ignores the keepalive of a worker whose last heartbeat went to another leader. */
+  public void recordKeepalive(WorkerEntry worker) {
+    Liveness liveness = getLiveness(worker);
+    if (liveness.heartbeat != null) {
+      recordArrival(liveness);
+      health.confirmReport(worker.getInfo(), liveness.heartbeatMillis);
+    }
+  }
+
+  private void recordArrival(Liveness liveness) {
+    long nowMillis = environment.getTimeMillis();
+    if (liveness.heartbeat == null) {
+      lastJoinMillis = nowMillis;
+    } else if (nowMillis - checkMillis <= LEADER_PAUSE_MILLIS) {
+      long dueMillis =
+          liveness.heartbeatMillis
+              + getTimeouts().getMaxHeartbeatGapMillis(liveness.isDriverHost());
+      liveness.delays.recordDelay(nowMillis - dueMillis, nowMillis);
+    }
+    liveness.heartbeatMillis = nowMillis;
+    liveness.unresponsive = false;
+  }
+
+  public Timeouts getTimeouts() {
+    return new Timeouts(
+        workerTimeoutMillis.getAsLong(), livenessByProcess.size(), fleetDelayMillis);
   }
 
   public DiskView getDiskView() {
@@ -158,7 +179,7 @@ public final class FailureDetector {
     Liveness liveness = getLiveness(worker);
     return liveness.heartbeat == null
         || liveness.heartbeat.slow()
-        || getSilenceMillis(worker) > getIntervalMillis(liveness.heartbeat) + PROBE_TIMEOUT_MILLIS;
+        || getSilenceMillis(worker) > getTimeouts().getStallMillis(liveness.isDriverHost());
   }
 
   /** Probes late workers, hosts of drivers without limit, and declares silent ones down. */
@@ -173,12 +194,14 @@ public final class FailureDetector {
       return;
     }
     // The interval grows with the fleet, so the scans' cost per second does not.
-    nextScanMillis = nowMillis + getBaseIntervalMillis() / SCANS_PER_INTERVAL;
+    nextScanMillis =
+        nowMillis + getTimeouts().getHeartbeatIntervalMillis(true) / SCANS_PER_INTERVAL;
     scanWorkers(nowMillis, pauseMillis, isDriverHost);
   }
 
   private void scanWorkers(
       long nowMillis, long pauseMillis, Predicate<WorkerProcess> isDriverHost) {
+    fleetDelayMillis = computeMedianDelayMillis(nowMillis);
     lateCount = livenessByProcess.values().stream().filter(this::isLate).count();
     List<String> newSuspectIds = new ArrayList<>();
     List<String> newSuspectAddresses = new ArrayList<>();
@@ -218,33 +241,32 @@ public final class FailureDetector {
     idleIds = newIdleIds;
   }
 
-  /**
-   * Grows with the fleet, because a worker may reconnect behind all the others, as it must after a
-   * failover. That does not explain a few workers that answer no probe either.
-   */
-  private long getTimeoutMillis(Liveness liveness) {
-    if (liveness.heartbeat == null
-        && liveness.unresponsive
-        && lateCount <= livenessByProcess.size() * MAX_LATE_SHARE) {
-      return Math.max(
-          workerTimeoutMillis.getAsLong(), MIN_MISSED_HEARTBEATS * getIntervalMillis(null));
-    }
+  /** Only heartbeats that have arrived count, so the loss of many workers extends no timeout. */
+  private long computeMedianDelayMillis(long nowMillis) {
+    long[] delays =
+        livenessByProcess.values().stream()
+            .mapToLong(liveness -> liveness.delays.getMaxDelayMillis(nowMillis))
+            .sorted()
+            .toArray();
+    return delays.length < MIN_OVERLOADED_FLEET_SIZE ? 0 : delays[(delays.length - 1) / 2];
+  }
 
-    // While workers are joining, the size of the fleet and of the connection backlog is unknown.
-    boolean joining = checkMillis - lastJoinMillis <= workerTimeoutMillis.getAsLong();
-    return Math.max(
-        (joining ? JOIN_TIMEOUT_FACTOR : 1) * workerTimeoutMillis.getAsLong(),
-        (liveness.heartbeat == null ? 30L : 15L) * getBaseIntervalMillis());
+  private long getTimeoutMillis(Liveness liveness) {
+    boolean heard = liveness.heartbeat != null;
+    return !heard && liveness.unresponsive && lateCount <= livenessByProcess.size() * MAX_LATE_SHARE
+        ? getTimeouts().getLostWorkerMillis()
+        : getTimeouts()
+            .getDownMillis(heard, checkMillis - lastJoinMillis <= workerTimeoutMillis.getAsLong());
   }
 
   private void probeWorker(WorkerEntry worker, Liveness liveness) {
     liveness.probing = true;
-    liveness.nextProbeMillis = checkMillis + PROBE_TIMEOUT_MILLIS;
+    liveness.nextProbeMillis = checkMillis + Timeouts.PROBE_MILLIS;
     probeCount++;
     environment.callWorker(
         worker.getInfo(),
         new Message.Ack(),
-        PROBE_TIMEOUT_MILLIS,
+        getTimeouts().getProbeMillis(),
         reply -> {
           liveness.probing = false;
           probeCount--;
@@ -257,11 +279,11 @@ public final class FailureDetector {
 
   private void probeHost(WorkerEntry worker, Liveness liveness) {
     liveness.nextHostProbeMillis = Long.MAX_VALUE;
-    long nextProbeMillis = checkMillis + PROBE_TIMEOUT_MILLIS;
+    long nextProbeMillis = checkMillis + Timeouts.PROBE_MILLIS;
     environment.callWorker(
         worker.getInfo(),
         new Message.Ack(),
-        Math.max(PROBE_TIMEOUT_MILLIS, workerTimeoutMillis.getAsLong() / MAX_FAILED_HOST_PROBES),
+        getTimeouts().getHostProbeMillis(),
         reply -> {
           liveness.nextHostProbeMillis = nextProbeMillis;
           liveness.hostProbeAnswered = !(reply instanceof Message.Unreachable);
@@ -283,7 +305,7 @@ public final class FailureDetector {
   }
 
   private static boolean isUnreachable(Liveness liveness) {
-    return liveness.failedHostProbeCount >= MAX_FAILED_HOST_PROBES;
+    return liveness.failedHostProbeCount >= Timeouts.MAX_FAILED_HOST_PROBES;
   }
 
   private void declareDown(WorkerEntry worker, Liveness liveness, String cause) {
@@ -309,11 +331,9 @@ public final class FailureDetector {
   private boolean isLate(Liveness liveness) {
     long sinceMillis =
         liveness.heartbeat == null
-            ? Math.max(liveness.heartbeatMillis, startMillis + FAILOVER_GRACE_MILLIS)
+            ? Math.max(liveness.heartbeatMillis, startMillis + Timeouts.FAILOVER_GRACE_MILLIS)
             : liveness.heartbeatMillis;
-    long marginMillis =
-        Math.min(getBaseIntervalMillis(), FULL_RATE_INTERVAL_MILLIS) + LATENESS_MARGIN_MILLIS;
-    return checkMillis - sinceMillis > getIntervalMillis(liveness.heartbeat) + marginMillis;
+    return checkMillis - sinceMillis > getTimeouts().getLatenessMillis(liveness.isDriverHost());
   }
 
   public boolean isLate(WorkerEntry worker) {
@@ -343,19 +363,6 @@ public final class FailureDetector {
 
   public MembershipMessage.@Nullable Heartbeat findHeartbeat(WorkerEntry worker) {
     return worker.down() ? null : getLiveness(worker).heartbeat;
-  }
-
-  /** Returns the time from {@code heartbeat} to the next. Hosts of drivers keep the full rate. */
-  public int getIntervalMillis(MembershipMessage.@Nullable Heartbeat heartbeat) {
-    int baseMillis = getBaseIntervalMillis();
-    return heartbeat != null && !heartbeat.drivers().isEmpty()
-        ? baseMillis
-        : baseMillis + Math.clamp(2L * (baseMillis - FULL_RATE_INTERVAL_MILLIS), 0, baseMillis);
-  }
-
-  private int getBaseIntervalMillis() {
-    return Math.max(
-        MIN_INTERVAL_MILLIS, livenessByProcess.size() * 1_000 / MAX_HEARTBEATS_PER_SECOND);
   }
 
   public List<String> getSuspectIds() {

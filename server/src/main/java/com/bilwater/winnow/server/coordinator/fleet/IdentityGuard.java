@@ -18,7 +18,6 @@ import java.util.function.Consumer;
  * registers once the other process is late with its heartbeats.
  */
 public final class IdentityGuard {
-  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
 
   private final WorkerTable workers;
   private final LeaderEnvironment environment;
@@ -53,7 +52,7 @@ public final class IdentityGuard {
       environment.callWorker(
           previous,
           new Message.Ack(),
-          PROBE_TIMEOUT_MILLIS,
+          detector.getTimeouts().getProbeMillis(),
           reply -> {
             if (reply.equals(new Message.Unreachable(false))) {
               onAdmitted.run();

@@ -80,6 +80,14 @@ public final class FleetHealth {
     }
   }
 
+  /** Records that the worker's last report still holds. */
+  public void confirmReport(WorkerInfo info, long nowMillis) {
+    ObservedWorker worker = findWorker(info);
+    if (worker != null) {
+      worker.reportMillis = nowMillis;
+    }
+  }
+
   /**
    * Updates the view if that is due, and returns a description of each change.
    *

@@ -40,9 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class DriverSupervisor {
   public static final int MAX_ATTEMPT_COUNT = 20;
 
-  private static final long START_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_DELAY_MILLIS = 250;
-  private static final long SILENCE_PER_ATTEMPT_MILLIS = 1_000;
   private static final int MOVE_DELAY_FACTOR = 3;
   private static final int MAX_FAILED_START_COUNT = 3;
   private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
@@ -172,7 +170,8 @@ public final class DriverSupervisor {
     // quickly.
     int attemptCount = job.driver().attemptCount();
     if (detector.isUnresponsive(worker)
-        && detector.getSilenceMillis(worker) > attemptCount * SILENCE_PER_ATTEMPT_MILLIS) {
+        && detector.getSilenceMillis(worker)
+            > detector.getTimeouts().getDriverSilenceMillis(attemptCount)) {
       return host.workerId() + " is unresponsive";
     }
     String problem = partitions.findHostingProblem(job, worker.getInfo());
@@ -250,7 +249,7 @@ public final class DriverSupervisor {
                   InputMonitor.createPolicy(catalog, job), catalog.getVersions().lastVersion()),
               host.incarnation(),
               catalog.getHistory().catalogId()),
-          START_TIMEOUT_MILLIS,
+          detector.getTimeouts().getDriverStartMillis(),
           reply -> handleStartReply(host, state, reply));
     }
   }

@@ -15,6 +15,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.fleet.IdentityGuard;
 import com.bilwater.winnow.server.coordinator.fleet.RegistrationQueue;
@@ -37,6 +38,7 @@ final class WorkerRequestHandler {
   private final DriverSupervisor supervisor;
   private final IdentityGuard identities;
   private final RegistrationQueue registrations;
+  private final CatalogWitnesses witnesses;
   private final RepairSupervisor repairs;
   private final DiskQueue diskQueue;
   private final ExportLeaseQueue exportLeases;
@@ -62,6 +64,12 @@ final class WorkerRequestHandler {
     this.repairs = repairs;
     this.diskQueue = diskQueue;
     this.exportLeases = exportLeases;
+    witnesses =
+        new CatalogWitnesses(
+            catalog,
+            worker ->
+                !detector.isLate(worker)
+                    && detector.getHealth().findReason(worker.getInfo()) == null);
     registrations = new RegistrationQueue(catalog.getWorkers(), appender);
   }
 
@@ -79,6 +87,14 @@ final class WorkerRequestHandler {
                   onReply.accept(
                       rejection == null ? reply : RecordAppender.createReply(rejection)));
         }
+      }
+      case MembershipMessage.Keepalive(String workerId, long incarnation) -> {
+        WorkerEntry worker =
+            catalog.getWorkers().findLiveWorker(new WorkerProcess(workerId, incarnation));
+        if (worker != null) {
+          detector.recordKeepalive(worker);
+        }
+        onReply.accept(new Message.Ack());
       }
       case MembershipMessage.RegisterWorker registration -> {
         validateRegistration(registration);
@@ -179,11 +195,12 @@ final class WorkerRequestHandler {
             .map(catalog::findRetirement)
             .filter(Objects::nonNull)
             .toList(),
-        detector.getIntervalMillis(heartbeat),
+        detector.getTimeouts().getHeartbeatIntervalMillis(!heartbeat.drivers().isEmpty()),
         detector.getHealth().getProbePlan(worker.getInfo()),
         catalog.getHistory().getGenerationId(),
         catalog.getVersions().lastVersion(),
-        catalog.getUpgradeId());
+        catalog.getUpgradeId(),
+        witnesses.getRequiredVersion(worker.getId()));
   }
 
   private MembershipMessage.ViewUpdate createViewUpdate(long membershipVersion) {

@@ -14,6 +14,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog.Cause;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogVersions;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,14 +31,14 @@ import org.jspecify.annotations.Nullable;
  * catalog's monitor.
  */
 final class ContinuityGuard {
-  /** Exceeds the interval at which a rejected worker registers again. */
-  private static final Duration EVIDENCE_LIFETIME = Duration.ofSeconds(10);
+  private static final Duration EVIDENCE_LIFETIME =
+      Duration.ofMillis(Timeouts.LOSS_EVIDENCE_MILLIS);
 
   /**
    * How long {@link #isAwaitingWorkers} also waits for the workers beyond the {@link
-   * RegistrationQuorum}, which no guarantee relies on. A rejected worker registers again after 2 s.
+   * RegistrationQuorum}, which no guarantee relies on.
    */
-  static final Duration GRACE_PERIOD = Duration.ofSeconds(3);
+  static final Duration GRACE_PERIOD = Duration.ofMillis(Timeouts.REGISTRATION_GRACE_MILLIS);
 
   private static final int MAX_NAMED_WORKER_COUNT = 10;
 
@@ -312,10 +313,11 @@ final class ContinuityGuard {
       throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, current.get().message());
     }
     if (!quorum.isReached()) {
-      Set<String> missingIds = quorum.getMissingIds();
+      Set<String> missingIds = quorum.listBlockingIds();
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
-          ("After a restart, most of the %d listed workers must register, because only they can"
+          ("After a restart, most of the %d listed workers must register, and most of their"
+                  + " witnesses, because only they can"
                   + " show that the coordinators lack data. %d have not, among them %s."
                   + " Start them, or run 'winnow cluster remove WORKER' for those that are gone")
               .formatted(

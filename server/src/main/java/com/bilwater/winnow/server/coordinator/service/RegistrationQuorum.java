@@ -3,14 +3,16 @@ package com.bilwater.winnow.server.coordinator.service;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks whether most listed workers have compared their data with the catalog since the latest
- * possible rollback. Only a worker's registration can show that most coordinators have old disks.
+ * Tracks whether most listed workers, and most of the {@link CatalogWitnesses} among them, have
+ * compared their data with the catalog since the latest possible rollback. Only a worker's
+ * registration can show that most coordinators have old disks.
  *
  * <p>The result lasts for one {@link CatalogHistory#getGenerationId}, and the coordinators pass it
  * to each other, so a failover does not repeat the wait. The caller holds the catalog's monitor.
@@ -19,6 +21,7 @@ final class RegistrationQuorum {
   private final Catalog catalog;
   private final Set<String> listedIds = new HashSet<>();
   private final Set<String> pendingIds = new HashSet<>();
+  private final Set<String> witnessIds = new HashSet<>();
   private long generationId;
   private volatile long reachedGenerationId;
 
@@ -38,7 +41,10 @@ final class RegistrationQuorum {
     return pendingIds.contains(workerId);
   }
 
-  /** Returns whether more than half of the listed workers have registered, or none is listed. */
+  /**
+   * Returns whether more than half of the listed workers and witnesses have registered, or none is
+   * listed.
+   */
   boolean isReached() {
     updateState();
     return reachedGenerationId == generationId;
@@ -48,11 +54,21 @@ final class RegistrationQuorum {
   void updateState() {
     updateGeneration();
     if (reachedGenerationId != generationId) {
-      Set<String> missingIds = getMissingIds();
-      if (missingIds.isEmpty() || 2 * missingIds.size() < listedIds.size()) {
+      if (listBlockingIds().isEmpty()) {
         reachedGenerationId = generationId;
       }
     }
+  }
+
+  /** Returns the missing workers, or else the missing witnesses, if they are half or more. */
+  Set<String> listBlockingIds() {
+    Set<String> missingIds = getMissingIds();
+    if (2 * missingIds.size() >= listedIds.size()) {
+      return missingIds;
+    }
+    Set<String> missingWitnessIds = new HashSet<>(witnessIds);
+    missingWitnessIds.retainAll(missingIds);
+    return 2 * missingWitnessIds.size() >= witnessIds.size() ? missingWitnessIds : Set.of();
   }
 
   /** Returns the listed workers that have neither registered nor been removed. */
@@ -60,6 +76,7 @@ final class RegistrationQuorum {
     updateGeneration();
     listedIds.removeIf(id -> !isMember(catalog.getWorkers().findWorker(id)));
     pendingIds.retainAll(listedIds);
+    witnessIds.retainAll(listedIds);
     return Collections.unmodifiableSet(pendingIds);
   }
 
@@ -88,6 +105,8 @@ final class RegistrationQuorum {
           .forEach(worker -> listedIds.add(worker.getId()));
       pendingIds.clear();
       pendingIds.addAll(listedIds);
+      witnessIds.clear();
+      witnessIds.addAll(CatalogWitnesses.selectWitnesses(catalog.getWorkers()));
     }
   }
 

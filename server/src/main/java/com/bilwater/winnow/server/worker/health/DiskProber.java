@@ -1,8 +1,10 @@
 package com.bilwater.winnow.server.worker.health;
 
 import com.bilwater.winnow.core.io.DiskPermit;
+import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.ProbePlan;
+import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,9 +16,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Overwrites a page of a probe file, fsyncs it and reads the file past the page cache, on a thread
- * that nothing waits for. Most probes read one page. Reading the whole file shows a disk with a low
- * rate even while it is idle, and does not wear it.
+ * Overwrites a page of a probe file and reads the file, both past the page cache, on a thread that
+ * nothing waits for. Most probes read one page. Reading the whole file shows a disk with a low rate
+ * even while it is idle, and does not wear it. A probe includes an fsync only if the worker has
+ * made another one since the last probe, or that probe was abnormal.
  */
 final class DiskProber implements AutoCloseable {
   private static final int PROBES_PER_FULL_READ = 4;
@@ -135,18 +138,27 @@ final class DiskProber implements AutoCloseable {
     }
   }
 
+  private static long countOtherFsyncs() {
+    return NodeCounter.FSYNCS.getTotal()
+        - NodeCounter.FSYNCS.getCountsByLabel().getOrDefault(DurableFiles.Purpose.PROBE.name(), 0L);
+  }
+
   private void probeUntilClosed() {
     int abnormalCount = 0;
     String previousError = null;
+    long fsyncCount = -1;
     for (long probeCount = 0; !Thread.currentThread().isInterrupted(); probeCount++) {
       Start start = new Start(clock.getAsLong(), KernelCounters.readDiskBytes());
       callStartMillis = start.timeMillis();
       maxReturnedCallMillis = 0;
       currentProbe = start;
+      long previousFsyncCount = fsyncCount;
+      fsyncCount = countOtherFsyncs();
       String error =
           file.probeDisk(
               plan.getDiskReadBytes(),
               abnormalCount > 0 || probeCount % PROBES_PER_FULL_READ == 0,
+              abnormalCount > 0 || fsyncCount != previousFsyncCount,
               this::recordReturnedCall);
       long endMillis = clock.getAsLong();
       HealthReport.Disk probe =

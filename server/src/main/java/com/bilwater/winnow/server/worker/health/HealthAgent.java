@@ -39,7 +39,7 @@ public final class HealthAgent implements AutoCloseable {
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final RpcClient<Message> client;
   private final Runnable heartbeatRequest;
-  private final StallDetector stallDetector = new StallDetector();
+  private final StallDetector stallDetector;
   private final LoadMeter loadMeter = new LoadMeter();
   private final PeerProber peerProber = new PeerProber(new ProbeEnvironment());
   private final ElasticExecutor probeThreads = new ElasticExecutor("peer-probe");
@@ -56,6 +56,7 @@ public final class HealthAgent implements AutoCloseable {
   public HealthAgent(RpcClient<Message> client, Runnable heartbeatRequest) {
     this.client = client;
     this.heartbeatRequest = heartbeatRequest;
+    stallDetector = new StallDetector(heartbeatRequest);
     relayingClient =
         new RelayingClient(new FailureObservingClient(client, peerProber::recordFailedCall));
   }
@@ -144,6 +145,15 @@ public final class HealthAgent implements AutoCloseable {
     return prober == null ? HealthReport.EMPTY.disk() : prober.getReport();
   }
 
+  /** Returns whether no measurement of the process, its disk or its peers suggests a fault. */
+  public boolean isNormal() {
+    HealthReport.Disk disk = getDiskReport();
+    return !isStalled()
+        && disk.error() == null
+        && disk.probeMillis() < ProbePlan.SLOW_PROBE_MILLIS
+        && peerProber.getUnreachableAddresses().isEmpty();
+  }
+
   /** Returns whether this process was stalled for most of the last second or so. */
   public boolean isStalled() {
     return stallDetector.isSlow();
@@ -189,6 +199,13 @@ public final class HealthAgent implements AutoCloseable {
     @Override
     public void fetchBytes(
         String address, int byteCount, long timeoutMillis, Consumer<Boolean> onOutcome) {
+      if (byteCount == 0) {
+        var _ =
+            client
+                .callAsync(address, new Message.Probe(0), Duration.ofMillis(timeoutMillis))
+                .whenCompleteAsync((_, failure) -> onOutcome.accept(failure == null), timer);
+        return;
+      }
       probeThreads.executeAction(
           () -> onOutcome.accept(receiveBytes(address, byteCount, timeoutMillis)),
           MAX_PROBE_THREADS);

@@ -83,13 +83,15 @@ final class ProbeFile {
   }
 
   /**
-   * Extends the file to {@code fileBytes}, overwrites and fsyncs its first page, and reads that
-   * page or the whole file. It then creates and deletes a file among the blocks.
+   * Extends the file to {@code fileBytes}, overwrites its first page, and reads that page or the
+   * whole file. It then creates and deletes a file among the blocks.
    *
+   * @param sync whether to fsync the page even if it is written past the page cache
    * @param onCallReturned runs after each read, write and fsync
    * @return the error, or null if the disk works or is merely full
    */
-  @Nullable String probeDisk(long fileBytes, boolean fullRead, Runnable onCallReturned) {
+  @Nullable String probeDisk(
+      long fileBytes, boolean fullRead, boolean sync, Runnable onCallReturned) {
     // The mount point of an unmounted disk accepts the probe file, but no block.
     if (blockDirectoryExpected && Files.notExists(blockDirectory)) {
       return blockDirectory + " does not exist";
@@ -98,7 +100,7 @@ final class ProbeFile {
       if (!alignmentKnown) {
         alignBuffer();
       }
-      writeAndReadFile(fileBytes, fullRead, onCallReturned);
+      writeAndReadFile(fileBytes, fullRead, sync, onCallReturned);
       if (blockDirectoryExpected) {
         // A corrupt or unwritable directory rejects new files, although existing ones work.
         Files.deleteIfExists(Files.write(blockDirectory.resolve(FILE_NAME), new byte[0]));
@@ -129,8 +131,8 @@ final class ProbeFile {
     alignmentKnown = true;
   }
 
-  private void writeAndReadFile(long fileBytes, boolean fullRead, Runnable onCallReturned)
-      throws IOException {
+  private void writeAndReadFile(
+      long fileBytes, boolean fullRead, boolean sync, Runnable onCallReturned) throws IOException {
     try (FileChannel channel =
         openFile(
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE))) {
@@ -148,8 +150,10 @@ final class ProbeFile {
       }
       channel.write(chunk.clear().limit(pageBytes), 0);
       onCallReturned.run();
-      DurableFiles.syncChannel(channel, false, DurableFiles.Purpose.PROBE);
-      onCallReturned.run();
+      if (sync || !directIoSupported) {
+        DurableFiles.syncChannel(channel, false, DurableFiles.Purpose.PROBE);
+        onCallReturned.run();
+      }
       for (long position = 0; position < (fullRead ? fileBytes : 1); position += chunk.capacity()) {
         channel.read(chunk.clear().limit(fullRead ? chunk.capacity() : pageBytes), position);
         onCallReturned.run();

@@ -25,20 +25,31 @@ public final class CatalogPositionFile implements AutoCloseable {
   private static final String FILE_NAME = "catalog-id";
   private static final Duration MIN_WRITE_INTERVAL = Duration.ofMillis(500);
 
+  /** How long a version that is not required may stay in memory. */
+  private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(30);
+
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Path file;
   private final DirectoryGuard guard;
   private final Semaphore writeRequests = new Semaphore(0);
+  private final Semaphore urgentRequests = new Semaphore(0);
+  private final Duration maxWriteDelay;
   private final ScopedLock lock = new ScopedLock();
   private final Thread writer;
   private volatile long catalogId;
   private volatile long version;
+  private volatile long storedVersion;
   private volatile long upgradeId;
   private volatile boolean closed;
   private long firstSeenVersion;
 
   /** Reads the file. Without one the id is 0, that of the catalogs from before release 3.0.0. */
   public CatalogPositionFile(Path directory) throws IOException {
+    this(directory, MAX_WRITE_DELAY);
+  }
+
+  CatalogPositionFile(Path directory, Duration maxWriteDelay) throws IOException {
+    this.maxWriteDelay = maxWriteDelay;
     file = directory.resolve(FILE_NAME);
     guard = new DirectoryGuard(directory);
     try {
@@ -55,6 +66,7 @@ public final class CatalogPositionFile implements AutoCloseable {
     } catch (NumberFormatException exception) {
       throw new IOException(file + " is corrupt; copy it from another worker", exception);
     }
+    storedVersion = version;
     writer = runtime.startThread("catalog-position", this::writeUntilClosed);
   }
 
@@ -72,9 +84,9 @@ public final class CatalogPositionFile implements AutoCloseable {
   }
 
   /**
-   * Raises the version, and stores it in the background, so that a slow disk delays no caller. The
-   * first version binds an upgraded directory to its catalog, so a worker that {@code
-   * startedWithBlocks} stores it only once the catalog has changed.
+   * Raises the version, and stores it in the background within half a minute, so that a slow disk
+   * delays no caller. The first version binds an upgraded directory to its catalog, so a worker
+   * that {@code startedWithBlocks} stores it only once the catalog has changed.
    */
   public void advanceVersion(long newVersion, long newUpgradeId, boolean startedWithBlocks) {
     if (firstSeenVersion == 0) {
@@ -88,12 +100,21 @@ public final class CatalogPositionFile implements AutoCloseable {
     }
   }
 
+  /** Ends the delay of the next write, unless {@code requiredVersion} is stored. */
+  public void requireVersion(long requiredVersion) {
+    if (Math.min(requiredVersion, version) > storedVersion) {
+      urgentRequests.release();
+      writeRequests.release();
+    }
+  }
+
   /** Durably replaces the id. The directory must have no blocks. */
   public void writeCatalogId(long newCatalogId) throws IOException {
     try (var _ = lock.acquireLock()) {
       writeFile(newCatalogId, 0, 0);
       catalogId = newCatalogId;
       version = 0;
+      storedVersion = 0;
       upgradeId = 0;
     }
   }
@@ -103,6 +124,8 @@ public final class CatalogPositionFile implements AutoCloseable {
     try {
       while (!closed) {
         writeRequests.acquire();
+        var _ = runtime.tryAcquire(urgentRequests, 1, maxWriteDelay);
+        urgentRequests.drainPermits();
         writeRequests.drainPermits();
         try {
           writeVersion();
@@ -112,6 +135,7 @@ public final class CatalogPositionFile implements AutoCloseable {
             LOG.warn("Cannot write {}, and will retry: {}", file, exception.toString());
           }
           failureLogged = true;
+          urgentRequests.release();
           writeRequests.release();
         }
         runtime.sleep(MIN_WRITE_INTERVAL);
@@ -123,18 +147,18 @@ public final class CatalogPositionFile implements AutoCloseable {
 
   private void writeVersion() throws IOException {
     try (var _ = lock.acquireLock()) {
-      if (!closed) {
-        writeFile(catalogId, version, upgradeId);
+      long newVersion = version;
+      if (!closed && newVersion > storedVersion) {
+        writeFile(catalogId, newVersion, upgradeId);
+        storedVersion = newVersion;
       }
     }
   }
 
   /** Creates no directory, because the data directory may be absent during a remount. */
-  private void writeFile(long storedCatalogId, long storedVersion, long storedUpgradeId)
-      throws IOException {
+  private void writeFile(long newCatalogId, long newVersion, long newUpgradeId) throws IOException {
     Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
-    Files.writeString(
-        temporaryFile, formatContent(storedCatalogId, storedVersion, storedUpgradeId));
+    Files.writeString(temporaryFile, formatContent(newCatalogId, newVersion, newUpgradeId));
     DurableFiles.syncPath(temporaryFile, DurableFiles.Purpose.CATALOG_POSITION);
     guard.requireSameDirectory();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

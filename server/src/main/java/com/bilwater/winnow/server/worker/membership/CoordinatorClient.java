@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,12 @@ public final class CoordinatorClient implements AutoCloseable {
 
   private volatile long heartbeatIntervalMillis;
 
+  /** The longest recent latency of the leader's replies. A call is not overdue before it. */
+  private volatile long recentLatencyMillis;
+
+  /** The coordinator that has answered the latest call as the leader, and not as a relay. */
+  private volatile @Nullable String directLeaderAddress;
+
   /**
    * Creates a client that takes one {@link RpcClient} per coordinator from {@code clientFactory}.
    */
@@ -61,6 +68,21 @@ public final class CoordinatorClient implements AutoCloseable {
   void observeHeartbeatInterval(long intervalMillis) {
     heartbeatIntervalMillis = intervalMillis;
     monitor.observeHeartbeatInterval(intervalMillis);
+  }
+
+  /**
+   * Sends a one-way message. Returns false unless the latest call has reached a leader directly.
+   */
+  boolean sendToLeader(Message message) {
+    String address = directLeaderAddress;
+    try {
+      if (address != null) {
+        connections.sendMessage(address, message);
+      }
+      return address != null;
+    } catch (TransportException e) {
+      return false;
+    }
   }
 
   /** Blocks for a bounded time; returns {@link Message.Unreachable} if no leader answers. */
@@ -89,6 +111,9 @@ public final class CoordinatorClient implements AutoCloseable {
           long latencyMillis = getMillisSince(startNanos) - elapsedMillis;
           extraTimeoutMillis =
               Math.clamp(3 * latencyMillis, extraMillis * 7 / 8, MAX_EXTRA_TIMEOUT_MILLIS);
+          recentLatencyMillis =
+              Math.max(
+                  Math.min(latencyMillis, MIN_ATTEMPT_TIMEOUT_MILLIS), recentLatencyMillis * 7 / 8);
           return reply;
         }
         redirectAddress = notLeader.leaderAddress();
@@ -141,7 +166,9 @@ public final class CoordinatorClient implements AutoCloseable {
   /** Calls one coordinator, and has it relay the request to a leader that timed out recently. */
   private Message callCoordinator(String address, Message request, Duration timeout)
       throws TransportException {
-    try (var _ = monitor.monitorCall(address, getMinRetryIntervalMillis(request))) {
+    try (var _ =
+        monitor.monitorCall(
+            address, Math.max(getMinRetryIntervalMillis(request), 2 * recentLatencyMillis))) {
       Message reply = callDirectly(address, request, timeout);
       Long timeoutNanos =
           reply instanceof MembershipMessage.NotLeader redirect && redirect.leaderAddress() != null
@@ -160,8 +187,10 @@ public final class CoordinatorClient implements AutoCloseable {
     try {
       Message reply = connections.callCoordinator(address, request, timeout);
       timeoutNanosByAddress.remove(address);
+      directLeaderAddress = reply instanceof MembershipMessage.NotLeader ? null : address;
       return reply;
     } catch (TransportException e) {
+      directLeaderAddress = null;
       if (e.getKind() == TransportException.Kind.TIMEOUT) {
         timeoutNanosByAddress.put(address, runtime.getTimeNanos());
       }

@@ -26,6 +26,10 @@ final class CoordinatorConnections implements AutoCloseable {
     return getClient(address).call(address, request, timeout);
   }
 
+  void sendMessage(String address, Message message) throws TransportException {
+    getClient(address).sendMessage(address, message);
+  }
+
   /** Fails the calls to {@code address} with {@code CANCELLED}. Later calls connect again. */
   synchronized void cancelCalls(String address) {
     RpcClient<Message> client = clientsByAddress.remove(address);

@@ -6,7 +6,9 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.policy.ClusterView;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -24,11 +26,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Registers the worker and sends its heartbeats. It keeps a view of the cluster only while a
  * driver, upload or download uses one, so starting n workers does not distribute n x n entries.
+ *
+ * <p>An idle worker omits every second heartbeat, and replaces most others with a one-way {@link
+ * MembershipMessage.Keepalive}.
  */
 public final class MembershipAgent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipAgent.class);
   private static final int RETRY_DELAY_MILLIS = 50;
-  private static final int REJECTION_DELAY_MILLIS = 2000;
   private static final long VIEW_RETENTION_MILLIS = 60_000;
   private static final long VIEW_TIMEOUT_SECONDS = 10;
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(2);
@@ -41,6 +45,11 @@ public final class MembershipAgent implements AutoCloseable {
     MembershipMessage.Heartbeat createHeartbeat(@Nullable Long membershipVersion);
 
     void applyReply(MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply);
+
+    /** Returns whether the worker has no work, and nothing to report but that it is alive. */
+    default boolean isIdle() {
+      return false;
+    }
 
     /** Returns whether the worker may register now. Otherwise it is asked again shortly. */
     default boolean prepareRegistration(CoordinatorClient coordinators) {
@@ -73,7 +82,11 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile @Nullable Reason rejection;
 
   private boolean registered;
+  private long reportMillis;
   private long generationId;
+
+  /** The last heartbeat, if the leader has accepted it and the worker was idle. */
+  private MembershipMessage.@Nullable Heartbeat idleHeartbeat;
 
   public MembershipAgent(CoordinatorClient coordinators) {
     this.coordinators = coordinators;
@@ -170,7 +183,7 @@ public final class MembershipAgent implements AutoCloseable {
       Supplier<MembershipMessage.RegisterWorker> registration, Participant participant) {
     try {
       while (true) {
-        int delayMillis = REJECTION_DELAY_MILLIS;
+        long delayMillis = Timeouts.REJECTION_RETRY_MILLIS;
         try {
           delayMillis =
               registered
@@ -181,6 +194,8 @@ public final class MembershipAgent implements AutoCloseable {
         }
         if (runtime.tryAcquire(heartbeatRequests, 1, Duration.ofMillis(delayMillis))) {
           heartbeatRequests.drainPermits();
+        } else if (idleHeartbeat != null) {
+          sendKeepalives(idleHeartbeat, participant, (int) delayMillis);
         }
       }
     } catch (InterruptedException e) {
@@ -188,8 +203,37 @@ public final class MembershipAgent implements AutoCloseable {
     }
   }
 
+  /** Starts one interval after {@code heartbeat}, and returns when the next one is due. */
+  private void sendKeepalives(
+      MembershipMessage.Heartbeat heartbeat, Participant participant, int intervalMillis)
+      throws InterruptedException {
+    long sentMillis = reportMillis;
+    for (int tickCount = 1;
+        Timeouts.canSkipHeartbeat(intervalMillis) && participant.isIdle();
+        tickCount++) {
+      long nowMillis = MonotonicClock.getTimeMillis();
+      if (tickCount % 2 == 0) {
+        if (nowMillis - reportMillis >= Timeouts.IDLE_REPORT_MILLIS
+            || !coordinators.sendToLeader(
+                new MembershipMessage.Keepalive(heartbeat.workerId(), heartbeat.incarnation()))) {
+          return;
+        }
+        sentMillis = nowMillis;
+      }
+      // Two late wake-ups must not add up.
+      long delayMillis =
+          Math.clamp(sentMillis + 2L * intervalMillis - nowMillis, 0, intervalMillis);
+      viewIdleMillis.addAndGet(intervalMillis);
+      if (runtime.tryAcquire(heartbeatRequests, 1, Duration.ofMillis(delayMillis))) {
+        heartbeatRequests.drainPermits();
+        return;
+      }
+    }
+  }
+
   /** Returns the delay before the next request, in milliseconds. */
-  private int registerWorker(MembershipMessage.RegisterWorker registration, Participant participant)
+  private long registerWorker(
+      MembershipMessage.RegisterWorker registration, Participant participant)
       throws IOException, InterruptedException {
     if (!participant.prepareRegistration(coordinators)) {
       return RETRY_DELAY_MILLIS;
@@ -198,7 +242,7 @@ public final class MembershipAgent implements AutoCloseable {
     if (reply instanceof Message.Failure(Reason reason)) {
       LOG.warn("Registration was rejected with {}: {}", reason.code(), reason.message());
       rejection = reason;
-      return REJECTION_DELAY_MILLIS;
+      return Timeouts.REJECTION_RETRY_MILLIS;
     }
     if (reply instanceof MembershipMessage.JoinCatalog(long catalogId)) {
       LOG.info("Joining catalog {}", Long.toHexString(catalogId));
@@ -222,10 +266,13 @@ public final class MembershipAgent implements AutoCloseable {
 
   /** Returns the delay before the next request, in milliseconds. */
   private int sendHeartbeat(Participant participant) {
+    idleHeartbeat = null;
+    boolean idle = participant.isIdle();
     int actionCount = pendingActions.size();
     VersionedView previous = view == null && actionCount > 0 ? VersionedView.EMPTY : view;
     MembershipMessage.Heartbeat heartbeat =
         participant.createHeartbeat(previous == null ? null : previous.membershipVersion());
+    reportMillis = MonotonicClock.getTimeMillis();
     Message message = coordinators.callLeader(heartbeat);
     if (!(message instanceof MembershipMessage.HeartbeatReply reply)) {
       connected = false;
@@ -254,6 +301,7 @@ public final class MembershipAgent implements AutoCloseable {
       pendingActions.remove().run();
     }
     participant.refreshCredentials(coordinators);
+    idleHeartbeat = idle && heartbeat.usage().runningTaskCount() == 0 ? heartbeat : null;
     return reply.intervalMillis();
   }
 }

@@ -47,6 +47,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -93,6 +94,13 @@ public final class LeaderHarness implements LeaderEnvironment {
   public final Map<String, FakeWorker> workers = new TreeMap<>();
   public final List<JobAssignment> assignments = new ArrayList<>();
   final List<TaskMessage.CleanUpExport> cleanupRequests = new ArrayList<>();
+
+  /** Whether a call to a paused worker waits for it, instead of timing out at once. */
+  boolean callsWait;
+
+  /** Each returns whether its call has ended. */
+  private final List<BooleanSupplier> waitingCalls = new ArrayList<>();
+
   Message cleanupReply = new Message.Ack();
   final List<CatalogRecord> records = new ArrayList<>();
 
@@ -144,6 +152,7 @@ public final class LeaderHarness implements LeaderEnvironment {
   public void advanceTime(long millis) {
     for (long endMillis = timeMillis + millis; timeMillis < endMillis; ) {
       timeMillis += Leader.CHECK_INTERVAL_MILLIS;
+      waitingCalls.removeIf(BooleanSupplier::getAsBoolean);
       leader.runChecks();
       runEvents();
       for (FakeWorker worker : workers.values()) {
@@ -276,6 +285,14 @@ public final class LeaderHarness implements LeaderEnvironment {
     FakeWorker worker = workers.get(info.id());
     if (timeoutMillis == 0) {
       events.add(() -> onReply.accept(new Message.Unreachable(true)));
+      return;
+    }
+    if (callsWait && worker.state == ProcessState.PAUSED) {
+      long deadlineMillis = timeMillis + timeoutMillis;
+      waitingCalls.add(
+          () ->
+              (worker.state != ProcessState.PAUSED || timeMillis >= deadlineMillis)
+                  && events.add(() -> onReply.accept(handleCall(worker, request))));
       return;
     }
     if (request instanceof TaskMessage.CheckMarker && worker.markerDelayMillis > 0) {

@@ -12,10 +12,12 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,6 +167,22 @@ class ContinuityGuardTest {
 
     resumeCatalog(3, 0);
     assertThatThrownBy(guard::requireNoLoss).hasMessageContaining("must register");
+  }
+
+  @Test
+  void awaitsMostWitnessesBesidesMostWorkers() {
+    List<String> workerIds = IntStream.range(0, 20).mapToObj(index -> "worker-" + index).toList();
+    restartWithWorkers(workerIds.toArray(String[]::new));
+    var guard = new ContinuityGuard(catalog, createLog(2, 0), new RegistrationQuorum(catalog));
+    List<String> missingIds =
+        CatalogWitnesses.selectWitnesses(catalog.getWorkers()).stream().sorted().limit(3).toList();
+
+    registerWorkers(
+        guard, workerIds.stream().filter(id -> !missingIds.contains(id)).toArray(String[]::new));
+    assertThatThrownBy(guard::requireNoLoss).hasMessageContaining(missingIds.toString());
+
+    registerWorkers(guard, missingIds.getFirst());
+    guard.requireNoLoss();
   }
 
   private void restartWithWorkers(String... workerIds) {

@@ -37,7 +37,7 @@ class ProbeFileTest {
     var fileSystem = new FixedFileSystem(blockBytes, Long.MAX_VALUE);
     assertThat(
             new ProbeFile(directory, MEMORY_BYTES, fileSystem)
-                .probeDisk(FILE_BYTES, true, () -> {}))
+                .probeDisk(FILE_BYTES, true, true, () -> {}))
         .isNull();
     assertThat(Files.size(file) % blockBytes).isZero();
 
@@ -46,7 +46,7 @@ class ProbeFileTest {
     Files.write(file, content);
     assertThat(
             new ProbeFile(directory, MEMORY_BYTES, fileSystem)
-                .probeDisk(FILE_BYTES, false, () -> {}))
+                .probeDisk(FILE_BYTES, false, true, () -> {}))
         .isNull();
     assertThat(Arrays.mismatch(Files.readAllBytes(file), new byte[content.length]))
         .as("the bytes that a probe overwrites")
@@ -58,7 +58,7 @@ class ProbeFileTest {
     var fileSystem = new FixedFileSystem(4 << 20, Long.MAX_VALUE);
     assertThat(
             new ProbeFile(directory, MEMORY_BYTES, fileSystem)
-                .probeDisk(FILE_BYTES, true, () -> {}))
+                .probeDisk(FILE_BYTES, true, true, () -> {}))
         .isNull();
   }
 
@@ -83,29 +83,30 @@ class ProbeFileTest {
     var file = new ProbeFile(directory, MEMORY_BYTES);
 
     Files.delete(blockDirectory);
-    assertThat(file.probeDisk(FILE_BYTES, false, () -> {}))
+    assertThat(file.probeDisk(FILE_BYTES, false, true, () -> {}))
         .isEqualTo(blockDirectory + " does not exist");
     assertThat(directory).isEmptyDirectory();
 
     Files.createDirectory(blockDirectory);
-    assertThat(file.probeDisk(FILE_BYTES, false, () -> {})).isNull();
+    assertThat(file.probeDisk(FILE_BYTES, false, true, () -> {})).isNull();
   }
 
   @Test
   void reportsABlockDirectoryThatAcceptsNoFile() throws IOException {
     Path blockDirectory = Files.createDirectory(directory.resolve("blocks"));
     var file = new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, Long.MAX_VALUE));
-    assertThat(file.probeDisk(FILE_BYTES, false, () -> {})).isNull();
+    assertThat(file.probeDisk(FILE_BYTES, false, true, () -> {})).isNull();
     assertThat(blockDirectory).isEmptyDirectory();
 
     Files.delete(blockDirectory);
     Files.createFile(blockDirectory);
 
-    assertThat(file.probeDisk(FILE_BYTES, false, () -> {})).contains(blockDirectory.toString());
+    assertThat(file.probeDisk(FILE_BYTES, false, true, () -> {}))
+        .contains(blockDirectory.toString());
   }
 
   private String probeDisk(long usableBytes) {
     return new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, usableBytes))
-        .probeDisk(FILE_BYTES, false, () -> {});
+        .probeDisk(FILE_BYTES, false, true, () -> {});
   }
 }

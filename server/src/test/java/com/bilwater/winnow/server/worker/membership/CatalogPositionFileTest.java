@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,9 +53,26 @@ class CatalogPositionFileTest {
 
   @Test
   @Timeout(60)
-  void storesTheUpgradeIdWithTheVersion() throws Exception {
-    try (var position = new CatalogPositionFile(directory)) {
+  void storesAVersionThatIsNotRequiredOnlyAfterTheDelay() throws Exception {
+    Duration delay = Duration.ofMillis(300);
+    try (var position = new CatalogPositionFile(directory, delay)) {
+      long startNanos = System.nanoTime();
       position.advanceVersion(7, 5, false);
+      position.requireVersion(0);
+      while (Files.notExists(directory.resolve("catalog-id"))) {
+        Thread.sleep(10);
+      }
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(delay);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void storesTheUpgradeIdWithTheVersion() throws Exception {
+    try (var position = new CatalogPositionFile(directory, Duration.ofHours(1))) {
+      position.advanceVersion(7, 5, false);
+      position.requireVersion(7);
       while (Files.notExists(directory.resolve("catalog-id"))) {
         Thread.sleep(10);
       }

@@ -94,6 +94,11 @@ final class FakeCoordinators {
     }
 
     @Override
+    public void sendMessage(String address, Message message) {
+      calls.add(new Call(address, message));
+    }
+
+    @Override
     public void cancelCalls(String address) {
       throw new UnsupportedOperationException("Coordinator requests end when the client closes");
     }

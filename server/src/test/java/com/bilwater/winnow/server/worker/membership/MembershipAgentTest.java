@@ -28,6 +28,8 @@ class MembershipAgentTest implements MembershipAgent.Participant {
 
   private final AtomicInteger registrationCount = new AtomicInteger();
   private volatile long generationId;
+  private volatile int intervalMillis = INTERVAL_MILLIS;
+  private volatile boolean idle;
 
   @Test
   void registersAgainAndReplacesItsViewInANewGeneration() throws InterruptedException {
@@ -46,6 +48,39 @@ class MembershipAgentTest implements MembershipAgent.Participant {
       assertThat(heartbeats.take().membershipVersion()).isZero();
       assertThat(registrationCount).hasValue(2);
     }
+  }
+
+  @Test
+  void sendsKeepalivesBetweenHeartbeatsOnlyWhileItIsIdle() throws InterruptedException {
+    var coordinators = new FakeCoordinators();
+    coordinators.leaderHandler = this::handleRequest;
+    intervalMillis = 5;
+    try (var client = coordinators.createClient();
+        var agent = new MembershipAgent(client)) {
+      agent.start(() -> registration, this);
+      for (int count = 0; count < 10; count++) {
+        heartbeats.take();
+      }
+      assertThat(coordinators.drainCalls()).doesNotContain("a Keepalive");
+
+      idle = true;
+      takeUntil(coordinators, MembershipMessage.Keepalive.class);
+      takeUntil(coordinators, MembershipMessage.Heartbeat.class);
+    }
+  }
+
+  private static void takeUntil(FakeCoordinators coordinators, Class<?> type)
+      throws InterruptedException {
+    FakeCoordinators.Call call = coordinators.calls.take();
+    while (!type.isInstance(call.request())) {
+      call = coordinators.calls.take();
+    }
+    assertThat(call.address()).isEqualTo("a");
+  }
+
+  @Override
+  public boolean isIdle() {
+    return idle;
   }
 
   @Override
@@ -99,9 +134,10 @@ class MembershipAgentTest implements MembershipAgent.Participant {
         List.of(),
         List.of(),
         List.of(),
-        INTERVAL_MILLIS,
+        intervalMillis,
         ProbePlan.WITHOUT_PEERS,
         generationId,
+        0,
         0,
         0);
   }

@@ -1,0 +1,111 @@
+package com.bilwater.winnow.server.coordinator.fleet;
+
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which workers store each version of the catalog at once. The others store it within half
+ * a minute, so a large fleet makes few fsyncs for it. See journal/idle-workers.md.
+ *
+ * <p>After a possible rollback the leader waits for most workers and for most witnesses. So the
+ * first change that a rollback loses must be stored by most witnesses of the older catalog, or else
+ * by every worker.
+ */
+public final class CatalogWitnesses {
+  /** In a cluster up to this size, every worker is a witness. */
+  static final int MAX_SMALL_CLUSTER_SIZE = 16;
+
+  static final int WITNESS_COUNT = 5;
+
+  private final Catalog catalog;
+  private final Predicate<WorkerEntry> canStore;
+  private Set<String> witnessIds = Set.of();
+  private long tableVersion = -1;
+
+  /** The catalog's version when the witnesses last changed, or when this leader first saw them. */
+  private long selectionVersion;
+
+  /** The latest version that every worker must store at once. */
+  private long fleetVersion;
+
+  /** Creates the leader's view. {@code canStore} tells whether a live worker can store a change. */
+  public CatalogWitnesses(Catalog catalog, Predicate<WorkerEntry> canStore) {
+    this.catalog = catalog;
+    this.canStore = canStore;
+  }
+
+  /**
+   * Returns the witnesses. They depend on no worker's state, and span zones, racks and machines.
+   */
+  public static Set<String> selectWitnesses(WorkerTable workers) {
+    List<WorkerInfo> members =
+        workers.getEntries().stream()
+            .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+            .map(worker -> worker.registration().worker())
+            .toList();
+    List<WorkerInfo> witnesses = new ArrayList<>();
+    if (members.size() <= MAX_SMALL_CLUSTER_SIZE) {
+      witnesses.addAll(members);
+    }
+    Comparator<WorkerInfo> preference =
+        compareByUse(witnesses, WorkerInfo::id)
+            .thenComparing(compareByUse(witnesses, WorkerInfo::zone))
+            .thenComparing(compareByUse(witnesses, WorkerInfo::rack))
+            .thenComparing(compareByUse(witnesses, WorkerInfo::machineId))
+            .thenComparingLong(worker -> Hashing.mixBits(worker.id().hashCode()))
+            .thenComparing(WorkerInfo::id);
+    while (witnesses.size() < Math.min(WITNESS_COUNT, members.size())) {
+      witnesses.add(Collections.min(members, preference));
+    }
+    return witnesses.stream().map(WorkerInfo::id).collect(Collectors.toSet());
+  }
+
+  private static Comparator<WorkerInfo> compareByUse(
+      List<WorkerInfo> witnesses, Function<WorkerInfo, String> getDomain) {
+    return Comparator.comparingInt(
+        worker -> {
+          int count = 0;
+          for (WorkerInfo witness : witnesses) {
+            count += getDomain.apply(witness).equals(getDomain.apply(worker)) ? 1 : 0;
+          }
+          return count;
+        });
+  }
+
+  /** Returns the lowest version that the worker must store without delay. */
+  public long getRequiredVersion(String workerId) {
+    long lastVersion = catalog.getVersions().lastVersion();
+    if (tableVersion != catalog.getWorkers().getVersion()) {
+      tableVersion = catalog.getWorkers().getVersion();
+      Set<String> selectedIds = selectWitnesses(catalog.getWorkers());
+      selectionVersion = selectedIds.equals(witnessIds) ? selectionVersion : lastVersion;
+      witnessIds = selectedIds;
+    }
+    // An older catalog has other witnesses, until a change follows the selection of these.
+    if (fleetVersion <= selectionVersion || !canMostWitnessesStore()) {
+      fleetVersion = lastVersion;
+    }
+    return witnessIds.contains(workerId) ? lastVersion : fleetVersion;
+  }
+
+  private boolean canMostWitnessesStore() {
+    int count = 0;
+    for (String id : witnessIds) {
+      WorkerEntry witness = Objects.requireNonNull(catalog.getWorkers().findWorker(id));
+      count += !witness.down() && canStore.test(witness) ? 1 : 0;
+    }
+    return 2 * count > witnessIds.size();
+  }
+}

@@ -1,0 +1,148 @@
+package com.bilwater.winnow.server.policy;
+
+/**
+ * The times after which one node takes another for failed, in milliseconds. They depend on each
+ * other across nodes, so they are all defined here, and {@code TimeoutsTest} checks their order.
+ *
+ * <p>A silent worker is first late, then loses its drivers, and then is down. An instance has the
+ * leader's timeouts for one state of the fleet.
+ *
+ * @param workerTimeoutMillis the cluster's {@code worker-timeout}
+ * @param workerCount the workers that are not down
+ * @param fleetDelayMillis by how much the heartbeats of most workers were recently delayed. A delay
+ *     that most workers share is overload, and replacing their drivers would add to it.
+ */
+public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDelayMillis) {
+  /** The leader's wait for the answer of a worker that is late, or whose id another one claims. */
+  public static final long PROBE_MILLIS = 1_000;
+
+  /** A host of drivers is unreachable after this many unanswered probes in a row. */
+  public static final int MAX_FAILED_HOST_PROBES = 2;
+
+  /** The time in which workers find a new leader. */
+  public static final long FAILOVER_GRACE_MILLIS = 1_000;
+
+  /** An idle worker sends only keepalives for this long, and then asks the leader for news. */
+  public static final long IDLE_REPORT_MILLIS = 1_000;
+
+  /** The delay before a rejected worker registers again. */
+  public static final long REJECTION_RETRY_MILLIS = 2_000;
+
+  /** After a possible rollback, how long submissions wait for the workers beyond the quorum. */
+  public static final long REGISTRATION_GRACE_MILLIS = 3_000;
+
+  /** How long the leader remembers a loss that a rejected worker has shown. */
+  public static final long LOSS_EVIDENCE_MILLIS = 10_000;
+
+  /** A driver sends a message at least this often to each worker that has its attempts. */
+  public static final long MAX_DRIVER_KEEPALIVE_MILLIS = 10_000;
+
+  /** A worker cancels an attempt about which no driver has asked for this long. */
+  public static final long ORPHANED_ATTEMPT_MILLIS = 60_000;
+
+  /** A driver takes an attempt on a worker that is down for ended after this long. */
+  public static final long LOST_ATTEMPT_MILLIS = 70_000;
+
+  /** How long a worker keeps the status of an attempt about which no driver has asked. */
+  public static final long ATTEMPT_STATUS_MILLIS = 180_000;
+
+  private static final int MIN_INTERVAL_MILLIS = 100;
+  private static final int MAX_HEARTBEATS_PER_SECOND = 1_000;
+
+  /** Beyond this base interval the heartbeat rate falls, to half at twice as many workers. */
+  private static final int FULL_RATE_INTERVAL_MILLIS = 1_000;
+
+  private static final long LATENESS_MARGIN_MILLIS = 300;
+  private static final long SILENCE_PER_DRIVER_MILLIS = 1_000;
+  private static final long DRIVER_START_MILLIS = 5_000;
+  private static final int JOIN_TIMEOUT_FACTOR = 6;
+  private static final long MIN_MISSED_HEARTBEATS = 8;
+
+  /** The slowest worker of an overloaded fleet is delayed several times as long as the median. */
+  private static final int FLEET_DELAY_FACTOR = 8;
+
+  /** Returns whether an idle worker may omit every second heartbeat without becoming late. */
+  public static boolean canSkipHeartbeat(int intervalMillis) {
+    return intervalMillis <= FULL_RATE_INTERVAL_MILLIS;
+  }
+
+  /** Returns the time between two heartbeats. Hosts of drivers keep the full rate. */
+  public int getHeartbeatIntervalMillis(boolean driverHost) {
+    int baseMillis = Math.max(MIN_INTERVAL_MILLIS, workerCount * 1_000 / MAX_HEARTBEATS_PER_SECOND);
+    return driverHost
+        ? baseMillis
+        : baseMillis + Math.clamp(2L * (baseMillis - FULL_RATE_INTERVAL_MILLIS), 0, baseMillis);
+  }
+
+  /** Returns the longest time between two heartbeats of a worker that nothing delays. */
+  public long getMaxHeartbeatGapMillis(boolean driverHost) {
+    long skippedMillis = Math.min(getHeartbeatIntervalMillis(true), FULL_RATE_INTERVAL_MILLIS);
+    return getHeartbeatIntervalMillis(driverHost) + skippedMillis;
+  }
+
+  /** Returns the silence after which a worker is suspect, and is probed. */
+  public long getLatenessMillis(boolean driverHost) {
+    return getMaxHeartbeatGapMillis(driverHost)
+        + Math.max(LATENESS_MARGIN_MILLIS, extendForOverload(0) / 2);
+  }
+
+  /**
+   * Returns the silence after which a worker's process counts as paused, which excuses its probes.
+   */
+  public long getStallMillis(boolean driverHost) {
+    return Math.max(
+        getHeartbeatIntervalMillis(driverHost) + PROBE_MILLIS,
+        getMaxHeartbeatGapMillis(driverHost) + LATENESS_MARGIN_MILLIS);
+  }
+
+  public long getProbeMillis() {
+    return extendForOverload(PROBE_MILLIS);
+  }
+
+  /** Returns the timeout of a probe of a driver's host whose heartbeats are punctual. */
+  public long getHostProbeMillis() {
+    return extendForOverload(Math.max(PROBE_MILLIS, workerTimeoutMillis / MAX_FAILED_HOST_PROBES));
+  }
+
+  /**
+   * Returns the silence after which a host that answers no probe loses a job's driver. It grows
+   * with {@code driverCount}, the job's drivers since its last commit.
+   */
+  public long getDriverSilenceMillis(int driverCount) {
+    return extendForOverload(driverCount * SILENCE_PER_DRIVER_MILLIS);
+  }
+
+  public long getDriverStartMillis() {
+    return extendForOverload(DRIVER_START_MILLIS);
+  }
+
+  /**
+   * Returns the silence after which a worker is down. It grows with the fleet, because a worker may
+   * reconnect behind all the others, as it must after a failover.
+   *
+   * @param heard whether this leader has had a heartbeat from the worker
+   * @param fleetJoining whether workers are joining, so that the backlog of connections is unknown
+   */
+  public long getDownMillis(boolean heard, boolean fleetJoining) {
+    return extendForOverload(
+        Math.max(
+            (fleetJoining ? JOIN_TIMEOUT_FACTOR : 1) * workerTimeoutMillis,
+            (heard ? 15L : 30L) * getHeartbeatIntervalMillis(true)));
+  }
+
+  /**
+   * Replaces {@link #getDownMillis} for one of a few workers that a new leader has not heard from,
+   * and that answer no probe. No backlog explains those.
+   */
+  public long getLostWorkerMillis() {
+    return extendForOverload(
+        Math.max(workerTimeoutMillis, MIN_MISSED_HEARTBEATS * getHeartbeatIntervalMillis(false)));
+  }
+
+  /** Overload extends no timeout beyond the one that applies while workers are joining. */
+  private long extendForOverload(long timeoutMillis) {
+    return Math.max(
+        timeoutMillis,
+        Math.min(FLEET_DELAY_FACTOR * fleetDelayMillis, JOIN_TIMEOUT_FACTOR * workerTimeoutMillis));
+  }
+}
