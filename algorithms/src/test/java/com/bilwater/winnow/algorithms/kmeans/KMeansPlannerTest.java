@@ -168,6 +168,17 @@ class KMeansPlannerTest {
         rounds.stream().map(RoundBound::name).filter(name -> name.contains("recluster")).toList());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000000,16", "400000000,64"})
+  void onlyLongScansHaveSeveralTasksPerWorker(long rowCount, int expectedTaskCount) {
+    Schedule schedule = Schedule.create(createSpec(1000, 0), createStatistics(rowCount, 32));
+
+    List<RoundLayout> rounds =
+        new KMeansPlanner(schedule, createLimits(16, TLS_WORKER_TASK_BYTES, 1)).planRounds();
+
+    assertEquals(expectedTaskCount, rounds.getLast().mapTasks().taskCount());
+  }
+
   @Test
   void exactTotalsOfManyTasksHaveSeveralReducers() {
     // With 5 rounds there is no Lloyd pass, so every row is weighed.

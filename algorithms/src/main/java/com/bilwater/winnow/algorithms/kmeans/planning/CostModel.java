@@ -6,8 +6,8 @@ import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.NetworkModel;
 
 /**
- * Chooses the numbers of tasks and threads from rough times. A stage has at most one task per
- * worker, so a shuffle grows with neither the row count nor the cores of a worker.
+ * Chooses the numbers of tasks and threads from rough times. A stage has at most a few tasks per
+ * worker, so a shuffle is bounded whatever the row count and the cores of a worker are.
  */
 public class CostModel {
   /** The requests for each of the blocks that the input-fraction cap scatters. */
@@ -30,13 +30,26 @@ public class CostModel {
   /** Reclustering in every map task takes cores from other jobs, so it counts this many times. */
   private static final double REPEATED_RECLUSTER_FACTOR = 4;
 
-  /** One job's wait for a second costs a night as much as 64 CPU-seconds. */
-  private static final double RECLUSTER_FACTOR_PER_TASK = 1.0 / 64;
+  /** One job's wait for a second costs a night as much as 32 CPU-seconds. */
+  private static final double RECLUSTER_FACTOR_PER_TASK = 1.0 / 32;
 
   /** The time of a search in a k-d tree during reclustering. */
   private static final double TREE_SEARCH_NANOS = 1500;
 
   private static final int MAX_SHUFFLE_RUN_COUNT = 32_768;
+
+  /**
+   * With this many tasks per worker, a slow or missing worker prolongs a scan by about a quarter.
+   */
+  private static final int MAX_WAVE_COUNT = 4;
+
+  /** Leaves room for several reducers within {@link #MAX_SHUFFLE_RUN_COUNT}. */
+  private static final int MAX_WAVE_TASK_COUNT = 1024;
+
+  private static final double MIN_WAVE_NANOS = 5e8;
+
+  /** The share of a scan's time that dispatching and merging its further tasks may add. */
+  private static final double MAX_WAVE_OVERHEAD_SHARE = 0.03;
 
   private final Schedule schedule;
   private final ClusterLimits limits;
@@ -84,6 +97,31 @@ public class CostModel {
       taskCount = limits.workerCount();
     }
     return Math.clamp(Math.min(taskCount, schedule.rowCount()), 1, limits.workerCount());
+  }
+
+  /**
+   * Returns into how many tasks to cut each of {@code taskCount} that assign rows to {@code
+   * cellCount} cells. Other workers can then take those that a slow worker has not started.
+   */
+  public int countWaves(Phase phase, int index, int cellCount, int taskCount, int splitCount) {
+    if (taskCount < Math.max(2, limits.workerCount())) {
+      return 1;
+    }
+    double taskNanos =
+        estimateScanNanos(cellCount)
+            / schedule.getMaxRowStride(phase, index)
+            / ((double) taskCount * splitCount);
+    double overheadNanos =
+        network.estimateDispatchNanos(taskCount)
+            + estimateMergeNanos(schedule.getFormat(phase, 1), (long) taskCount * cellCount)
+                / countReducers(phase, cellCount, taskCount);
+    return Math.clamp(
+        (long)
+            Math.min(
+                taskNanos / MIN_WAVE_NANOS,
+                1 + MAX_WAVE_OVERHEAD_SHARE * taskNanos / overheadNanos),
+        1,
+        Math.clamp(MAX_WAVE_TASK_COUNT / taskCount, 1, MAX_WAVE_COUNT));
   }
 
   /** Returns how many threads of each of {@code taskCount} map tasks have enough work. */

@@ -27,7 +27,7 @@ import java.util.List;
  * Lays out a {@link Schedule} on a cluster: task counts, reservations and worst-case bounds.
  *
  * <p>With T map tasks and C candidates, a round shuffles at most min(rows, T x C) points or cells,
- * and T is at most the worker count. No task's memory depends on the row count. A task whose splits
+ * and T is at most four per worker. No task's memory depends on the row count. A task whose splits
  * would exceed the task memory or the input-fraction cap gets fewer of them.
  */
 public final class KMeansPlanner {
@@ -216,6 +216,8 @@ public final class KMeansPlanner {
       // A task writes one run at a time, so each thread becomes a task.
       taskCount *= Math.clamp(MAX_LISTING_TASK_COUNT / taskCount, 1, mapSplitCount);
       mapSplitCount = 1;
+    } else if (!mapsRecluster) {
+      taskCount *= model.countWaves(phase, index, cellCount, taskCount, mapSplitCount);
     }
     MapStage map =
         planMapStage(taskCount, mapSplitCount, cellCount, 0, format.getRequiredBytes(cellCount));
