@@ -30,7 +30,6 @@ class RuntimeUsageTest {
   private static final Set<String> UNCONVERTED_CLASSES =
       Set.of(
           "BackupFile",
-          "BatchRoutes",
           "CertificateGenerator",
           "DiskMonitor",
           "ElectionTrigger",
@@ -44,7 +43,6 @@ class RuntimeUsageTest {
           "OutageDiagnosis",
           "PeerMonitor",
           "RatisLog",
-          "Submission",
           "TlsHandshake");
 
   /** Each matches the full name of a method or constructor, such as {@code a.B.c(long, a.D)}. */

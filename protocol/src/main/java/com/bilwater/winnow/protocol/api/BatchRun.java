@@ -1,7 +1,6 @@
 package com.bilwater.winnow.protocol.api;
 
 import java.util.List;
-import java.util.UUID;
 
 /**
  * The body of {@code POST /v1/batches}, which declares the jobs that a client is going to submit.
@@ -11,6 +10,6 @@ import java.util.UUID;
 public record BatchRun(String batchId, String runId, List<String> jobNames) {
   /** Returns a new run, which the cluster does not know yet. */
   public static BatchRun create(String batchId, List<String> jobNames) {
-    return new BatchRun(batchId, UUID.randomUUID().toString(), jobNames);
+    return new BatchRun(batchId, RandomIds.createId(), jobNames);
   }
 }

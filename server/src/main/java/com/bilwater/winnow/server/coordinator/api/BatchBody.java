@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
+import com.bilwater.winnow.protocol.api.RandomIds;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.server.coordinator.jobs.SubmissionChecks;
 import java.util.HashMap;
@@ -17,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link BatchSubmission} as received; an absent member is null. */
@@ -39,7 +39,7 @@ record BatchBody(
   Batch toBatch(ManifestEntryParser entryParser) {
     requireValid(batchId != null, "batch_id", "absent", "present");
     String id = Objects.requireNonNull(batchId);
-    String run = Objects.requireNonNullElseGet(runId, () -> UUID.randomUUID().toString());
+    String run = Objects.requireNonNullElseGet(runId, RandomIds::createId);
     List<@Nullable Submission> submissions = jobs == null ? List.of() : jobs;
     requireValid(
         submissions.size() <= BatchSubmission.MAX_JOB_COUNT,

@@ -5,6 +5,7 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.protocol.api.BatchList;
 import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.BatchSelector;
+import com.bilwater.winnow.protocol.api.RandomIds;
 import com.bilwater.winnow.server.coordinator.catalog.BatchTable;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
@@ -12,7 +13,6 @@ import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that declare, inspect and cancel batches. Every answer is linearizable. */
@@ -40,8 +40,7 @@ record BatchRoutes(CoordinatorService service) {
     BatchSelector selector = JsonBodies.readStrictBody(call, BatchSelector.class);
     String batchId = selector.batchId();
     String cancellationId =
-        Objects.requireNonNullElseGet(
-            selector.cancellationId(), () -> UUID.randomUUID().toString());
+        Objects.requireNonNullElseGet(selector.cancellationId(), RandomIds::createId);
     requirePresent("batch_id", batchId);
     if (service.readLinearizable(leader -> leader.getCatalog().hasBatch(batchId))) {
       service.commitRecord(

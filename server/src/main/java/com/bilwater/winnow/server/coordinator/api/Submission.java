@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
+import com.bilwater.winnow.protocol.api.RandomIds;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
@@ -16,7 +17,6 @@ import com.google.gson.JsonElement;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +41,10 @@ record Submission(
   /** Validates the members and gives the absent ones their defaults. */
   SubmitRequest toRequest(ManifestEntryParser entryParser) {
     return createRequest(
-        Objects.requireNonNullElseGet(requestId, () -> UUID.randomUUID().toString()),
+        Objects.requireNonNullElseGet(requestId, RandomIds::createId),
         resolveJob(entryParser),
         batchRunId,
-        UUID.randomUUID().toString());
+        RandomIds.createId());
   }
 
   /** Like {@link #toRequest} for a job of a batch, whose ids follow from those of its run. */
