@@ -29,12 +29,53 @@ No arrangement of two copies is acceptable at 1%. Disjoint cells halve the risk 
 
 - **Cells of four machines.** Smaller cells are safer, but one pair of the test machines carries 70 MB/s and four peers 270 MB/s, so a writer needs three. A cell spans as many zones as exist, and then racks.
 - The second replica is in another zone than the first, also for manifests and results. A cell that has no such healthy member, or no room, borrows from the next cell, and then from other groups.
-- With two or more zones up, acceptance waits for that replica. A zone whose workers are all down does not count, or its loss would fail every loading job. The job's events say so, and repairs restore the spread.
+- With two or more zones up, acceptance waits for that replica. A zone whose workers are all down does not count, or its loss would fail every loading job. A note on the job says so, and repairs restore the spread.
 - The machines outside the largest zone must hold one copy within the cap. Admission checks that and names the fraction that fits; otherwise acceptance would wait until its timeout.
-- `input-replicas` 3 waits for the third replica before acceptance. By default it follows at the lowest [stream priority](engine-streams.md), and repairs of blocks with one replica precede it.
+- `input-replicas` 3 waits for the third replica before acceptance. By default it follows on idle workers, and repairs of blocks with one replica precede it.
 
-## Open, until it is measured
+## As built
 
-The third replica conflicts with the target for CPU time. Replication took 15 of a machine's 46 CPU-seconds in the production night (loading.md), and a third copy would add about as much, even in idle time.
-Stripes survive two failures from the moment of acceptance for a quarter of that. But they leave no second complete copy for an idle machine to scan, and they survive a zone only if the writer's zone has at most one
-of the five stripes, which in cells of six takes three zones. Both get built behind `ReplicaPlanner`, and the night's makespan with faults chooses the default.
+**Cells.** The machines are sorted by zone, rack and hash, and dealt to the cells in turn, which spreads every zone and rack as evenly as possible. The deal advances by a stride near the
+golden ratio, so that the cells which lack a small zone borrow from many of its machines and not from the first. The price is that a join changes all cells, which only
+gives a running job a second set of holders. `Topology.create` takes 5 ms for 10,000 machines on a loaded host. A driver calls it once per change of the membership, and a healthy choice then assesses one cell.
+
+`bench/replica-loss` enumerates the real planner's targets. It confirms the model above: 3,000 fatal pairs and 25% for 20 of 2,000 machines, and 2,000 triples and 0.17%.
+Two zones leave 2,000 pairs, and a writer then has two peers instead of three. Blocks leave their cell once its machines are half full under the cap, and no figure covers that.
+
+**Zones.** A worker without a zone shares one with no other. Treating the empty name as a zone would make the first labelled worker of a rolling restart hold a copy of everything.
+Only the leader's verdicts remove a zone from the count, because a zone that one driver cannot reach is not lost. Round output can be recomputed, so a stalled job stops requiring its second zone.
+
+**Admission** needed no new rule for zones: it reserves the machines by which the largest zone exceeds all others. For `input-replicas` 3 I first added the third copy to the plan's records afterwards.
+That was wrong, because the planners adapt to the capacity that they are given. `ClusterLimits` now subtracts the copy before they plan. Replans omit it, so an accepted job gives it up before it fails.
+
+**The default third replica** was measured on the 3 GB night, with 8 workers on 8 shared cores. Each row alternated four times with a build that differs only in waiting 60 s, which no job of that night reaches.
+
+| Start | Makespan, s | With 60 s | Workers' CPU, s | With 60 s | GB sent | With 60 s |
+|---|---|---|---|---|---|---|
+| After 1 s | 7.7 (7.3-8.5) | 7.2 (6.7-7.9) | 47.0 | 42.0 | 2.4-2.6 | 1.5-1.8 |
+| **After 1 s, to idle workers or with no other job active** | 6.7 (6.6-7.0) | 7.1 (6.5-7.5) | 38.8 | 40.3 | 1.9-2.1 | 1.6-1.7 |
+
+The two rows are from different commits. I had expected the limit of one copy per 16 machines to make the first row free; it cost 8%, because the limit is per job.
+The second is within the noise, and makes about 40% as many third replicas. A stream priority alone would not do, because a copy costs CPU time at any priority.
+The same limit means that a large input takes minutes to get its third replica. Whoever needs two failures covered from the start needs `input-replicas` 3.
+
+**Real processes.** 20 workers in 5 racks ran k-means at fraction 0.6. The source was deleted and workers were paused at acceptance.
+
+| Lost | Setting | Jobs that failed |
+|---|---|---|
+| One of three zones, 4 or 8 workers | No `--zone` | 3 of 3 |
+| The same | `--zone` | 0 of 5 |
+| Two holders of one block | `input-replicas` 2 | 3 of 3 |
+| The same | `input-replicas` 3 | 0 of 5 |
+
+`CorrelatedLossSeedTest` also passed 100 seeds of each case.
+
+**What failed.** A first pass for result blocks with one replica doubled the steps of a large repair, until only started blocks counted against a step.
+Two tests of placement failed although their distributions over seeds had not moved: each compared one seed with a threshold inside that spread.
+
+## Not built
+
+Stripes survive two failures from the moment of acceptance for a quarter of the third replica's bytes. But they leave no second complete copy for an idle machine to scan, and they survive a zone only if the writer's zone has at most one
+of the five stripes, which in cells of six takes three zones. They need write streams, and the night's makespan with faults should then choose the default.
+
+`WorkerEligibility` owns the rules for relays and for whose replicas count. Tasks are still admitted by `WorkerState`, which adds a driver's own observations, and driver hosts by `DriverPlacement`.
