@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -11,12 +12,13 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
-import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.Reply;
@@ -127,18 +129,13 @@ public final class BlockStoreBenchmark {
       Arrays.setAll(batch.getLongs(1), _ -> random.nextInt(1_000_000));
       Arrays.setAll(batch.getDoubles(2), _ -> random.nextInt(300_000) / 1e3);
       batch.setRowCount(batch.getCapacity());
-      BlockQuota quota =
-          new BlockQuota(
-              (long) server.getPort() << 32,
-              256,
-              new Holder(getAddress(), 1),
-              Long.MAX_VALUE,
-              Integer.MAX_VALUE,
-              Integer.MAX_VALUE,
-              List.of(),
-              false,
-              false);
-      try (TaskOutputWriter output = storage.openOutput(lease, getAddress(), 1, quota, () -> {})) {
+      CapShare share = new CapShare(1, RecordCap.UNLIMITED.storedRecords(), 0);
+      var target = new WriteGrant.Target(new Holder(getAddress(), 1), share);
+      var range = new WriteGrant.Range((long) server.getPort() << 32, 256, target, List.of());
+      WriteGrant grant =
+          new WriteGrant(
+              1, share, List.of(range), 1, Integer.MAX_VALUE, Integer.MAX_VALUE, 0, false);
+      try (TaskOutputWriter output = storage.openOutput(lease, getAddress(), 1, grant, () -> {})) {
         RecordWriter writer = output.startRun(OutputKind.ROUND_RECORDS, 0);
         for (int count = 0; count < BATCHES_PER_NODE; count++) {
           writer.writeBatch(batch);

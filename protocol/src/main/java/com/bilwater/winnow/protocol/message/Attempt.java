@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param workBytes an estimate of the input size
  * @param expectedShort whether it runs beside and before long attempts
  * @param bufferedRecords the most capped records that the attempt may hold at once
- * @param prefetchRecords further capped records that the attempt's readers share
- * @param quota the quota that all of its streams use before they request their own
+ * @param prefetchRecords further capped records that the attempt's readers share, as far as its
+ *     worker's {@link CapShare} has room
+ * @param grant null if the attempt neither writes nor has {@code prefetchRecords}
  * @param provenance null if the task's driver can have no successor
  */
 public record Attempt(
@@ -28,7 +29,7 @@ public record Attempt(
     long bufferedRecords,
     long prefetchRecords,
     int maxThreadCount,
-    @Nullable BlockQuota quota,
+    @Nullable WriteGrant grant,
     TaskWork work,
     @Nullable Provenance provenance) {
   /** Creates an attempt without provenance. */
@@ -43,7 +44,7 @@ public record Attempt(
       long bufferedRecords,
       long prefetchRecords,
       int maxThreadCount,
-      @Nullable BlockQuota quota,
+      @Nullable WriteGrant grant,
       TaskWork work) {
     this(
         attemptId,
@@ -56,7 +57,7 @@ public record Attempt(
         bufferedRecords,
         prefetchRecords,
         maxThreadCount,
-        quota,
+        grant,
         work,
         null);
   }

@@ -53,6 +53,8 @@ public sealed interface BlockMessage extends Message {
    * @param durable whether the replica and its directory entry are fsynced before the reply
    * @param sequence grows with each store or deletion that a driver of the job sends; for each
    *     block, the request with the highest one prevails
+   * @param share null in the repair of a published result, whose leader keeps the cap
+   * @param cappedRecords the block's records that count against the input-fraction cap
    */
   record StoreBlock(
       JobLease lease,
@@ -60,8 +62,20 @@ public sealed interface BlockMessage extends Message {
       List<String> sourceAddresses,
       boolean durable,
       long sequence,
-      int checksum)
+      int checksum,
+      @Nullable CapShare share,
+      long cappedRecords)
       implements BlockMessage {
+    public StoreBlock(
+        JobLease lease,
+        long blockId,
+        List<String> sourceAddresses,
+        boolean durable,
+        long sequence,
+        int checksum) {
+      this(lease, blockId, sourceAddresses, durable, sequence, checksum, null, 0);
+    }
+
     public StoreBlock(
         JobLease lease,
         long blockId,
@@ -72,9 +86,46 @@ public sealed interface BlockMessage extends Message {
     }
   }
 
-  /** The reply to {@link StoreBlock}, unless the worker's own disk failed or is full. */
-  record StoreOutcome(boolean stored, List<ReplicaFailure> replicaFailures)
+  /**
+   * The reply to {@link StoreBlock}, unless the worker's own disk failed or is full.
+   *
+   * @param refused whether the worker's share had no room for the block
+   */
+  record StoreOutcome(boolean stored, List<ReplicaFailure> replicaFailures, boolean refused)
+      implements BlockMessage {
+    public static final StoreOutcome REFUSED = new StoreOutcome(false, List.of(), true);
+
+    public StoreOutcome(boolean stored, List<ReplicaFailure> replicaFailures) {
+      this(stored, replicaFailures, false);
+    }
+  }
+
+  /** Lowers a worker's share in favor of the other workers of its machine. */
+  record SetShare(JobLease lease, CapShare share) implements BlockMessage {}
+
+  /** The reply to {@link SetShare}, with the records that the worker holds or has admitted. */
+  record ShareApplied(long chargedRecords) implements BlockMessage {}
+
+  /**
+   * Opens a block for {@link WritePages}, and reserves its records.
+   *
+   * @param workerIncarnation another incarnation refuses the block, because {@code share} is not
+   *     its own
+   * @param minRecords 0 for a block that does not count against the input-fraction cap
+   */
+  record OpenWrite(
+      JobLease lease,
+      long workerIncarnation,
+      long blockId,
+      CapShare share,
+      long minRecords,
+      long maxRecords)
       implements BlockMessage {}
+
+  /** The reply to {@link OpenWrite}, with the most records that the block may have. */
+  record WriteAccepted(long reservedRecords) implements BlockMessage {
+    public static final WriteAccepted REFUSED = new WriteAccepted(0);
+  }
 
   /**
    * Deletes blocks, and aborts writes and copies of them that are in progress or arrive late.
@@ -134,13 +185,11 @@ public sealed interface BlockMessage extends Message {
   }
 
   /**
-   * Appends the pages in the body to a block.
+   * Appends the pages in the body to an open block.
    *
    * @param finalKind if set, completes the block; the reply is then a {@link BlockList} of it
-   * @param capped whether the pages count against the input-fraction cap
    */
-  record WritePages(
-      JobLease lease, long blockId, long firstRecord, @Nullable BlockKind finalKind, boolean capped)
+  record WritePages(JobLease lease, long blockId, long firstRecord, @Nullable BlockKind finalKind)
       implements BlockMessage {}
 
   /**

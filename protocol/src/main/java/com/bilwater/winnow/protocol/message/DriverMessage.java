@@ -26,46 +26,43 @@ public sealed interface DriverMessage extends Message {
   record WrittenBlock(OutputKind kind, BlockInfo info) {}
 
   /**
-   * Asks for more quota for the stream of {@code kind}.
+   * Asks for another grant, because the stream of {@code kind} has run out of block ids or targets.
    *
    * @param requestIndex the number of earlier requests of the attempt that were granted
    * @param writtenBlocks the blocks that no granted request has reported
-   * @param closedQuotaIds the quotas in which the attempt has stopped writing since then
+   * @param closedGrantIds the grants in which the attempt has stopped writing since then
+   * @param refusedBlockIds the blocks that their targets have not admitted since then
    */
-  record RequestQuota(
+  record RequestGrant(
       JobLease lease,
       long attemptId,
       OutputKind kind,
       int requestIndex,
       List<WrittenBlock> writtenBlocks,
-      List<Long> closedQuotaIds)
+      List<Long> closedGrantIds,
+      List<Long> refusedBlockIds)
       implements Request {}
 
-  /**
-   * The reply to {@link RequestQuota}. The stream uses the quotas in order.
-   *
-   * @param writeBufferRecords the most capped records of the stream that may wait for a remote
-   *     write
-   */
-  record QuotaGrant(List<BlockQuota> quotas, long writeBufferRecords) implements DriverMessage {}
+  /** The reply to {@link RequestGrant}. */
+  record GrantIssued(WriteGrant grant) implements DriverMessage {}
 
   /** No machine has capacity yet; the task asks again after a few milliseconds, until cancelled. */
-  record QuotaDeferred() implements DriverMessage {}
+  record GrantDeferred() implements DriverMessage {}
 
-  /** A block, and the addresses that have confirmed a replica as its quota requires. */
+  /** A block, and the addresses that have confirmed a replica as its grant requires. */
   record ReplicatedBlock(WrittenBlock block, List<String> addresses) {}
 
   /**
-   * Sent when a closed quota with successors has round output, and the writer has stopped copying
-   * it. Repeated until the driver answers.
+   * Sent once the writer has stopped copying the round output of a closed grant, if any. Repeated
+   * until the driver answers.
    *
    * @param unconfirmedAddresses the workers with a failed or unanswered request, which may hold
    *     further replicas
    * @param slowAddresses the workers whose request a later one to another worker has overtaken
    */
-  record QuotaReplicated(
+  record CopyReport(
       JobLease lease,
-      long quotaId,
+      long grantId,
       List<ReplicatedBlock> blocks,
       Set<String> unconfirmedAddresses,
       Set<String> slowAddresses)

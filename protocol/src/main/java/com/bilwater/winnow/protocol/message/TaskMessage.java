@@ -49,14 +49,6 @@ public sealed interface TaskMessage extends Message {
   record StoreOutput(long workerIncarnation, BlockMessage.StoreBlock request)
       implements TaskMessage {}
 
-  /** A writer's query before it sends copies that can wait. */
-  record GetActivity(JobLease lease) implements TaskMessage {}
-
-  /**
-   * The reply to {@link GetActivity}, with the blocks of the job that the worker has yet to send.
-   */
-  record Activity(JobActivity activity, int backlogBlockCount) implements TaskMessage {}
-
   /**
    * Asks for a {@link MarkerReport}. Fails with {@code INPUT_NOT_READY} without the required
    * marker.

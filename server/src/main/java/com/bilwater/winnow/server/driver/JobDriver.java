@@ -180,14 +180,17 @@ public final class JobDriver {
       job.stoppedWorkers.commitChangesIfDue();
     }
     job.storage.inventory.sendRequests();
-    job.storage.quotas.checkWriters();
+    job.storage.grants.checkWriters();
     job.advanceMigration();
     job.reloader.checkReloads();
     job.scheduler.launchAttempts(reclaimer.getMaxLaunchStageIndex());
     job.storage.replicator.sendRequests();
+    boolean shortOfCapacity =
+        job.scheduler.pollDeferral() || job.storage.replicator.isShortOfCapacity();
+    job.storage.shares.lowerUnusedShares(job.storage.placement.getCap(), shortOfCapacity);
     if (replicaTargetsKnown) {
       reclaimer.reclaimDiskSpace();
-      if (job.scheduler.pollDeferral() || job.storage.replicator.isShortOfCapacity()) {
+      if (shortOfCapacity) {
         reclaimer.reclaimCapacity();
       }
     }
@@ -268,9 +271,9 @@ public final class JobDriver {
   public Message handleRequest(DriverMessage.Request request) {
     job.context.requestAdvance();
     return switch (request) {
-      case DriverMessage.RequestQuota quotaRequest -> job.scheduler.requestQuota(quotaRequest);
-      case DriverMessage.QuotaReplicated report -> {
-        job.context.runAction(() -> job.storage.quotas.applyReport(report));
+      case DriverMessage.RequestGrant grantRequest -> job.scheduler.requestGrant(grantRequest);
+      case DriverMessage.CopyReport report -> {
+        job.context.runAction(() -> job.storage.grants.applyReport(report));
         yield new Message.Ack();
       }
       case DriverMessage.GetSources _ -> listedSources;

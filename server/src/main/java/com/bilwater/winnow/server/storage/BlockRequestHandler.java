@@ -19,13 +19,14 @@ import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.BlockMessage.VerifyBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
-import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Ack;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.BodyWriter;
@@ -40,6 +41,7 @@ import com.bilwater.winnow.server.storage.store.BlockSyncer;
 import com.bilwater.winnow.server.storage.store.BlockVerifier;
 import com.bilwater.winnow.server.storage.store.BlockWriter;
 import com.bilwater.winnow.server.storage.store.BufferPool;
+import com.bilwater.winnow.server.storage.store.CapLedger;
 import com.bilwater.winnow.server.storage.store.DiskReadMeter;
 import com.bilwater.winnow.server.storage.store.FileRangeReader;
 import com.bilwater.winnow.server.storage.store.MissingBlockException;
@@ -142,6 +144,13 @@ final class BlockRequestHandler {
             : new RelayPending();
       }
       case StoreBlock request -> storeBlock(request);
+      case BlockMessage.SetShare(JobLease lease, CapShare share) -> {
+        environment.checkLease(lease);
+        CapLedger ledger = store.getDirectory().getLedger();
+        ledger.applyShare(lease.jobId(), share);
+        yield new BlockMessage.ShareApplied(ledger.getChargedRecords(lease.jobId()));
+      }
+      case BlockMessage.OpenWrite request -> openWrite(request);
       case WritePages request -> writePages(request, body);
       case PutRawBlock request -> putRawBlock(request);
       case GetRawBlock(long jobId, long blockId) -> getRawBlock(new BlockKey(jobId, blockId));
@@ -192,8 +201,18 @@ final class BlockRequestHandler {
 
     List<String> sources = new ArrayList<>(request.sourceAddresses());
     boolean expectedLocally = sources.remove(environment.getAddress());
+    CapShare share = request.share();
+    if (share != null) {
+      store.getDirectory().getLedger().applyShare(key.jobId(), share);
+    }
     Future<StoreOutcome> copy =
-        copier.copyBlock(request.lease(), key.blockId(), request.checksum(), sources, false);
+        copier.copyBlock(
+            request.lease(),
+            key.blockId(),
+            request.checksum(),
+            request.cappedRecords(),
+            sources,
+            false);
     awaitDisk(key, copy);
     List<ReplicaFailure> failures = new ArrayList<>(copy.resultNow().replicaFailures());
     StoredBlock block = adoptReplica(key, request);
@@ -202,7 +221,7 @@ final class BlockRequestHandler {
     } else if (block != null && request.durable() && hasManyReplicas(key)) {
       store.getDirectory().evictBlock(block);
     }
-    return new StoreOutcome(block != null, failures);
+    return new StoreOutcome(block != null, failures, block == null && copy.resultNow().refused());
   }
 
   private boolean hasManyReplicas(BlockKey key) {
@@ -215,7 +234,7 @@ final class BlockRequestHandler {
   private void evictFromFastDisk(StoredBlock block) throws IOException {
     BlockDirectory directory = store.getDirectory();
     long byteCount = block.getInfo().byteCount();
-    if (byteCount >= BlockQuota.BLOCK_BYTES / 2
+    if (byteCount >= WriteGrant.BLOCK_BYTES / 2
         && readMeter.isFast(
             byteCount,
             () -> {
@@ -258,13 +277,22 @@ final class BlockRequestHandler {
     return block.equals(store.findBlock(key)) ? block : null;
   }
 
+  private Message openWrite(BlockMessage.OpenWrite request) {
+    environment.checkLease(request.lease());
+    BlockWriter writer = store.tryOpenWriter(request, request.maxRecords());
+    if (writer == null) {
+      return BlockMessage.WriteAccepted.REFUSED;
+    }
+    return new BlockMessage.WriteAccepted(
+        request.minRecords() == 0 ? request.maxRecords() : writer.reserveRecords(1, 1));
+  }
+
   private Message writePages(WritePages request, BodyReader body) throws IOException {
     environment.checkLease(request.lease());
     BlockKey key = new BlockKey(request.lease().jobId(), request.blockId());
     BlockKind finalKind = request.finalKind();
-    BlockWriter writer = store.getOrCreateWriter(request.lease(), key.blockId(), false);
+    BlockWriter writer = store.findWriter(key);
     if (writer != null) {
-      writer.setCapped(request.capped());
       try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
         PageStreams.transferPages(
             key, request.firstRecord(), body, buffer.segment(), writer::appendPages);
@@ -272,6 +300,8 @@ final class BlockRequestHandler {
       if (finalKind != null) {
         writer.finishBlock(request.firstRecord(), MemorySegment.NULL, finalKind);
       }
+    } else if (store.findBlock(key) == null) {
+      throw new MissingBlockException(key);
     }
     return finalKind == null
         ? new Ack()

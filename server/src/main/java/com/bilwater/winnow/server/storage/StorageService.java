@@ -3,19 +3,19 @@ package com.bilwater.winnow.server.storage;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.storage.read.PageFetcher;
 import com.bilwater.winnow.server.storage.read.ReadSession;
-import com.bilwater.winnow.server.storage.replication.AttemptQuotas;
 import com.bilwater.winnow.server.storage.replication.BlockCopier;
 import com.bilwater.winnow.server.storage.replication.BroadcastCache;
+import com.bilwater.winnow.server.storage.replication.GrantCursor;
 import com.bilwater.winnow.server.storage.replication.OutputReplicator;
 import com.bilwater.winnow.server.storage.replication.PeerHealth;
 import com.bilwater.winnow.server.storage.replication.ReplicaClient;
@@ -30,7 +30,7 @@ import com.bilwater.winnow.server.storage.store.FileScanner;
 import com.bilwater.winnow.server.storage.store.RawBlocks;
 import com.bilwater.winnow.server.storage.store.StorageEnvironment;
 import com.bilwater.winnow.server.storage.write.BlockSinks;
-import com.bilwater.winnow.server.storage.write.QuotaClient;
+import com.bilwater.winnow.server.storage.write.GrantClient;
 import com.bilwater.winnow.server.storage.write.StreamWriter;
 import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
 import java.io.IOException;
@@ -39,6 +39,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,7 @@ public final class StorageService implements AutoCloseable {
   private final BlockRequestHandler requestHandler;
   private final RpcReplicationEnvironment replicationEnvironment;
   private final OutputReplicator replicator;
+  private final Set<AttemptBuffers> openBuffers = ConcurrentHashMap.newKeySet();
   private final BufferPool uploadBuffers =
       new BufferPool(RawBlocks.PAGE_BYTES, UPLOAD_BUFFER_COUNT);
 
@@ -127,21 +129,42 @@ public final class StorageService implements AutoCloseable {
   /**
    * Starts the output of an attempt.
    *
-   * @param checkCancellation called for each batch and while the writer waits for quota
+   * @param checkCancellation called for each batch and while the writer waits for a grant
    */
   public TaskOutputWriter openOutput(
       JobLease lease,
       String driverAddress,
       long attemptId,
-      @Nullable BlockQuota quota,
+      @Nullable WriteGrant grant,
       Runnable checkCancellation) {
 
     return new TaskOutputWriter(
-        new AttemptQuotas(lease, driverAddress, attemptId, quota, getFreeBytes(), replicator),
-        new QuotaClient(driverAddress, checkCancellation, rpcClient),
-        new BlockSinks(lease, store, environment.getAddress(), rpcClient, createReplicaClient()),
+        new GrantCursor(lease, driverAddress, attemptId, grant, getFreeBytes(), replicator),
+        new GrantClient(driverAddress, checkCancellation, rpcClient),
+        new BlockSinks(lease, store, environment.getAddress(), createReplicaClient()),
         taskBuffers,
         checkCancellation);
+  }
+
+  /** Charges the buffers of {@code attempt} until the result is closed. */
+  public AttemptBuffers reserveBuffers(JobLease lease, Attempt attempt, TaskOutputWriter output) {
+    AttemptBuffers buffers =
+        new AttemptBuffers(
+            store.getDirectory().getLedger(),
+            lease.jobId(),
+            attempt,
+            output::getWriteBufferRecords,
+            openBuffers::remove);
+    openBuffers.add(buffers);
+    return buffers;
+  }
+
+  /** Returns the most capped records that the running attempts of a job may hold. Takes no lock. */
+  public long countBufferedRecords(long jobId) {
+    return openBuffers.stream()
+        .filter(buffers -> buffers.getJobId() == jobId)
+        .mapToLong(AttemptBuffers::countRecords)
+        .sum();
   }
 
   /**
@@ -242,11 +265,6 @@ public final class StorageService implements AutoCloseable {
 
   public void clearDamagedJobIds(List<Long> jobIds) {
     store.clearDamagedJobIds(jobIds);
-  }
-
-  /** Returns the reply to a writer that has copies for this worker. */
-  public TaskMessage.Activity describeActivity(JobLease lease) {
-    return replicator.describeActivity(lease);
   }
 
   /** Stops background work and deletes incomplete blocks. */

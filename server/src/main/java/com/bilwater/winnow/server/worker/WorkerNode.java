@@ -85,6 +85,7 @@ public final class WorkerNode implements AutoCloseable {
   private final EpochFences fences = new EpochFences();
   private final WorkerInfo workerInfo;
   private final RpcServer<Message> server;
+  private final RpcClient<Message> transport;
   private final HttpEndpoint endpoint;
   private final CoordinatorClient coordinators;
   private final MembershipAgent membership;
@@ -124,11 +125,7 @@ public final class WorkerNode implements AutoCloseable {
     String nodeAddress = Addresses.formatAddress(configuration.bindHost(), configuration.port());
     String httpAddress =
         Addresses.formatAddress(configuration.bindHost(), configuration.httpPort());
-    RpcClient<Message> transport =
-        resources.add(
-            new CatalogBoundClient(
-                RpcClient.create(Message.class, credentials, options),
-                catalogPosition::getCatalogId));
+
     server = resources.add(RpcServer.bind(nodeAddress, Message.class, credentials, options));
     endpoint = resources.add(HttpEndpoint.bind(httpAddress, credentials, options.tlsEnabled()));
     resources.add(credentials.watchFiles());
@@ -140,6 +137,7 @@ public final class WorkerNode implements AutoCloseable {
                 () -> RpcClient.create(Message.class, credentials, options),
                 configuration.coordinatorAddresses()));
     membership = resources.add(new MembershipAgent(coordinators));
+    transport = new CatalogBoundClient(server.getClient(address), catalogPosition::getCatalogId);
     health = resources.add(new HealthAgent(transport, membership::requestHeartbeat));
     RpcClient<Message> client = health.getClient();
     storage =
@@ -271,6 +269,11 @@ public final class WorkerNode implements AutoCloseable {
     return workerInfo;
   }
 
+  /** Returns the most capped records that the running attempts of a job may hold. */
+  public long countBufferedRecords(long jobId) {
+    return storage.countBufferedRecords(jobId);
+  }
+
   /** Returns whether the worker is registered and a leader accepted its last heartbeat. */
   public boolean isReady() {
     return membership.isConnected();
@@ -322,7 +325,9 @@ public final class WorkerNode implements AutoCloseable {
                 .createMetricsPage(configuration.memoryBytes(), server.getConnectionCount())
                 .sendTo(call));
     endpoint.start();
-    server.start(this::handleRequest);
+    server.start(
+        this::handleRequest,
+        new WorkerFrameHandler(workerInfo, catalogPosition::getCatalogId, transport));
     health.start(configuration.dataDirectory(), configuration.memoryBytes(), storage::scanFiles);
     if (!Addresses.isLoopback(workerInfo.address())) {
       health.startLossMeter();
@@ -422,6 +427,9 @@ public final class WorkerNode implements AutoCloseable {
             incarnation == workerInfo.incarnation()
                 ? handleRequest(Message.decodeMessage(encodedRequest), body)
                 : Reply.of(new Message.Unreachable(false));
+        case BlockMessage.OpenWrite open
+            when open.workerIncarnation() != workerInfo.incarnation() ->
+            Reply.of(BlockMessage.WriteAccepted.REFUSED);
         case BlockMessage message -> {
           // The ids of a rejected worker's blocks may name other contents in the caller's catalog.
           if (membership.findRejection().isPresent()) {
@@ -447,7 +455,6 @@ public final class WorkerNode implements AutoCloseable {
           yield storage.handleRequest(store, body);
         }
         case TaskMessage.RunStage stage -> awaitReply(control.getStages().startCall(stage));
-        case TaskMessage.GetActivity(JobLease lease) -> Reply.of(storage.describeActivity(lease));
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.CleanUpExport cleanup -> {
           new ExportCleanup(

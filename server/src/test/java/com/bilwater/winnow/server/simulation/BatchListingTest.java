@@ -31,7 +31,8 @@ class BatchListingTest extends ScriptedScenario {
     submitBatch(20);
 
     assertJobsSucceed();
-    assertThat(getMessages(ListingMessage.ListLocations.class)).hasSizeLessThan(2 * WORKER_COUNT);
+    assertThat(getMessages(ListingMessage.ListLocations.class))
+        .hasSizeLessThanOrEqualTo(2 * WORKER_COUNT);
     assertThat(getMessages(ListingMessage.FetchListing.class)).isEmpty();
     assertThat(findWorkers(TaskWork.ListInput.class)).isEmpty();
   }

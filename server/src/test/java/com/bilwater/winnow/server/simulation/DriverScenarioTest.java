@@ -53,8 +53,8 @@ class DriverScenarioTest {
     fleet.checker.checkTermination();
     assertEquals(JobState.SUCCEEDED, fleet.catalog.getJob(1).getState());
     assertTrue(
-        job.quotaRequestCount < job.blocks.size() / 2,
-        job.quotaRequestCount + " requests for " + job.blocks.size() + " blocks");
+        job.grantRequestCount < job.blocks.size() / 2,
+        job.grantRequestCount + " requests for " + job.blocks.size() + " blocks");
     RecordCap cap = RecordCap.create(0.2, 100_000, 100);
     assertEquals(cap.storedRecords() - cap.blockRecords(), job.maxPrefetchRecords);
   }

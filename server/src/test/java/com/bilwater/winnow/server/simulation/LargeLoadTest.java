@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
-import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
@@ -17,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A load that is long enough for its copies to be deferred. */
+/** A load in which every core parses for seconds. */
 class LargeLoadTest extends ScriptedScenario {
   private static final int MACHINE_COUNT = 32;
 
@@ -39,7 +38,7 @@ class LargeLoadTest extends ScriptedScenario {
             .filter(sent -> storesInput(sent) && !isLocal(sent))
             .collect(groupingBy(SentMessage::source, groupingBy(SentMessage::target, counting())));
     assertThat(copyCounts).hasSize(MACHINE_COUNT);
-    // A writer spares at most one successor, and only while that one is behind with its own copies.
+
     assertThat(copyCounts.values()).allMatch(counts -> counts.size() <= 3 && isBalanced(counts, 2));
     assertThat(copyCounts.values())
         .filteredOn(counts -> isBalanced(counts, 3))
@@ -49,25 +48,17 @@ class LargeLoadTest extends ScriptedScenario {
             .filter(attempt -> attempt.work() instanceof TaskWork.LoadInput)
             .toList();
     assertThat(loads)
-        .filteredOn(load -> load.quota() != null && load.quota().successors().size() == 3)
+        .filteredOn(load -> load.grant().ranges().getFirst().copyTargets().size() == 3)
         .hasSizeGreaterThan(loads.size() * 4 / 5);
-    assertThat(
-            sentMessages.stream()
-                .anyMatch(sent -> sent.message() instanceof TaskMessage.GetActivity))
-        .as("copies were deferrable")
-        .isTrue();
-    List<Message> beforeReduce =
-        sentMessages.stream()
-            .map(SentMessage::message)
-            .takeWhile(message -> !startsReduce(message))
-            .toList();
-    assertThat(getMessages(DriverMessage.QuotaDeferred.class)).isEmpty();
+
+    assertThat(getMessages(DriverMessage.GrantDeferred.class)).isEmpty();
     assertThat(getMessages(BlockMessage.WritePages.class)).isEmpty();
     assertThat(getMessages(BlockMessage.StoreBlock.class))
-        .anyMatch(BlockMessage.StoreBlock::durable);
-    assertThat(beforeReduce)
-        .as("the driver defers the copies of blocks without successors")
-        .noneMatch(message -> message instanceof BlockMessage.StoreBlock store && store.durable());
+        .as("writers copy their input themselves")
+        .noneMatch(
+            store ->
+                store.cappedRecords() > 0
+                    && job.essentialBlocks.contains(job.blocks.get(store.blockId())));
     assertJobSucceeds();
     TaskWork.Compute reduce =
         (TaskWork.Compute) getStartedAttempts(SyntheticTask::isReduceTask).getLast().work();
@@ -77,10 +68,10 @@ class LargeLoadTest extends ScriptedScenario {
         .allMatch(slice -> slice.addresses().size() == 2);
   }
 
-  /** The victim is a writer with a backlog, and also the successor of other writers. */
+  /** The victim is a writer with unreported copies, and also the successor of other writers. */
   @ParameterizedTest
   @CsvSource({"true, 60", "false, 60", "true, 100", "false, 100"})
-  void survivesAFaultWhileCopiesAreDeferred(boolean destroyed, int syncCount) {
+  void survivesAFaultWhileWritersCopy(boolean destroyed, int syncCount) {
     startCluster(new SimulatedCluster.Topology(6, 1, 0, 3, LARGE_DISK_BYTES));
     SimulatedInput input =
         new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 6 * 120_000_000L, 24, 26);
@@ -94,8 +85,7 @@ class LargeLoadTest extends ScriptedScenario {
     waitUntil(
         "the victim has fsynced its blocks",
         () -> countStoreRequests(fromVictim.and(LargeLoadTest::isLocal)) >= syncCount);
-    assertThat(countStoreRequests(fromVictim.and(sent -> !isLocal(sent))))
-        .isLessThan(syncCount / 2);
+    assertThat(job.input.accepted).isFalse();
 
     if (destroyed) {
       faults.destroyWorker(victim);
@@ -129,13 +119,6 @@ class LargeLoadTest extends ScriptedScenario {
   private static boolean isBalanced(Map<String, Long> countsByTarget, int targetCount) {
     List<Long> counts = countsByTarget.values().stream().sorted().toList().reversed();
     return counts.size() >= targetCount && counts.getFirst() < 2 * counts.get(targetCount - 1);
-  }
-
-  private static boolean startsReduce(Message message) {
-    return message instanceof TaskMessage.RunStage update
-        && update.started().stream()
-            .map(SyntheticTask::findTask)
-            .anyMatch(task -> task != null && task.isReduceTask());
   }
 
   private long countStoreRequests(Predicate<SentMessage> filter) {

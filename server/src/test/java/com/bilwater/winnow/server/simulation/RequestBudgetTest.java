@@ -3,7 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.JobState;
-import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.simulation.SimulatedInput.Location;
@@ -34,19 +34,20 @@ class RequestBudgetTest {
           Map.entry("Heartbeat", List.of(435, 874, 1181)),
           Map.entry("ListLocations", List.of(20, 96, 250)),
           Map.entry("Listings", List.of(20, 96, 250)),
-          Map.entry("QuotaReplicated", List.of(316, 327, 426)),
+          Map.entry("CopyReport", List.of(318, 355, 383)),
+          Map.entry("OpenWrite", List.of(0, 90, 154)),
           Map.entry("RecordListing", List.of(3, 3, 3)),
           Map.entry("RequestListing", List.of(3, 3, 3)),
-          Map.entry("RequestQuota", List.of(0, 329, 427)),
+          Map.entry("RequestGrant", List.of(0, 16, 2)),
           Map.entry("ReserveDisk", List.of(6, 6, 6)),
           Map.entry("RunStage", List.of(925, 1157, 1255)),
           Map.entry("Scatter", List.of(0, 0, 47)),
           Map.entry("StageReport", List.of(1183, 1371, 1640)),
           Map.entry("StartDriver", List.of(6, 6, 6)),
-          Map.entry("StoreBlock", List.of(132, 471, 735)),
-          Map.entry("StoreOutput", List.of(593, 598, 790)),
+          Map.entry("StoreBlock", List.of(132, 169, 139)),
+          Map.entry("StoreOutput", List.of(599, 1018, 1436)),
           Map.entry("WorkerListing", List.of(1, 0, 0)),
-          Map.entry("WritePages", List.of(0, 75, 148)));
+          Map.entry("WritePages", List.of(0, 85, 151)));
 
   private static final int MAX_ROUND_TRIPS = 32;
   private static final int SEED_COUNT = 4;
@@ -89,11 +90,13 @@ class RequestBudgetTest {
             SimulatedWorker host =
                 cluster.getWorker(cluster.catalog.getJob(lease.jobId()).driver().host().workerId());
             for (String address : cluster.addresses) {
-              host.callNode(address, new TaskMessage.GetActivity(lease), 1000, _ -> {});
+              host.callNode(
+                  address, new BlockMessage.VerifyReplicas(lease.jobId(), 0), 1000, _ -> {});
             }
           }
         };
-    assertThat(listExceededTypes(countBatchRequests(cluster), workerCount)).contains("GetActivity");
+    assertThat(listExceededTypes(countBatchRequests(cluster), workerCount))
+        .contains("VerifyReplicas");
   }
 
   @Test

@@ -14,7 +14,9 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.storage.replication.AttemptQuotas;
+import com.bilwater.winnow.protocol.message.WriteGrant;
+import com.bilwater.winnow.server.storage.AttemptBuffers;
+import com.bilwater.winnow.server.storage.replication.GrantCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,8 +24,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The model of an attempt, with the real {@link AttemptQuotas}. It reads its inputs before and
- * after it writes its blocks, as a streaming task needs them throughout, and holds its whole record
+ * The model of an attempt, with the real {@link GrantCursor}. It reads its inputs before and after
+ * it writes its blocks, as a streaming task needs them throughout, and holds its whole record
  * buffer while it runs.
  */
 final class SimulatedAttempt {
@@ -50,8 +52,9 @@ final class SimulatedAttempt {
   private AttemptStatus finalStatus;
   private long startMillis;
   private long progress;
-  private AttemptQuotas quotas;
+  private GrantCursor cursor;
   private long writeBufferRecords;
+  private AttemptBuffers buffers;
 
   SimulatedAttempt(SimulatedWorker worker, JobLease lease, String driverAddress, long id) {
     this.worker = worker;
@@ -105,18 +108,21 @@ final class SimulatedAttempt {
   void runAttempt() {
     state = AttemptStatus.State.RUNNING;
     startMillis = worker.loop.getTimeMillis();
-    quotas =
-        new AttemptQuotas(
+    cursor =
+        new GrantCursor(
             lease,
             driverAddress,
             id,
-            attempt.quota(),
+            attempt.grant(),
             worker.disk.getFreeBytes(),
             worker.replicator);
 
-    job.maxPrefetchRecords = Math.max(job.maxPrefetchRecords, attempt.prefetchRecords());
+    buffers =
+        new AttemptBuffers(worker.disk.ledger, job.id, attempt, () -> writeBufferRecords, _ -> {});
+    setWriteBufferRecords(cursor.getWriteBufferRecords());
+    job.maxPrefetchRecords = Math.max(job.maxPrefetchRecords, buffers.getPrefetchRecords());
     worker.cluster.checker.addHeldRecords(
-        job, worker.disk.machineId, attempt.bufferedRecords() + attempt.prefetchRecords());
+        job, worker.disk.machineId, attempt.bufferedRecords() + buffers.getPrefetchRecords());
     boolean loading = attempt.work() instanceof TaskWork.LoadInput;
     if ((loading || attempt.work() instanceof TaskWork.WriteObject)
         && worker.health.storeTimeoutMillis > 0) {
@@ -191,11 +197,11 @@ final class SimulatedAttempt {
     long remainingCount = end - writtenCount;
     if (remainingCount > 0) {
       RecordRange remaining = stream.records().sliceRange(writtenCount, remainingCount);
-      AttemptQuotas.Allocation allocation = quotas.openBlock(stream.kind());
+      GrantCursor.Allocation allocation = cursor.findAllocation(stream.kind());
       if (allocation == null) {
-        requestQuota(stream.kind(), worker.loop.getTimeMillis(), 1);
+        requestGrant(stream.kind(), worker.loop.getTimeMillis(), 1);
       } else {
-        writeBlock(stream.kind(), remaining, allocation);
+        openBlock(remaining, allocation);
       }
       return;
     }
@@ -211,16 +217,16 @@ final class SimulatedAttempt {
     writeNextBlock();
   }
 
-  private void requestQuota(OutputKind kind, long lastReplyMillis, long retryMillis) {
-    job.quotaRequestCount++;
+  private void requestGrant(OutputKind kind, long lastReplyMillis, long retryMillis) {
+    job.grantRequestCount++;
     worker.callNode(
         driverAddress,
-        quotas.createRequest(kind),
+        cursor.createRequest(kind),
         1000,
         createReplyStep(
             reply -> {
-              if (reply instanceof DriverMessage.QuotaGrant granted) {
-                quotas.addGrant(kind, granted);
+              if (reply instanceof DriverMessage.GrantIssued(WriteGrant granted)) {
+                cursor.addGrant(granted);
                 setWriteBufferRecords(granted.writeBufferRecords());
                 writeNextBlock();
                 return;
@@ -234,7 +240,7 @@ final class SimulatedAttempt {
               long nextRetryMillis = Math.min(2 * retryMillis, MAX_ALLOCATION_RETRY_MILLIS);
               worker.scheduleAction(
                   retryMillis,
-                  () -> runStep(() -> requestQuota(kind, replyMillis, nextRetryMillis)));
+                  () -> runStep(() -> requestGrant(kind, replyMillis, nextRetryMillis)));
             }));
   }
 
@@ -244,11 +250,49 @@ final class SimulatedAttempt {
     writeBufferRecords = recordCount;
   }
 
+  private void openBlock(RecordRange remaining, GrantCursor.Allocation allocation) {
+    Consumer<Message> onReply =
+        createReplyStep(
+            reply -> {
+              if (!(reply instanceof BlockMessage.WriteAccepted(long reservedRecords))) {
+                throw new WinnowException(
+                    ErrorCode.BLOCK_UNAVAILABLE, allocation.getAddress() + " is unreachable");
+              } else if (reservedRecords == 0) {
+                cursor.recordRefusal(allocation);
+                writeNextBlock();
+              } else {
+                cursor.openBlock(allocation);
+                writeBlock(remaining, allocation, reservedRecords);
+              }
+            });
+    BlockMessage.OpenWrite request = allocation.createRequest(lease);
+    if (allocation.getAddress().equals(worker.address)) {
+      onReply.accept(new BlockMessage.WriteAccepted(worker.storage.openBlock(request)));
+    } else {
+      callTarget(allocation, request, onReply);
+    }
+  }
+
+  private void callTarget(
+      GrantCursor.Allocation allocation, Message request, Consumer<Message> onReply) {
+    worker.callNode(
+        allocation.getAddress(),
+        request,
+        SimulatedStorage.READ_TIMEOUT_MILLIS,
+        reply -> {
+          if (reply instanceof Message.Unreachable || reply instanceof Message.Failure) {
+            evaluator.failures.add(
+                new ReplicaFailure(allocation.blockId(), allocation.getAddress(), false));
+          }
+          onReply.accept(reply);
+        });
+  }
+
   private void writeBlock(
-      OutputKind kind, RecordRange remaining, AttemptQuotas.Allocation allocation) {
+      RecordRange remaining, GrantCursor.Allocation allocation, long reservedRecords) {
+    OutputKind kind = allocation.kind();
     long recordCount =
-        Math.min(
-            remaining.recordCount(), Math.clamp(allocation.maxRecords(), 1, MAX_BLOCK_RECORDS));
+        Math.min(remaining.recordCount(), Math.min(reservedRecords, MAX_BLOCK_RECORDS));
     BlockInfo info =
         new BlockInfo(
             allocation.blockId(),
@@ -264,26 +308,16 @@ final class SimulatedAttempt {
             reply -> {
               if (reply instanceof Message.Unreachable) {
                 throw new WinnowException(
-                    ErrorCode.BLOCK_UNAVAILABLE, allocation.address() + " is unreachable");
+                    ErrorCode.BLOCK_UNAVAILABLE, allocation.getAddress() + " is unreachable");
               }
               streamBlocks.add(info);
-              quotas.finishBlock(kind, info);
+              cursor.finishBlock(kind, info);
               writeNextBlock();
             });
-    if (allocation.address().equals(worker.address)) {
+    if (allocation.getAddress().equals(worker.address)) {
       worker.storage.writeBlock(lease, info.blockId(), onReply);
     } else {
-      worker.callNode(
-          allocation.address(),
-          new BlockMessage.WritePages(lease, info.blockId(), 0, null, info.capped()),
-          SimulatedStorage.READ_TIMEOUT_MILLIS,
-          reply -> {
-            if (!(reply instanceof Message.Ack)) {
-              evaluator.failures.add(
-                  new ReplicaFailure(info.blockId(), allocation.address(), false));
-            }
-            onReply.accept(reply);
-          });
+      callTarget(allocation, new BlockMessage.WritePages(lease, info.blockId(), 0, null), onReply);
     }
   }
 
@@ -311,13 +345,14 @@ final class SimulatedAttempt {
     if (wasRunning) {
       job.executedAttemptCount++;
       if (failure == null) {
-        quotas.finishOutput();
+        cursor.finishOutput();
         worker.executor.recordSuccess(lease, attempt, output);
       } else {
-        quotas.abortOutput();
+        cursor.abortOutput();
       }
       worker.cluster.checker.addHeldRecords(
-          job, worker.disk.machineId, -attempt.bufferedRecords() - attempt.prefetchRecords());
+          job, worker.disk.machineId, -attempt.bufferedRecords() - buffers.getPrefetchRecords());
+      buffers.close();
       setWriteBufferRecords(0);
       worker.control.router.getStages().reportChange(lease, id);
     }

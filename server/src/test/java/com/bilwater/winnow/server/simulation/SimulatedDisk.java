@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.server.storage.store.CapLedger;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,9 @@ final class SimulatedDisk {
   /** The number of active faults that make every write fail. */
   int fullFaultCount;
 
+  /** The real ledger of the current process, in which block ids own the charges. */
+  CapLedger ledger = new CapLedger();
+
   private final InvariantChecker checker;
   private final Set<SimulatedBlock> blocks = new LinkedHashSet<>();
   private final Set<SimulatedBlock> unsyncedDeletions = new LinkedHashSet<>();
@@ -28,6 +32,17 @@ final class SimulatedDisk {
     this.checker = checker;
     this.machineId = machineId;
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Gives a new process a ledger with the files that it finds, and no share. */
+  void resetLedger() {
+    ledger = new CapLedger();
+    blocks.forEach(this::chargeBlock);
+  }
+
+  private void chargeBlock(SimulatedBlock block) {
+    ledger.setCharge(
+        block.job.id, block.info.blockId(), block.info.capped() ? block.info.recordCount() : 0);
   }
 
   long getStoredBytes() {
@@ -61,6 +76,7 @@ final class SimulatedDisk {
   private void addReplica(SimulatedBlock block, SimulatedBlock.Replica replica) {
     block.replicas.put(this, replica);
     blocks.add(block);
+    chargeBlock(block);
     storedBytes += block.info.byteCount();
     checker.addHeldRecords(block.job, machineId, replica.resurrected ? 0 : block.cappedRecords);
   }
@@ -88,6 +104,7 @@ final class SimulatedDisk {
     SimulatedBlock.Replica replica = block.replicas.remove(this);
     if (replica != null) {
       blocks.remove(block);
+      ledger.setCharge(block.job.id, block.info.blockId(), 0);
       storedBytes -= block.info.byteCount();
       checker.addHeldRecords(block.job, machineId, replica.resurrected ? 0 : -block.cappedRecords);
     }

@@ -33,7 +33,7 @@ final class SimulatedJob {
 
   long id;
   long executedAttemptCount;
-  long quotaRequestCount;
+  long grantRequestCount;
   long maxPrefetchRecords;
 
   /** Whether the driver published a block whose replicas were all in one named rack. */

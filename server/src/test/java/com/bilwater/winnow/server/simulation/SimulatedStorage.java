@@ -4,9 +4,11 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.server.storage.store.BlockKey;
 import com.bilwater.winnow.server.storage.store.BlockRequestOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +36,14 @@ final class SimulatedStorage {
   private final SimulatedDisk disk;
   private final Map<Long, BlockRequestOrder> requestOrders = new HashMap<>();
 
+  /** The admitted blocks that have no file yet. */
+  private final Map<BlockKey, JobLease> openBlocks = new HashMap<>();
+
   SimulatedStorage(SimulatedWorker worker) {
     this.worker = worker;
     cluster = worker.cluster;
     disk = worker.disk;
+    disk.resetLedger();
   }
 
   void handleRequest(BlockMessage request, Consumer<Message> onReply) {
@@ -54,6 +61,7 @@ final class SimulatedStorage {
           order.recordStore(kept.blockId(), delete.sequence());
         }
         order.recordDeletions(deletedIds, delete.sequence());
+        abortOpenBlocks((key, _) -> key.jobId() == job.id && order.isDeleted(key.blockId()));
         deletedIds.stream()
             .filter(order::isDeleted)
             .map(job.blocks::get)
@@ -61,7 +69,21 @@ final class SimulatedStorage {
             .forEach(disk::deleteReplica);
         onReply.accept(keptBlocks.blocks().isEmpty() ? new Message.Ack() : keptBlocks);
       }
-      case BlockMessage.WritePages write -> writeBlock(write.lease(), write.blockId(), onReply);
+      case BlockMessage.SetShare(JobLease lease, CapShare share) -> {
+        disk.ledger.applyShare(checkLease(lease).id, share);
+        onReply.accept(new BlockMessage.ShareApplied(disk.ledger.getChargedRecords(lease.jobId())));
+      }
+      case BlockMessage.OpenWrite open ->
+          onReply.accept(new BlockMessage.WriteAccepted(openBlock(open)));
+      case BlockMessage.WritePages write -> {
+        SimulatedBlock block = checkLease(write.lease()).blocks.get(write.blockId());
+        if (openBlocks.containsKey(new BlockKey(block.job.id, write.blockId()))
+            || block.replicas.containsKey(disk)) {
+          writeBlock(write.lease(), write.blockId(), onReply);
+        } else {
+          onReply.accept(createUnavailableFailure(block));
+        }
+      }
       case BlockMessage.PutRawBlock put -> {
         checkLease(put.lease())
                 .defineBlock(
@@ -89,6 +111,37 @@ final class SimulatedStorage {
       }
       case BlockMessage.VerifyReplicas verify -> onReply.accept(verifyReplicas(verify));
       default -> throw new AssertionError("The model does not handle " + request);
+    }
+  }
+
+  /** Returns the records that the real ledger admits for a new block. */
+  long openBlock(BlockMessage.OpenWrite request) {
+    SimulatedJob job = checkLease(request.lease());
+    SimulatedBlock block = job.blocks.get(request.blockId());
+    if (request.workerIncarnation() != worker.info.incarnation()
+        || (block != null && block.replicas.containsKey(disk))) {
+      return 0;
+    }
+    getRequestOrder(job).requireWritable(request.blockId());
+    disk.ledger.applyShare(job.id, request.share());
+    long recordCount =
+        request.minRecords() == 0
+            ? request.maxRecords()
+            : disk.ledger.reserveRecords(
+                job.id, request.blockId(), request.minRecords(), request.maxRecords());
+    if (recordCount > 0) {
+      openBlocks.put(new BlockKey(job.id, request.blockId()), request.lease());
+    }
+    return recordCount;
+  }
+
+  private void abortOpenBlocks(BiPredicate<BlockKey, JobLease> filter) {
+    for (Map.Entry<BlockKey, JobLease> entry : Map.copyOf(openBlocks).entrySet()) {
+      BlockKey key = entry.getKey();
+      if (filter.test(key, entry.getValue())) {
+        openBlocks.remove(key);
+        disk.ledger.setCharge(key.jobId(), key.blockId(), 0);
+      }
     }
   }
 
@@ -132,6 +185,7 @@ final class SimulatedStorage {
 
   private Message listBlocks(JobLease lease) {
     SimulatedJob job = checkLease(lease);
+    abortOpenBlocks((key, writer) -> key.jobId() == job.id && writer.epoch() < lease.epoch());
     disk.listBlocks(replica -> !replica.complete && replica.writerEpoch < lease.epoch()).stream()
         .filter(block -> block.job.equals(job))
         .forEach(disk::removeReplica);
@@ -157,6 +211,10 @@ final class SimulatedStorage {
   void writeBlock(JobLease lease, long blockId, Consumer<Message> onReply) {
     SimulatedBlock block = checkLease(lease).blocks.get(blockId);
     getRequestOrder(block.job).requireWritable(blockId);
+    if (openBlocks.remove(new BlockKey(block.job.id, blockId)) != null
+        && !block.replicas.containsKey(disk)) {
+      disk.ledger.setCharge(block.job.id, blockId, 0);
+    }
     SimulatedBlock.Replica replica = disk.openReplica(block, lease.epoch());
     worker.scheduleWork(
         1 + block.info.byteCount() / BYTES_PER_MILLI,
@@ -186,6 +244,8 @@ final class SimulatedStorage {
     long syncMillis = request.durable() ? cluster.loop.drawLogUniform(2, 60) : 0;
     if (verifyReplica(block)) {
       worker.scheduleWork(syncMillis, replySender);
+    } else if (!isAdmitted(request, block)) {
+      onReply.accept(BlockMessage.StoreOutcome.REFUSED);
     } else if (readBlock(job, request.blockId(), request.sourceAddresses(), failures)) {
       failures.removeIf(failure -> failure.address().equals(worker.address));
       writeBlock(
@@ -193,6 +253,21 @@ final class SimulatedStorage {
     } else {
       worker.scheduleAction(getReadDelayMillis(failures), replySender);
     }
+  }
+
+  /** The copy that follows is charged when it creates its file. */
+  private boolean isAdmitted(BlockMessage.StoreBlock request, SimulatedBlock block) {
+    if (request.share() == null
+        || request.cappedRecords() == 0
+        || block.replicas.containsKey(disk)) {
+      return true;
+    }
+    disk.ledger.applyShare(block.job.id, request.share());
+    long recordCount =
+        disk.ledger.reserveRecords(
+            block.job.id, request, request.cappedRecords(), request.cappedRecords());
+    disk.ledger.setCharge(block.job.id, request, 0);
+    return recordCount > 0;
   }
 
   /**

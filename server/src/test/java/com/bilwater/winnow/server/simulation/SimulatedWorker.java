@@ -6,7 +6,6 @@ import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DriverMessage;
-import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -113,11 +112,6 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
     return suspectAddresses.contains(peerAddress) || health.isAvoided(peerAddress);
   }
 
-  @Override
-  public JobActivity getActivity(JobLease lease) {
-    return executor.getActivity(lease);
-  }
-
   void callCoordinator(Message request, Consumer<Message> onReply) {
     callNode(SimulatedLeader.ADDRESS, request, COORDINATOR_TIMEOUT_MILLIS, onReply);
   }
@@ -142,8 +136,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
                           : listing));
       case AdoptionMessage.GetOutputRecords query ->
           onReply.accept(executor.outputRecords.getOutputRecords(query));
-      case TaskMessage.GetActivity(JobLease lease) ->
-          onReply.accept(replicator.describeActivity(lease));
+
       case TaskMessage.CheckMarker _ ->
           onReply.accept(new TaskMessage.MarkerReport(SimulatedInput.MARKER));
       case TaskMessage.RunStage stage -> {

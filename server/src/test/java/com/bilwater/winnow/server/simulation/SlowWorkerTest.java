@@ -29,9 +29,9 @@ class SlowWorkerTest extends ScriptedScenario {
     waitForAcceptance();
 
     assertThat(job.essentialBlocks).hasSizeGreaterThan(50);
-    assertThat(getMessages(DriverMessage.RequestQuota.class)).isEmpty();
+    assertThat(getMessages(DriverMessage.RequestGrant.class)).isEmpty();
     assertThat(getMessages(BlockMessage.StoreBlock.class)).isEmpty();
-    assertThat(getMessages(DriverMessage.QuotaReplicated.class)).hasSize(8);
+    assertThat(getMessages(DriverMessage.CopyReport.class)).hasSize(8);
     assertJobSucceeds();
   }
 
@@ -51,7 +51,7 @@ class SlowWorkerTest extends ScriptedScenario {
     waitUntil("the job has finished", () -> getEntry().isFinished());
 
     assertThat(loop.getTimeMillis()).isLessThan(StoreLatency.REQUEST_TIMEOUT_MILLIS / 4);
-    assertThat(getMessages(DriverMessage.QuotaReplicated.class))
+    assertThat(getMessages(DriverMessage.CopyReport.class))
         .anyMatch(report -> report.slowAddresses().contains("worker-3"));
     assertThat(getEntry().getResult().holderIds()).doesNotContain("worker-3");
     cluster.network.delayRule = (_, _, _) -> 0;

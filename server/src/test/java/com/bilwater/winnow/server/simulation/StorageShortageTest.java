@@ -127,7 +127,11 @@ class StorageShortageTest extends ScriptedScenario {
     waitUntil("the third replicas are deleted", () -> haveReplicaCount(blocks, 2));
     assertThat(getMessages(Message.Failure.class)).as("failed writes").isEmpty();
     assertThat(getWrittenBlocks(getStartedAttempts(task -> task.roundIndex() == 1))).isEmpty();
-    assertThat(getFinalStatuses()).allMatch(status -> status.failure() == null);
+    // A queued attempt may move to an idle worker, which cancels it before it runs.
+    assertThat(getFinalStatuses())
+        .filteredOn(status -> status.failure() != null)
+        .allMatch(
+            status -> status.runMillis() < 0 && status.failure().code() == ErrorCode.CANCELLED);
 
     cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
     assertJobSucceeds();

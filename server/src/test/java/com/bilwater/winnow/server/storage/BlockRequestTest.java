@@ -123,7 +123,7 @@ class BlockRequestTest extends StorageFixture {
             new DeleteBlocks(LEASE, List.of(blocks.getFirst().blockId()), List.of(), 0),
             createStoreRequest(blocks.getFirst()),
             new PutRawBlock(LEASE, 1, new byte[1]),
-            new WritePages(LEASE, 2, 0, BlockKind.UNCAPPED, false),
+            new WritePages(LEASE, 2, 0, BlockKind.UNCAPPED),
             new RelayBlock(LEASE, 3, List.of(), List.of()))) {
       assertFailure(node.sendRequest(request), ErrorCode.STALE_EPOCH);
     }

@@ -16,8 +16,8 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
-import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -26,6 +26,7 @@ import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -50,7 +51,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Storage nodes on loopback, a driver that only grants quotas, and verifiable records. */
+/** Storage nodes on loopback, a driver that only issues grants, and verifiable records. */
 public abstract class StorageFixture {
   public static final JobLease LEASE = new JobLease(7, 1);
   public static final List<ColumnType> TYPES = List.of(ColumnType.INT64, ColumnType.INT64);
@@ -60,12 +61,13 @@ public abstract class StorageFixture {
 
   @TempDir Path directory;
 
-  public final List<DriverMessage.RequestQuota> quotaRequests = new CopyOnWriteArrayList<>();
+  public final List<DriverMessage.RequestGrant> grantRequests = new CopyOnWriteArrayList<>();
 
   /** Sent in place of the next allocations. */
   public final LinkedBlockingQueue<Message> driverReplies = new LinkedBlockingQueue<>();
 
   public volatile long maxBlockRecords = Long.MAX_VALUE;
+  public volatile long shareRecords = Long.MAX_VALUE / 2;
   public volatile long writeBufferRecords = Long.MAX_VALUE;
   public volatile int maxPageRecords = Integer.MAX_VALUE;
 
@@ -73,6 +75,7 @@ public abstract class StorageFixture {
   final RpcClient<Message> client = RpcClient.create(Message.class, credentials, OPTIONS);
   private final List<TestNode> nodes = new ArrayList<>();
   private final AtomicLong lastBlockId = new AtomicLong(BLOCK_ID_ORIGIN);
+  private final AtomicLong lastShareVersion = new AtomicLong();
   private volatile List<String> targetAddresses = List.of();
   private RpcServer<Message> driver;
 
@@ -81,29 +84,34 @@ public abstract class StorageFixture {
     driver = bindServer();
     driver.start(
         (request, _) -> {
-          quotaRequests.add((DriverMessage.RequestQuota) request);
+          grantRequests.add((DriverMessage.RequestGrant) request);
           Message reply = driverReplies.poll();
-          return Reply.of(reply != null ? reply : grantQuotas());
+          return Reply.of(reply != null ? reply : issueGrant());
         });
   }
 
-  private Message grantQuotas() {
-    return new DriverMessage.QuotaGrant(
+  private Message issueGrant() {
+    CapShare share = new CapShare(lastShareVersion.incrementAndGet(), shareRecords, 0);
+    List<WriteGrant.Range> ranges =
         targetAddresses.stream()
             .map(
                 address ->
-                    new BlockQuota(
+                    new WriteGrant.Range(
                         lastBlockId.incrementAndGet(),
                         1,
-                        new Holder(address, 1),
-                        maxBlockRecords,
-                        maxBlockRecords,
-                        maxPageRecords,
-                        List.of(),
-                        false,
-                        false))
-            .toList(),
-        writeBufferRecords);
+                        new WriteGrant.Target(new Holder(address, 1), share),
+                        List.of()))
+            .toList();
+    return new DriverMessage.GrantIssued(
+        new WriteGrant(
+            share.version(),
+            share,
+            ranges,
+            1,
+            maxBlockRecords,
+            maxPageRecords,
+            writeBufferRecords,
+            false));
   }
 
   @AfterEach

@@ -10,9 +10,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -30,11 +32,17 @@ final class InodeTable {
   private long inodeCount = 1;
   private long capacityBytes = SimulatedDisk.DEFAULT_CAPACITY_BYTES;
   private long usedBytes;
+  private final List<FileListener> listeners = new ArrayList<>();
+  private final Set<FileInode> linkedFiles = new LinkedHashSet<>();
 
   InodeTable(LongSupplier wallClockMillis, long deviceId) {
     this.wallClockMillis = wallClockMillis;
     this.deviceId = deviceId;
     root = new DirectoryInode(inodeCount, wallClockMillis.getAsLong());
+  }
+
+  void addListener(FileListener listener) {
+    listeners.add(listener);
   }
 
   long getDeviceId() {
@@ -78,6 +86,10 @@ final class InodeTable {
             ? new DirectoryInode(inodeCount, nowMillis)
             : new FileInode(inodeCount, nowMillis);
     updateEntry(getEntry(path), new Change(), inode);
+    if (inode instanceof FileInode file) {
+      linkedFiles.add(file);
+      listeners.forEach(listener -> listener.recordCreation(file.number, path));
+    }
     return inode;
   }
 
@@ -119,6 +131,10 @@ final class InodeTable {
       throw new IOException("No space left on device");
     }
     file.writeBytes(source.slice(source.position(), byteCount), position);
+    listeners.forEach(
+        listener ->
+            listener.recordWrite(
+                file.number, position, source.slice(source.position(), byteCount)));
     source.position(source.position() + byteCount);
     recordFileChange(file, oldSize);
     return byteCount;
@@ -151,7 +167,17 @@ final class InodeTable {
     }
     unsyncedInodes.forEach(inode -> inode.losePower(random, pageSurvival));
     unsyncedInodes.clear();
-    usedBytes = recoverInode(root, Collections.newSetFromMap(new IdentityHashMap<>()));
+    Set<Inode> survivors = Collections.newSetFromMap(new IdentityHashMap<>());
+    usedBytes = recoverInode(root, survivors);
+    linkedFiles.stream()
+        .filter(file -> !survivors.contains(file))
+        .toList()
+        .forEach(this::recordDeletion);
+  }
+
+  private void recordDeletion(FileInode file) {
+    linkedFiles.remove(file);
+    listeners.forEach(listener -> listener.recordDeletion(file.number));
   }
 
   /** Returns the bytes of the files below {@code inode} that are not in {@code visited}. */
@@ -185,6 +211,7 @@ final class InodeTable {
   private void releaseInode(Path path, Inode inode) throws DirectoryNotEmptyException {
     if (inode instanceof FileInode file) {
       file.linked = false;
+      recordDeletion(file);
       usedBytes -= file.getSize();
     } else if (!((DirectoryInode) inode).getEntries().isEmpty()) {
       throw new DirectoryNotEmptyException(path.toString());

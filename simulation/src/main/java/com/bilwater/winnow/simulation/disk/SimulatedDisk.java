@@ -109,6 +109,10 @@ public final class SimulatedDisk {
     this.syncIgnored = syncIgnored;
   }
 
+  public void addListener(FileListener listener) {
+    inodes.addListener(listener);
+  }
+
   public long getSyncCount() {
     return syncCount;
   }

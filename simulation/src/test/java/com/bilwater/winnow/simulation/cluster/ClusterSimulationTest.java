@@ -33,7 +33,8 @@ class ClusterSimulationTest {
   private static final List<JobSpec> JOBS = new ArrayList<>();
   private static final Map<JobSpec, String> EXPECTED_DIGESTS = new HashMap<>();
 
-  private static final Map<String, String> INPUTS = generateEdges();
+  private static final Map<String, String> INPUTS =
+      generateEdges(VERTEX_COUNT, PART_COUNT, ROWS_PER_PART);
 
   @BeforeAll
   static void computeExpectedDigests() {
@@ -89,21 +90,21 @@ class ClusterSimulationTest {
     injection.get();
   }
 
-  private static String requireDigest(JobStatus status) {
+  static String requireDigest(JobStatus status) {
     assertThat(status.state())
         .as("Job %s with reason %s", status.requestId(), status.reason())
         .isEqualTo(JobState.SUCCEEDED);
     return status.result().digest();
   }
 
-  private static Map<String, String> generateEdges() {
+  static Map<String, String> generateEdges(int vertexCount, int partCount, int rowsPerPart) {
     SplittableRandom random = new SplittableRandom(1);
     Map<String, String> textsByName = new TreeMap<>();
-    for (int part = 0; part < PART_COUNT; part++) {
+    for (int part = 0; part < partCount; part++) {
       StringBuilder text = new StringBuilder("source,target,weight\n");
-      for (int row = 0; row < ROWS_PER_PART; row++) {
-        int source = random.nextInt(VERTEX_COUNT);
-        int target = (source + random.nextInt(1, VERTEX_COUNT)) % VERTEX_COUNT;
+      for (int row = 0; row < rowsPerPart; row++) {
+        int source = random.nextInt(vertexCount);
+        int target = (source + random.nextInt(1, vertexCount)) % vertexCount;
         text.append("%d,%d,%d\n".formatted(source, target, random.nextInt(1, 1_000)));
       }
       textsByName.put("part-" + part + ".csv", text.toString());

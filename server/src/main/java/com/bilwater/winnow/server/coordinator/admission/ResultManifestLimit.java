@@ -2,7 +2,7 @@ package com.bilwater.winnow.server.coordinator.admission;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import java.util.List;
 
@@ -24,7 +24,7 @@ public final class ResultManifestLimit {
     long availableBytes =
         TransportOptions.createDefault(false).maxMessageBytes()
             - workerIds.stream().mapToLong(workerId -> workerId.length() + 1L).sum();
-    long maxBytes = (availableBytes / MAX_BYTES_PER_BLOCK - TASK_COUNT) * BlockQuota.BLOCK_BYTES;
+    long maxBytes = (availableBytes / MAX_BYTES_PER_BLOCK - TASK_COUNT) * WriteGrant.BLOCK_BYTES;
     if (resultBytes > maxBytes) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,

@@ -5,7 +5,6 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
@@ -13,6 +12,7 @@ import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.ResultManifest.Replicas;
 import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.repair.ReplicaInventory.Holder;
@@ -274,7 +274,7 @@ final class ResultRepair {
   private boolean canStartBlock(int blockIndex) {
     long byteCount = activeByteCount + blocks.get(blockIndex).block().byteCount();
     return activeBlockCount < MAX_CONCURRENT_BLOCKS
-        && (mode != Mode.FALLBACK || activeBlockCount == 0 || byteCount <= BlockQuota.BLOCK_BYTES);
+        && (mode != Mode.FALLBACK || activeBlockCount == 0 || byteCount <= WriteGrant.BLOCK_BYTES);
   }
 
   private boolean isListed(WorkerInfo worker) {

@@ -3,12 +3,15 @@ package com.bilwater.winnow.server.driver.cluster;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The capped records of one job on one machine. */
+/**
+ * The capped records of one job on one machine, as far as its driver knows them. Workers enforce
+ * the limit for blocks themselves, and the driver enforces that for buffers.
+ */
 public final class MachineLedger {
   /** Records in replicas, from the request that creates one until its deletion is confirmed. */
   private long storedRecords;
 
-  /** The limits of the blocks that tasks are still writing, and of extended prefetching. */
+  /** The limits of extended prefetching, and the logged counts of stopped workers. */
   private long reservedRecords;
 
   /** Records that queued and running attempts may hold. */

@@ -1,6 +1,6 @@
 package com.bilwater.winnow.server.driver.cluster;
 
-import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.storage.replication.StoreLatency;
 
 /** What one job stores on one worker's disk, and whether more would fit. */
@@ -10,8 +10,16 @@ public final class WorkerDisk {
   private int replicaCount;
   private long storedBytes;
 
-  /** The blocks that quotas still allow, whose size {@link #storedBytes} does not include. */
-  private int reservedBlockCount;
+  /**
+   * The blocks that attempts are expected to add, whose size {@link #storedBytes} does not include.
+   */
+  private int plannedBlockCount;
+
+  /** The capped records of those blocks. */
+  private long plannedRecords;
+
+  /** The estimated records of the uploaded chunks that are left after the acceptance. */
+  private long chunkRecords;
 
   /** The job's {@link #storedBytes} at which the disk is full, by the worker's last report. */
   private long limitBytes;
@@ -34,8 +42,21 @@ public final class WorkerDisk {
     storedBytes += addedBytes;
   }
 
-  public void addReservedBlocks(int addedCount) {
-    reservedBlockCount += addedCount;
+  public void addPlannedBlocks(int addedCount, long addedRecords) {
+    plannedBlockCount += addedCount;
+    plannedRecords += addedRecords;
+  }
+
+  public long getPlannedRecords() {
+    return plannedRecords;
+  }
+
+  public void addChunkRecords(long addedRecords) {
+    chunkRecords += addedRecords;
+  }
+
+  public long getChunkRecords() {
+    return chunkRecords;
   }
 
   public boolean hasReplicas() {
@@ -46,14 +67,14 @@ public final class WorkerDisk {
     limitBytes = storedBytes + freeBytes;
   }
 
-  /** Returns the last reported free space, less what the job has stored or reserved since. */
+  /** Returns the last reported free space, less what the job has stored or planned since. */
   public long estimateFreeBytes() {
-    return limitBytes - storedBytes - reservedBlockCount * BlockQuota.BLOCK_BYTES;
+    return limitBytes - storedBytes - plannedBlockCount * WriteGrant.BLOCK_BYTES;
   }
 
   /** Returns whether there is expected to be no space for a block of the largest size. */
   public boolean isFull() {
-    return estimateFreeBytes() < BlockQuota.BLOCK_BYTES;
+    return estimateFreeBytes() < WriteGrant.BLOCK_BYTES;
   }
 
   public boolean isFailing() {

@@ -7,6 +7,8 @@ import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.BlockTable;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.output.ShareIssuer;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,14 +29,16 @@ public final class StoppedWorkerLog {
   private final DriverContext context;
   private final WorkerTable workers;
   private final BlockTable blocks;
+  private final ShareIssuer shares;
   private List<StoppedWorker> sentWorkers;
   private boolean commitPending;
   private long nextCommitMillis;
 
-  public StoppedWorkerLog(DriverContext context, WorkerTable workers, BlockTable blocks) {
+  public StoppedWorkerLog(DriverContext context, WorkerTable workers, JobStorage storage) {
     this.context = context;
     this.workers = workers;
-    this.blocks = blocks;
+    blocks = storage.blocks;
+    shares = storage.shares;
     sentWorkers = context.assignment.stoppedWorkers();
   }
 
@@ -84,11 +88,14 @@ public final class StoppedWorkerLog {
         .sorted(Comparator.comparing(machineWorkers -> machineWorkers.stream().allMatch(isStopped)))
         .flatMap(List::stream)
         .filter(isStopped.and(WorkerState::isRecordCountKnown).and(blocks::areChunksCharged))
+        .filter(worker -> shares.findBound(worker).isPresent())
         .limit(MAX_WORKER_COUNT)
         .map(
             worker ->
                 new StoppedWorker(
-                    worker.getInfo().id(), worker.getInfo().incarnation(), worker.getRecordCount()))
+                    worker.getInfo().id(),
+                    worker.getInfo().incarnation(),
+                    shares.findBound(worker).orElseThrow()))
         .toList();
   }
 }

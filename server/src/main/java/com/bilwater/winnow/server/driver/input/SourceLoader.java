@@ -58,10 +58,10 @@ public final class SourceLoader {
   private static final long COUNTED_BYTES = 512 << 10;
 
   /**
-   * The cap per core that holds the quotas of its two attempts on four machines, and leaves room
+   * The cap per core that holds the output of its two attempts on four machines, and leaves room
    * for buffers.
    */
-  private static final long INITIAL_QUOTA_RECORDS_PER_SLOT = 80_000_000;
+  private static final long INITIAL_CAP_RECORDS_PER_SLOT = 80_000_000;
 
   private static final long MIN_LONG_LOAD_BYTES_PER_SLOT = 512 << 20;
   private static final int MAX_COUNT_TASKS = 128;
@@ -179,7 +179,7 @@ public final class SourceLoader {
   }
 
   /** Returns whether every core will parse for seconds. */
-  public boolean isLongLoad() {
+  private boolean isLongLoad() {
     return getUpload() == null
         && getSources().countBytes()
             >= MIN_LONG_LOAD_BYTES_PER_SLOT * workers.getClusterLimits().slotCount();
@@ -432,14 +432,14 @@ public final class SourceLoader {
   }
 
   /**
-   * Every core counts the start of a long load. Its first tasks then have quotas and successors,
-   * and need not ask the driver for each block. See journal/loading.md.
+   * Every core counts the start of a long load. Its first tasks then have room on their own
+   * machines, and need not ask the driver for each block. See journal/loading.md.
    */
   private void addCountTasks(TaskWork.Inspection found, double fraction, int slotCount) {
     boolean longLoad = isLongLoad();
     long maxRecords =
         longLoad
-            ? (long) (INITIAL_QUOTA_RECORDS_PER_SLOT / (fraction * workers.getUpMachineCount()))
+            ? (long) (INITIAL_CAP_RECORDS_PER_SLOT / (fraction * workers.getUpMachineCount()))
             : COUNTED_VALUES / getSchema().columns().size();
     List<List<SourceSet.FileRange>> countedGroups =
         longLoad

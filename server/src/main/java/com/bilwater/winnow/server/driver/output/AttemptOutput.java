@@ -7,20 +7,21 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The quotas of one attempt, and the blocks that it has reported. */
+/** The grants of one attempt, and the blocks that it has reported. */
 public final class AttemptOutput {
   final WorkerState writer;
 
   /** Whether its round output must be fsynced. */
-  final boolean durable;
+  public final boolean durable;
 
-  /** The quotas in which the attempt may still write. */
-  final List<Quota> openQuotas = new ArrayList<>(1);
+  /** The grants in which the attempt may still write. */
+  final List<Grant> openGrants = new ArrayList<>(1);
 
-  /** The closed quotas whose blocks the writer is still copying. */
-  final List<Quota> copyingQuotas = new ArrayList<>(0);
+  /** The closed grants whose blocks the writer is still copying. */
+  final List<Grant> copyingGrants = new ArrayList<>(0);
 
   final Map<Long, Block> blocksById = new LinkedHashMap<>();
 
@@ -34,20 +35,19 @@ public final class AttemptOutput {
     this.durable = durable;
   }
 
-  /** Returns the open quota with {@code blockId}, if there is one. */
-  @Nullable Quota findQuota(long blockId) {
-    for (Quota quota : openQuotas) {
-      if (quota.target.containsBlock(blockId)) {
-        return quota;
-      }
-    }
-    return null;
+  /** Returns the range of an open grant with {@code blockId}, if there is one. */
+  Grant.@Nullable Range findRange(long blockId) {
+    return openGrants.stream()
+        .map(grant -> grant.findRange(blockId))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the worker on which the attempt may be writing the block with {@code blockId}. */
   public @Nullable WorkerState findTarget(long blockId) {
-    Quota quota = findQuota(blockId);
-    return quota == null ? null : quota.target.worker;
+    Grant.Range range = findRange(blockId);
+    return range == null ? null : range.target().worker;
   }
 
   public int countBlocks() {

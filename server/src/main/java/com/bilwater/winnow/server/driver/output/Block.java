@@ -28,7 +28,7 @@ public final class Block {
   int failedCopyCount;
   long nextCopyMillis;
 
-  /** Whether its writer orders its second replica, or that copy is deferred. */
+  /** Whether its writer orders its second replica. */
   boolean copiedByWriter;
 
   /** Whether the block is committed input, so that no commit waits for its further replicas. */

@@ -44,13 +44,13 @@ public final class BlockTable {
   private final Set<WorkerState> deletingWorkers = new HashSet<>();
   private final Map<WorkerState, Deletions> deletions = new LinkedHashMap<>();
 
-  /** The unreleased reservations of each worker, under which it may hold unknown blocks. */
-  private final Map<WorkerState, Set<Reservation>> reservations = new HashMap<>();
+  /** The ranges of which each worker may hold unreported blocks. */
+  private final Map<WorkerState, Set<WriteTarget>> writeTargets = new HashMap<>();
 
   /** What one worker has yet to delete. */
-  private record Deletions(Set<Block> blocks, List<Reservation> reservations) {
+  private record Deletions(Set<Block> blocks, List<WriteTarget> writeTargets) {
     boolean isEmpty() {
-      return blocks.isEmpty() && reservations.isEmpty();
+      return blocks.isEmpty() && writeTargets.isEmpty();
     }
   }
 
@@ -87,29 +87,26 @@ public final class BlockTable {
     return blocks.get(blockId);
   }
 
-  Reservation addReservation(
-      WorkerState worker, long firstBlockId, int blockCount, long recordCount) {
-    Reservation reservation = new Reservation(worker, firstBlockId, blockCount, recordCount);
-    reservations.computeIfAbsent(worker, _ -> new HashSet<>()).add(reservation);
-    return reservation;
+  void addWriteTarget(WriteTarget target) {
+    writeTargets.computeIfAbsent(target.worker, _ -> new HashSet<>()).add(target);
   }
 
-  List<Reservation> listReservations(WorkerState worker) {
-    return List.copyOf(reservations.getOrDefault(worker, Set.of()));
+  List<WriteTarget> listWriteTargets(WorkerState worker) {
+    return List.copyOf(writeTargets.getOrDefault(worker, Set.of()));
   }
 
-  /** Ends a reservation whose replicas are all in this table. */
-  void releaseReservation(Reservation reservation) {
-    reservation.releaseCharge();
-    requireNonNull(reservations.get(reservation.worker)).remove(reservation);
+  /** Forgets a target whose replicas are all in this table. */
+  void releaseWriteTarget(WriteTarget target) {
+    target.setPlan(0, 0);
+    requireNonNull(writeTargets.get(target.worker)).remove(target);
   }
 
   /**
-   * Ends a reservation once its worker has deleted the blocks that this table does not place there.
+   * Forgets a target once its worker has deleted the blocks that this table does not place there.
    */
-  void revokeReservation(Reservation reservation) {
-    reservation.state = Reservation.State.REVOKED;
-    getDeletions(reservation.worker).reservations().add(reservation);
+  void revokeWriteTarget(WriteTarget target) {
+    target.setPlan(0, 0);
+    getDeletions(target.worker).writeTargets().add(target);
   }
 
   private Deletions getDeletions(WorkerState worker) {
@@ -191,6 +188,7 @@ public final class BlockTable {
     replica.worker.disk.addReplicas(sign, sign * block.info.byteCount());
     replica.worker.addRawBytes(block.isRaw() ? sign * block.info.byteCount() : 0);
     replica.worker.addStoredRecords(sign * block.getCappedRecords());
+    replica.worker.disk.addChunkRecords(sign * block.chunkRecords);
     context.recordHeldRecords(replica.worker.getMachine());
   }
 
@@ -324,20 +322,20 @@ public final class BlockTable {
       }
       byteCount += block.info.byteCount();
     }
-    return byteCount <= MAX_DEFERRED_BYTES && queue.reservations().isEmpty();
+    return byteCount <= MAX_DEFERRED_BYTES && queue.writeTargets().isEmpty();
   }
 
   private void sendDeletions(WorkerState worker, Deletions queue) {
     // A deletion could overtake an unanswered copy request and leave an uncharged replica.
     Set<Block> batch = new LinkedHashSet<>(queue.blocks());
     batch.removeIf(block -> Objects.requireNonNull(block.findReplica(worker)).requestPending);
-    List<Reservation> revoked = List.copyOf(queue.reservations());
+    List<WriteTarget> revoked = List.copyOf(queue.writeTargets());
     if (batch.isEmpty() && revoked.isEmpty()) {
       return;
     }
     deletingWorkers.add(worker);
     List<Long> blockIds = new ArrayList<>(batch.stream().map(Block::getId).toList());
-    revoked.forEach(reservation -> blockIds.addAll(listUnplacedIds(reservation)));
+    revoked.forEach(target -> blockIds.addAll(listUnplacedIds(target)));
     Message request =
         new BlockMessage.DeleteBlocks(
             context.lease,
@@ -355,8 +353,8 @@ public final class BlockTable {
           if (reply instanceof Message.Ack || reply instanceof BlockMessage.BlockList) {
             deletingWorkers.remove(worker);
             queue.blocks().removeAll(batch);
-            queue.reservations().subList(0, revoked.size()).clear();
-            revoked.forEach(this::releaseReservation);
+            queue.writeTargets().subList(0, revoked.size()).clear();
+            revoked.forEach(this::releaseWriteTarget);
             Map<Long, Long> recordsByBlockId =
                 batch.stream()
                     .collect(Collectors.toMap(Block::getId, Block::getCappedRecords, Math::max));
@@ -396,13 +394,12 @@ public final class BlockTable {
     }
   }
 
-  private List<Long> listUnplacedIds(Reservation reservation) {
-    return LongStream.range(
-            reservation.firstBlockId, reservation.firstBlockId + reservation.blockCount)
+  private List<Long> listUnplacedIds(WriteTarget target) {
+    return LongStream.range(target.firstBlockId, target.firstBlockId + target.blockCount)
         .filter(
             blockId -> {
               Block block = blocks.get(blockId);
-              return block == null || block.findReplica(reservation.worker) == null;
+              return block == null || block.findReplica(target.worker) == null;
             })
         .boxed()
         .toList();

@@ -149,8 +149,8 @@ public final class Inventory {
         }
       }
     }
-    // Writers report the blocks of their quotas themselves.
-    List<Reservation> reservations = blocks.listReservations(worker);
+    // Writers report the blocks of their grants themselves.
+    List<WriteTarget> writeTargets = blocks.listWriteTargets(worker);
     long requestId = context.createId();
     long damageCount = worker.getDiskFault().damageCount();
     context.callWorker(
@@ -170,9 +170,9 @@ public final class Inventory {
                 expectedBlocks.remove(blocks.findBlock(info.blockId()));
                 confirmCopy(info.blockId(), knownReplicas.get(info.blockId()));
               } else if (info.blockId() < requestId
-                  && reservations.stream()
-                      .noneMatch(reservation -> reservation.containsBlock(info.blockId()))) {
-                // Higher ids are of later quotas, or of a successor on a worker that lost its
+                  && writeTargets.stream()
+                      .noneMatch(target -> target.containsBlock(info.blockId()))) {
+                // Higher ids are of later grants, or of a successor on a worker that lost its
                 // fence.
                 addReplica(worker, info, list.durableIds().contains(info.blockId()));
               }

@@ -9,10 +9,12 @@ public final class JobStorage {
   public final BlockTable blocks;
   public final EarlierOutputs earlierOutputs;
   public final Inventory inventory;
+  public final ShareIssuer shares;
   public final Placement placement;
   public final Replicator replicator;
   public final ReplicaReporter reporter;
-  public final QuotaTable quotas;
+  public final GrantTable grants;
+  public final GrantTable quotas;
   public final ReplicaRebalancer replicaRebalancer;
   public final DiskRebalancer diskRebalancer;
 
@@ -20,16 +22,18 @@ public final class JobStorage {
     blocks = new BlockTable(context);
     earlierOutputs = new EarlierOutputs(blocks);
     inventory = new Inventory(context, workers, blocks, earlierOutputs);
-    placement = new Placement(context, workers, blocks.unusableFiles);
+    shares = new ShareIssuer(context, workers);
+    placement = new Placement(context, workers, blocks.unusableFiles, shares);
     replicator = new Replicator(context, workers, blocks, placement);
     reporter = new ReplicaReporter(context, workers, blocks);
-    quotas = new QuotaTable(context, blocks);
+    grants = new GrantTable(context, blocks, placement);
+    quotas = grants;
     replicaRebalancer = new ReplicaRebalancer(blocks, placement, replicator);
     diskRebalancer = new DiskRebalancer(context, workers, blocks, replicator);
   }
 
   /** Returns whether a block's replication waits for a reply or a report of {@code worker}. */
   public boolean isWaitingFor(WorkerState worker) {
-    return replicator.hasPendingRequest(worker) || quotas.countCopyingQuotas(worker) > 0;
+    return replicator.hasPendingRequest(worker) || grants.countCopyingGrants(worker) > 0;
   }
 }

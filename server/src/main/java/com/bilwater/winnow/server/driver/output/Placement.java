@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.output;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
@@ -12,9 +13,12 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.policy.TargetCondition;
 import com.bilwater.winnow.server.policy.Topology;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Placement {
   private static final int MAX_SUCCESSOR_COUNT = Topology.MACHINES_PER_CELL - 1;
+  private static final int SMALL_BLOCK_DIVISOR = 4;
 
   /** Shorter than the stall after which a job discards its later stages. */
   private static final long MAX_ZONE_WAIT_MILLIS = 3000;
@@ -41,13 +46,16 @@ public final class Placement {
   private final DriverContext context;
   private final WorkerTable workers;
   private final UnusableFiles unusableFiles;
+  private final ShareIssuer shares;
   private RecordCap cap = RecordCap.UNLIMITED;
   private boolean prefetchExtensible = true;
   private boolean avoidingUnaccountedMachines;
   private boolean zonesRequiredForAll = true;
 
-  Placement(DriverContext context, WorkerTable workers, UnusableFiles unusableFiles) {
+  Placement(
+      DriverContext context, WorkerTable workers, UnusableFiles unusableFiles, ShareIssuer shares) {
     this.context = context;
+    this.shares = shares;
     this.workers = workers;
     this.unusableFiles = unusableFiles;
   }
@@ -60,9 +68,36 @@ public final class Placement {
     this.cap = cap;
   }
 
+  /** Returns what the reported blocks leave free on {@code worker}, which may admit less. */
   public long getFreeRecords(WorkerState worker) {
-    MachineLedger machine = worker.getMachine();
-    return isAccounted(machine) ? cap.storedRecords() - machine.getChargedRecords() : 0;
+    return isAccounted(worker.getMachine()) ? shares.getFreeRecords(worker, cap) : 0;
+  }
+
+  /** Also subtracts what running attempts are expected to store there. */
+  public long getUnplannedRecords(WorkerState worker) {
+    return getFreeRecords(worker) - worker.disk.getPlannedRecords();
+  }
+
+  /**
+   * Returns the share with which {@code worker} can admit {@code addedRecords} more, if the cap
+   * allows that.
+   */
+  public CapShare issueShare(WorkerState worker, long addedRecords) {
+    return shares.issueShare(
+        worker,
+        addedRecords,
+        isAccounted(worker.getMachine()) ? cap.storedRecords() : 0,
+        ShareIssuer.getBlockRecords(cap));
+  }
+
+  /**
+   * Records that {@code worker} had no room for {@code recordCount} more records under {@code
+   * share}.
+   */
+  void recordRefusal(WorkerState worker, CapShare share, long recordCount) {
+    if (isAccounted(worker.getMachine()) && getFreeRecords(worker) >= recordCount) {
+      shares.recordRefusal(worker, share, cap);
+    }
   }
 
   public boolean canStore(WorkerState worker, long cappedRecords) {
@@ -96,7 +131,7 @@ public final class Placement {
 
   /** Returns the records that an attempt on {@code worker} can get, with one block left free. */
   public long getPrefetchRecords(WorkerState worker) {
-    return Math.clamp(getFreeRecords(worker) - cap.blockRecords(), 0, MAX_PREFETCH_RECORDS);
+    return Math.clamp(getUnplannedRecords(worker) - cap.blockRecords(), 0, MAX_PREFETCH_RECORDS);
   }
 
   /** Returns the prefetch records of {@code worker} relative to those of an empty machine. */
@@ -156,7 +191,7 @@ public final class Placement {
    * Returns healthy workers on distinct machines, each of which gives a block of {@code writer} a
    * second replica in another zone and rack, if there are several.
    */
-  public List<WorkerState> listSuccessors(WorkerState writer) {
+  private List<WorkerState> listSuccessors(WorkerState writer) {
     WorkerInfo info = writer.getInfo();
     Topology topology = workers.getTopology();
     return ReplicaPlanner.listTargets(
@@ -174,12 +209,65 @@ public final class Placement {
         .toList();
   }
 
+  /**
+   * Returns at most {@code maxCount} workers on distinct machines for the second replicas of {@code
+   * recordCount} records on {@code holder}, which are in blocks of up to {@code blockRecords}.
+   */
+  public List<WorkerState> listCopyTargets(
+      WorkerState holder, long recordCount, long blockRecords, int maxCount) {
+    // A block that is small beside the cap probably fits in spite of the plans, so it stays in its
+    // cell.
+    ToLongFunction<WorkerState> room =
+        blockRecords < cap.blockRecords() / SMALL_BLOCK_DIVISOR
+            ? this::getFreeRecords
+            : this::getUnplannedRecords;
+    // A small cluster must fill evenly, or its last free capacity is on too few machines.
+    long minRecords = blockRecords + (hasSpareMachines() ? 0 : cap.storedRecords() / 3);
+    List<WorkerState> targets =
+        listSuccessors(holder).stream()
+            .filter(worker -> room.applyAsLong(worker) >= minRecords)
+            .sorted(Comparator.comparingLong(this::getUnplannedRecords).reversed())
+            .limit(maxCount)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Topology topology = workers.getTopology();
+    while (targets.size() < maxCount
+        && targets.stream().mapToLong(room).sum() < Math.max(1, recordCount)) {
+      WorkerState worker =
+          chooseOverflowWorker(
+              new Request(
+                  topology,
+                  holder,
+                  List.of(holder.getInfo()),
+                  blockRecords,
+                  candidate ->
+                      targets.stream()
+                          .noneMatch(
+                              target -> target.getMachine().equals(candidate.getMachine()))));
+      if (worker == null
+          || getUnplannedRecords(worker) < Math.max(1, blockRecords)
+          || getCondition(holder, worker) != TargetCondition.HEALTHY
+          || isMachineAvoided(worker)
+          || ReplicaPlanner.isConfined(topology, List.of(holder.getInfo(), worker.getInfo()))) {
+        break;
+      }
+      targets.add(worker);
+    }
+    return targets;
+  }
+
   /** Returns {@code writer} if it can store a new block, or else the least loaded worker. */
   public @Nullable WorkerState chooseFirstWorker(WorkerState writer, long cappedRecords) {
     return canWriteLocally(writer, cappedRecords)
         ? writer
-        : chooseOverflowWorker(
-            new Request(workers.getTopology(), writer, List.of(), cappedRecords, _ -> true));
+        : chooseOverflowWorker(writer, cappedRecords);
+  }
+
+  /**
+   * Returns the worker for a block that does not fit on {@code writer}, which is the last choice.
+   */
+  public @Nullable WorkerState chooseOverflowWorker(WorkerState writer, long cappedRecords) {
+    return chooseOverflowWorker(
+        new Request(workers.getTopology(), writer, List.of(), cappedRecords, _ -> true));
   }
 
   /**
@@ -196,7 +284,7 @@ public final class Placement {
             block.getCappedRecords(),
             worker -> isEligible(worker, block) && !sharesMachine(worker, block.replicas));
     WorkerState worker = chooseEmptiestWorker(request, 1);
-    return worker != null && getFreeRecords(worker) < cap.storedRecords() / 2
+    return worker != null && getUnplannedRecords(worker) < cap.storedRecords() / 2
         ? chooseOverflowWorker(request)
         : worker;
   }
@@ -251,7 +339,7 @@ public final class Placement {
           listCandidates(
               request,
               worker ->
-                  getFreeRecords(worker) >= cap.blockRecords()
+                  getUnplannedRecords(worker) >= cap.blockRecords()
                       && getCondition(request.origin(), worker).compareTo(TargetCondition.SLOW) < 0,
               1);
       if (!candidates.isEmpty()) {
@@ -320,7 +408,7 @@ public final class Placement {
     }
     return worker.disk.isFailing()
         ? worker.disk.getUnwritableUntilMillis() < other.disk.getUnwritableUntilMillis()
-        : getFreeRecords(worker) > getFreeRecords(other);
+        : getUnplannedRecords(worker) > getUnplannedRecords(other);
   }
 
   static boolean sharesMachine(WorkerState worker, List<Replica> replicas) {

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
@@ -349,7 +349,7 @@ public final class Replicator {
             >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)
         || (worker.isFallbackTarget()
             && pending.copyCount > 0
-            && pending.copyBytes + block.info.byteCount() > BlockQuota.BLOCK_BYTES);
+            && pending.copyBytes + block.info.byteCount() > WriteGrant.BLOCK_BYTES);
   }
 
   /** Returns the first blocks whose missing replica fits no disk that is expected to have space. */
@@ -400,7 +400,9 @@ public final class Replicator {
             block.getCopySources(),
             block.durable,
             context.createId(),
-            block.info.checksum());
+            block.info.checksum(),
+            placement.issueShare(replica.worker, 0),
+            block.getCappedRecords());
     context.callWorker(
         replica.worker,
         request,
@@ -437,6 +439,11 @@ public final class Replicator {
           replica.durable |= request.durable();
           replica.syncFailed = false;
         }
+        return;
+      }
+      if (outcome.refused()) {
+        placement.recordRefusal(replica.worker, requireNonNull(request.share()), 0);
+        blocks.deleteReplica(block, replica);
         return;
       }
       if (!replica.worker.isFallbackTarget()) {

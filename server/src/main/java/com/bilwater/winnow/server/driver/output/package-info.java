@@ -1,2 +1,2 @@
-/** A job's blocks: quotas, replicas, placement and repair. */
+/** A job's blocks: grants, replicas, placement and repair. */
 package com.bilwater.winnow.server.driver.output;

@@ -32,7 +32,7 @@ public final class JobServices {
     scheduler = new TaskScheduler(context, workers, storage);
     reloader = new InputReloader(context, workers, storage, scheduler);
     lineage = new Lineage(context, storage.blocks, scheduler, storage.replicator, reloader);
-    stoppedWorkers = new StoppedWorkerLog(context, workers, storage.blocks);
+    stoppedWorkers = new StoppedWorkerLog(context, workers, storage);
     commits =
         new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
     replanner = new Replanner(context, workers, scheduler, stoppedWorkers, commits);

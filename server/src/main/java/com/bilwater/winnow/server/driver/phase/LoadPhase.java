@@ -343,8 +343,7 @@ public final class LoadPhase implements Phase {
       sideLoader.addLoadTasks(stage, sketch, sideCollector::mergeState);
     }
     long inputBytes = mainLoader.getSources().countBytes();
-    // The copies of a smaller input overlap its parsing, because little idle time follows it.
-    job.storage.quotas.setInputDeferrable(mainLoader.isLongLoad());
+
     job.scheduler.setInputBytes(inputBytes);
     balance = new LoadBalance(job.workers, stage);
     job.scheduler.submitStage(stage);

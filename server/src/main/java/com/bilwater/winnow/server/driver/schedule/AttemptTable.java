@@ -14,16 +14,16 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.GrantTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.output.Placement;
-import com.bilwater.winnow.server.driver.output.QuotaTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The attempts that may still run, and the cores, buffers and quotas that they hold. */
+/** The attempts that may still run, and the cores, buffers and grants that they hold. */
 final class AttemptTable {
   /** Exceeds the minute after which a worker cancels an attempt that its driver does not poll. */
   private static final long ATTEMPT_EXPIRY_MILLIS = 70_000;
@@ -33,8 +33,8 @@ final class AttemptTable {
   private final DriverContext context;
   private final WorkerTable workers;
   private final Placement placement;
-  private final QuotaTable quotas;
-  private final QuotaAllocator allocator;
+  private final GrantTable grants;
+  private final GrantAllocator allocator;
   private final WorkerMap<WorkerLoad> loads;
   private final WorkerSelector selector;
   private final Map<Long, TaskAttempt> attempts = new HashMap<>();
@@ -44,7 +44,7 @@ final class AttemptTable {
       DriverContext context,
       WorkerTable workers,
       JobStorage storage,
-      QuotaAllocator allocator,
+      GrantAllocator allocator,
       WorkerMap<WorkerLoad> loads,
       WorkerSelector selector) {
     this.context = context;
@@ -53,7 +53,7 @@ final class AttemptTable {
     this.loads = loads;
     this.selector = selector;
     placement = storage.placement;
-    quotas = storage.quotas;
+    grants = storage.grants;
   }
 
   @Nullable TaskAttempt findAttempt(long attemptId) {
@@ -74,14 +74,14 @@ final class AttemptTable {
       // The peak of held records includes these blocks beside the attempt's buffers.
       registerStreams(attempt, requireNonNull(status.output()));
     } else if (status.runMillis() < 0 && status.failure() != null) {
-      quotas.closeQuotas(attempt.output);
+      grants.closeGrants(attempt.output);
     }
     attempt.worker.addBufferedRecords(-attempt.getBufferedRecords());
     attempt.worker.addReservedRecords(-attempt.prefetchRecords);
   }
 
   void discardOutput(TaskAttempt attempt) {
-    quotas.discardOutput(attempt.output);
+    grants.discardOutput(attempt.output);
   }
 
   /**
@@ -136,7 +136,7 @@ final class AttemptTable {
     worker.addBufferedRecords(attempt.resources.bufferedRecords());
     attempt.prefetchRecords = selector.getPrefetchRecords(task, worker);
     worker.addReservedRecords(attempt.prefetchRecords);
-    attempt.initialQuota = allocator.grantInitialQuota(attempt);
+    attempt.initialGrant = allocator.createInitialGrant(attempt);
     context.recordHeldRecords(worker.getMachine());
     return true;
   }
@@ -145,11 +145,11 @@ final class AttemptTable {
     attempt.cancelled = true;
     attempt.task.attempts.remove(attempt);
     loads.getValue(attempt.worker).updateRequired = true;
-    // An open quota stays reserved until its writer has stopped or is lost.
+    // The targets of an open grant are cleaned once its writer has stopped or is lost.
     if (attempt.worker.isResponsive()) {
-      quotas.discardBlocks(attempt.output);
+      grants.discardBlocks(attempt.output);
     } else {
-      quotas.discardOutput(attempt.output);
+      grants.discardOutput(attempt.output);
     }
   }
 
@@ -169,10 +169,10 @@ final class AttemptTable {
   }
 
   /** Returns the reply to {@code request}. */
-  Message requestQuota(DriverMessage.RequestQuota request) {
+  Message requestGrant(DriverMessage.RequestGrant request) {
     TaskAttempt attempt = attempts.get(request.attemptId());
     if (attempt != null && !attempt.cancelled) {
-      Message reply = allocator.requestQuota(attempt, request);
+      Message reply = allocator.requestGrant(attempt, request);
       if (reply != null) {
         return reply;
       }
@@ -185,10 +185,10 @@ final class AttemptTable {
   private void registerStreams(TaskAttempt attempt, TaskOutput output) {
     for (TaskOutput.Stream stream : output.streams()) {
       for (BlockInfo info : stream.blocks()) {
-        quotas.registerBlock(attempt.output, new DriverMessage.WrittenBlock(stream.kind(), info));
+        grants.registerBlock(attempt.output, new DriverMessage.WrittenBlock(stream.kind(), info));
       }
     }
-    quotas.closeQuotas(attempt.output);
+    grants.closeGrants(attempt.output);
   }
 
   /**

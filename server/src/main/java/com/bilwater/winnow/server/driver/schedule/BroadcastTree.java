@@ -1,6 +1,6 @@
 package com.bilwater.winnow.server.driver.schedule;
 
-import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ public final class BroadcastTree {
   public BroadcastTree(long broadcastBytes, int taskCount, List<WorkerState> ring) {
     fanOut = Math.clamp(TARGET_SENT_BYTES / Math.max(1, broadcastBytes), MIN_FAN_OUT, MAX_FAN_OUT);
     boolean striped =
-        broadcastBytes >= MIN_FAN_OUT * BlockQuota.BLOCK_BYTES && 4 * taskCount >= 3 * ring.size();
+        broadcastBytes >= MIN_FAN_OUT * WriteGrant.BLOCK_BYTES && 4 * taskCount >= 3 * ring.size();
     treeCount = striped ? MIN_FAN_OUT : 1;
     if (striped) {
       ring.stream().filter(WorkerState::isUsable).forEach(this::addMember);

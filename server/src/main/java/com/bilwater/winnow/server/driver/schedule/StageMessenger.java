@@ -382,7 +382,7 @@ final class StageMessenger {
         attempt.resources.bufferedRecords(),
         attempt.prefetchRecords,
         attempt.resources.maxThreadCount(),
-        attempt.initialQuota,
+        attempt.initialGrant,
         task.createWork(attempt.worker),
         attempt.provenance);
   }

@@ -1,14 +1,10 @@
 package com.bilwater.winnow.server.driver.schedule;
 
-import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
-import com.bilwater.winnow.protocol.message.BlockQuota;
-import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Provenance;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.output.AttemptOutput;
-import java.util.EnumMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a task on one worker. */
@@ -25,8 +21,8 @@ public final class TaskAttempt {
 
   public final AttemptOutput output;
 
-  /** The records of each stream that may wait for a remote write, charged to the machine. */
-  final Map<OutputKind, Long> writeBufferRecords = new EnumMap<>(OutputKind.class);
+  /** The records that may wait for a remote write, charged to the machine. */
+  long writeBufferRecords;
 
   /** The part of its machine's share for blocks that the attempt's readers use. */
   long prefetchRecords;
@@ -34,9 +30,12 @@ public final class TaskAttempt {
   /** Chosen when the attempt is first sent, and dropped once its worker has it. */
   @Nullable Provenance provenance;
 
-  @Nullable BlockQuota initialQuota;
+  @Nullable WriteGrant initialGrant;
   int grantCount;
-  DriverMessage.@Nullable QuotaGrant lastGrant;
+  @Nullable WriteGrant lastGrant;
+
+  /** The consecutive requests for a grant that have reported no block. */
+  int unusedGrantCount;
 
   /** The last state that the worker reported; UNKNOWN until it confirms the start. */
   AttemptStatus.State state = AttemptStatus.State.UNKNOWN;
@@ -92,10 +91,6 @@ public final class TaskAttempt {
 
   /** Returns the records for which the machine is charged until the attempt ends. */
   long getBufferedRecords() {
-    long recordCount = resources.bufferedRecords();
-    for (long streamRecords : writeBufferRecords.values()) {
-      recordCount += streamRecords;
-    }
-    return recordCount;
+    return resources.bufferedRecords() + writeBufferRecords;
   }
 }

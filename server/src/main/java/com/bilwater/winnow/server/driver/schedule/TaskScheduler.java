@@ -41,7 +41,7 @@ public final class TaskScheduler {
 
   private final WorkerSelector selector;
   private final Placement placement;
-  private final QuotaAllocator allocator;
+  private final GrantAllocator allocator;
   private final AttemptTable attempts;
   private final SpeculationPolicy speculation;
   private final ShuffleReplication shuffleReplication;
@@ -65,7 +65,7 @@ public final class TaskScheduler {
     blocks = storage.blocks;
     placement = storage.placement;
     selector = new WorkerSelector(context, workers, storage, loads);
-    allocator = new QuotaAllocator(storage.quotas, placement);
+    allocator = new GrantAllocator(storage.grants, placement);
     attempts = new AttemptTable(context, workers, storage, allocator, loads, selector);
     shuffleReplication = new ShuffleReplication(context, storage);
     speculation =
@@ -80,11 +80,11 @@ public final class TaskScheduler {
   }
 
   /** Returns the reply to {@code request}. */
-  public Message requestQuota(DriverMessage.RequestQuota request) {
-    return attempts.requestQuota(request);
+  public Message requestGrant(DriverMessage.RequestGrant request) {
+    return attempts.requestGrant(request);
   }
 
-  /** Returns whether a request for quota was deferred since the last call. */
+  /** Returns whether a request for a grant has found no target since the last call. */
   public boolean pollDeferral() {
     return allocator.pollDeferral();
   }
@@ -493,25 +493,18 @@ public final class TaskScheduler {
   }
 
   /**
-   * Frees the capacity that the plan does not count: duplicate attempts, shuffle copies, unused
-   * quotas and damaged outputs.
+   * Frees the capacity that the plan does not count: duplicate attempts, shuffle copies and damaged
+   * outputs.
    */
   public void releaseUnplannedCapacity() {
     speculation.suspendDuplicates();
     shuffleReplication.releaseCopies();
     supersededBlocks.forEach(blocks::retireBlock);
     supersededBlocks.clear();
-    allocator.reportShortage();
+
     for (Task task : activeTasks) {
       TaskAttempt kept = attempts.findResponsiveAttempt(task);
-      if (kept != null
-          && kept.initialQuota != null
-          && kept.state == AttemptStatus.State.QUEUED
-          && kept.moveTarget == null) {
-        // It is dequeued and launched again without a quota.
-        kept.moveTarget = kept.worker;
-        loads.getValue(kept.worker).updateRequired = true;
-      }
+
       for (TaskAttempt attempt : List.copyOf(task.attempts)) {
         if (kept != null && !attempt.equals(kept)) {
           attempts.cancelAttempt(attempt);

@@ -6,9 +6,9 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.GrantTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.output.Placement;
-import com.bilwater.winnow.server.driver.output.QuotaTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -57,8 +57,8 @@ final class WorkerSelector {
   /** A critical task prefers a fast worker to one that is sampled as idle or has connections. */
   private static final double CRITICAL_SLOWDOWN_WEIGHT = 2;
 
-  /** A large load gives each core 16 quotas, whose copies slow a merge by about a half. */
-  private static final double BACKLOG_COST_PER_QUOTA = 0.5 / 16;
+  /** A large load gives each core 16 grants, whose copies slow a merge by about a half. */
+  private static final double BACKLOG_COST_PER_GRANT = 0.5 / 16;
 
   private static final long MIN_LONG_DIGEST_BYTES = 64 << 20;
   private static final double MIN_HELD_INPUT_SHARE = 0.75;
@@ -84,7 +84,7 @@ final class WorkerSelector {
   private final DriverContext context;
   private final WorkerTable workers;
   private final Placement placement;
-  private final QuotaTable quotas;
+  private final GrantTable grants;
   private final WorkerMap<WorkerLoad> loads;
 
   /** The position of a task in its round, at which later rounds read from the same workers. */
@@ -120,7 +120,7 @@ final class WorkerSelector {
     this.context = context;
     this.workers = workers;
     placement = storage.placement;
-    quotas = storage.quotas;
+    grants = storage.grants;
   }
 
   /** Discards what was derived from the earlier state of workers and blocks. */
@@ -455,10 +455,10 @@ final class WorkerSelector {
             || task.attempts.stream().anyMatch(attempt -> attempt.worker.sharesRack(worker)));
   }
 
-  /** A worker sends its deferred copies before it computes. */
+  /** The copies that a worker still sends slow its tasks. */
   private double getBacklogCost(WorkerState worker) {
-    return BACKLOG_COST_PER_QUOTA
-        * quotas.countCopyingQuotas(worker)
+    return BACKLOG_COST_PER_GRANT
+        * grants.countCopyingGrants(worker)
         / worker.getInfo().slotCount();
   }
 

@@ -44,12 +44,25 @@ public final class BlockCopier implements AutoCloseable {
     buffers = new BufferPool(BUFFER_BYTES, threadCount + threadCount / 2);
   }
 
-  /** Copies a block unless the store has it. The future fails only if the local disk does. */
+  /**
+   * Copies a block unless the store has it. The future fails only if the local disk does.
+   *
+   * @param admittedRecords the records that the ledger must admit first, or 0
+   */
   public CompletableFuture<StoreOutcome> copyBlock(
-      JobLease lease, long blockId, int checksum, List<String> sourceAddresses, boolean cacheOnly) {
+      JobLease lease,
+      long blockId,
+      int checksum,
+      long admittedRecords,
+      List<String> sourceAddresses,
+      boolean cacheOnly) {
     BlockWriter writer = store.getOrCreateWriter(lease, blockId, cacheOnly);
     if (writer == null) {
       return CompletableFuture.completedFuture(new StoreOutcome(true, List.of()));
+    }
+    if (admittedRecords > 0 && writer.reserveRecords(admittedRecords, admittedRecords) == 0) {
+      writer.close();
+      return CompletableFuture.completedFuture(StoreOutcome.REFUSED);
     }
     Executor executor = (cacheOnly ? cacheThreads : replicaThreads).getExecutor(lease.jobId());
     return writer.getOrStartCopy(

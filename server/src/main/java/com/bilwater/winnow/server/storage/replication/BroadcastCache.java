@@ -77,7 +77,7 @@ public final class BroadcastCache {
       StoreOutcome outcome =
           Waits.awaitResult(
               copier.copyBlock(
-                  request.lease(), request.blockId(), BlockInfo.UNKNOWN_CHECKSUM, sources, true),
+                  request.lease(), request.blockId(), BlockInfo.UNKNOWN_CHECKSUM, 0, sources, true),
               () -> {});
       return new StoreOutcome(
           outcome.stored(),

@@ -2,12 +2,11 @@ package com.bilwater.winnow.server.storage.replication;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
-import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,12 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The blocks of one job that a worker is bringing to two machines.
  *
- * <p>Each block goes to the successor with the fewest unanswered requests. A request that is much
- * slower than the others, including the fsync of the first replica, is also sent to another
- * successor. A block for which no successor remains is reported as it is, and the driver replicates
- * it.
- *
- * <p>{@link CopyDeferral} may hold back the copy of an input block.
+ * <p>Each block goes to the target with the fewest unanswered requests. A request that is much
+ * slower than the others, including the fsync of the first replica, is also sent to another target.
+ * A block that none of them admits or stores is reported as it is, and the driver replicates it.
  */
 final class CopyQueue {
   private static final int REPLICA_COUNT = 2;
@@ -49,39 +45,40 @@ final class CopyQueue {
 
   private record Request(Peer peer, String address, long sentMillis, long byteCount) {}
 
-  private static final class QuotaState {
-    final BlockQuota quota;
+  private static final class GrantState {
+    final WriteGrant grant;
     final List<DriverMessage.ReplicatedBlock> finishedBlocks = new ArrayList<>();
     final Set<String> unconfirmedAddresses = new TreeSet<>();
     final Set<String> slowAddresses = new TreeSet<>();
+
     int pendingBlockCount;
     boolean closed;
 
-    QuotaState(BlockQuota quota) {
-      this.quota = quota;
+    GrantState(WriteGrant grant) {
+      this.grant = grant;
     }
   }
 
   private static final class PendingBlock {
-    final QuotaState owner;
+    final GrantState owner;
     final DriverMessage.WrittenBlock block;
-    final List<Holder> untriedSuccessors;
+    final WriteGrant.Target source;
+    final List<WriteGrant.Target> untriedTargets;
     final List<String> confirmedAddresses = new ArrayList<>();
     final List<Request> requests = new ArrayList<>();
-    final CopyDeferral.@Nullable Ticket ticket;
+
     boolean syncRequired;
 
-    PendingBlock(
-        QuotaState owner, DriverMessage.WrittenBlock block, CopyDeferral.@Nullable Ticket ticket) {
-      this.ticket = ticket;
+    PendingBlock(GrantState owner, WriteGrant.Range range, DriverMessage.WrittenBlock block) {
       this.owner = owner;
       this.block = block;
-      untriedSuccessors = new ArrayList<>(owner.quota.successors());
-      // Idle successors then take turns.
-      Collections.rotate(untriedSuccessors, Long.hashCode(block.info().blockId()));
-      syncRequired = owner.quota.durable();
+      source = range.target();
+      untriedTargets = new ArrayList<>(range.copyTargets());
+      // Idle targets then take turns.
+      Collections.rotate(untriedTargets, Long.hashCode(block.info().blockId()));
+      syncRequired = owner.grant.durable();
       if (!syncRequired) {
-        confirmedAddresses.add(owner.quota.target().address());
+        confirmedAddresses.add(source.getAddress());
       }
     }
   }
@@ -91,52 +88,45 @@ final class CopyQueue {
   private final ReplicationEnvironment environment;
   private final Runnable onIdle;
   private final StoreLatency latency = new StoreLatency();
-  private final CopyDeferral deferral;
-  private final Map<Long, QuotaState> quotasById = new HashMap<>();
+
+  private final Map<Long, GrantState> grantsById = new HashMap<>();
   private final Map<String, Peer> peersByAddress = new HashMap<>();
   private final List<PendingBlock> pendingBlocks = new ArrayList<>();
-  private volatile int backlogBlockCount;
 
-  /** Creates a queue that calls {@code onIdle} once it has no quota or request left. */
+  /** Creates a queue that calls {@code onIdle} once it has no grant or request left. */
   CopyQueue(
       JobLease lease, String driverAddress, ReplicationEnvironment environment, Runnable onIdle) {
     this.lease = lease;
     this.driverAddress = driverAddress;
     this.environment = environment;
     this.onIdle = onIdle;
-    deferral = new CopyDeferral(lease, environment, this::advanceBlocks);
+
     environment.scheduleAction(CHECK_INTERVAL_MILLIS, this::checkTimeouts);
   }
 
-  void addBlock(BlockQuota quota, DriverMessage.WrittenBlock block) {
-    QuotaState owner = quotasById.computeIfAbsent(quota.firstBlockId(), _ -> new QuotaState(quota));
+  void addBlock(WriteGrant grant, WriteGrant.Range range, DriverMessage.WrittenBlock block) {
+    GrantState owner = grantsById.computeIfAbsent(grant.grantId(), _ -> new GrantState(grant));
     owner.pendingBlockCount++;
-    pendingBlocks.add(
-        new PendingBlock(owner, block, quota.deferrable() ? deferral.addBlock() : null));
+    pendingBlocks.add(new PendingBlock(owner, range, block));
     advanceBlocks();
   }
 
-  /** May be called from any thread. */
-  int getBacklogBlockCount() {
-    return backlogBlockCount;
-  }
-
-  void closeQuota(BlockQuota quota) {
-    QuotaState owner = quotasById.get(quota.firstBlockId());
+  void closeGrant(WriteGrant grant) {
+    GrantState owner = grantsById.get(grant.grantId());
     if (owner != null) {
       owner.closed = true;
       reportIfFinished(owner);
     }
   }
 
-  void cancelQuota(BlockQuota quota) {
-    QuotaState owner = quotasById.remove(quota.firstBlockId());
+  void cancelGrant(WriteGrant grant) {
+    GrantState owner = grantsById.remove(grant.grantId());
     pendingBlocks.removeIf(pending -> pending.owner.equals(owner));
   }
 
   private void checkTimeouts() {
     advanceBlocks();
-    if (quotasById.isEmpty()
+    if (grantsById.isEmpty()
         && peersByAddress.values().stream().allMatch(peer -> peer.requests.isEmpty())) {
       onIdle.run();
     } else {
@@ -145,10 +135,9 @@ final class CopyQueue {
   }
 
   private void advanceBlocks() {
-    deferral.startPass(pendingBlocks.size());
+
     peersByAddress.forEach(this::updatePeer);
     pendingBlocks.removeIf(pending -> !advanceBlock(pending));
-    backlogBlockCount = pendingBlocks.size();
   }
 
   private void updatePeer(String address, Peer peer) {
@@ -163,9 +152,9 @@ final class CopyQueue {
         > timeoutCount * latency.getHedgeMillis(request.byteCount());
   }
 
-  private Peer getPeer(Holder holder) {
+  private Peer getPeer(WriteGrant.Target target) {
     return peersByAddress.computeIfAbsent(
-        holder.address(),
+        target.getAddress(),
         address -> {
           Peer peer = new Peer();
           updatePeer(address, peer);
@@ -179,18 +168,17 @@ final class CopyQueue {
     for (Request request : pending.requests) {
       expectedCount += request.peer().slow ? 0 : 1;
     }
-    Holder target = pending.owner.quota.target();
-    if (pending.syncRequired && expectedCount < REPLICA_COUNT && !getPeer(target).slow) {
-      pending.syncRequired = !trySendRequest(pending, target);
+    if (pending.syncRequired && expectedCount < REPLICA_COUNT && !getPeer(pending.source).slow) {
+      pending.syncRequired = !trySendRequest(pending, pending.source);
       expectedCount++;
     }
     for (; expectedCount < REPLICA_COUNT; expectedCount++) {
-      if (pending.untriedSuccessors.stream().allMatch(holder -> getPeer(holder).slow)) {
+      WriteGrant.Target copyTarget = chooseTarget(pending);
+      if (copyTarget == null) {
         break;
       }
-      Holder successor = chooseSuccessor(pending);
-      if (successor != null && trySendRequest(pending, successor)) {
-        pending.untriedSuccessors.remove(successor);
+      if (trySendRequest(pending, copyTarget)) {
+        pending.untriedTargets.remove(copyTarget);
       }
     }
     boolean finished =
@@ -207,40 +195,40 @@ final class CopyQueue {
     return !finished;
   }
 
-  /** Returns null if the copy is deferred. */
-  private @Nullable Holder chooseSuccessor(PendingBlock pending) {
-    List<Holder> healthy =
-        pending.untriedSuccessors.stream().filter(holder -> !getPeer(holder).slow).toList();
-    return (pending.ticket == null ? healthy : deferral.selectSuccessors(pending.ticket, healthy))
-        .stream()
-            .min(Comparator.comparingInt(holder -> getPeer(holder).requests.size()))
-            .orElse(null);
+  /** Returns null if all untried targets are slow. */
+  private WriteGrant.@Nullable Target chooseTarget(PendingBlock pending) {
+    return pending.untriedTargets.stream()
+        .filter(target -> !getPeer(target).slow)
+        .min(Comparator.comparingInt(target -> getPeer(target).requests.size()))
+        .orElse(null);
   }
 
-  /** Returns false if {@code holder} has too many unanswered requests. */
-  private boolean trySendRequest(PendingBlock pending, Holder holder) {
-    Peer peer = getPeer(holder);
+  /** Returns false if {@code target} has too many unanswered requests. */
+  private boolean trySendRequest(PendingBlock pending, WriteGrant.Target target) {
+    Peer peer = getPeer(target);
     if (peer.requests.size() >= MAX_REQUESTS_PER_PEER) {
       return false;
     }
-    BlockQuota quota = pending.owner.quota;
+    WriteGrant grant = pending.owner.grant;
     BlockInfo info = pending.block.info();
     Request request =
-        new Request(peer, holder.address(), environment.getTimeMillis(), info.byteCount());
+        new Request(peer, target.getAddress(), environment.getTimeMillis(), info.byteCount());
     peer.requests.add(request);
     pending.requests.add(request);
-    // The quota's id is below the sequence number of every deletion of its blocks.
+    // The grant's id is below the sequence number of every deletion of its blocks.
     BlockMessage.StoreBlock store =
         new BlockMessage.StoreBlock(
             lease,
             info.blockId(),
-            List.of(quota.target().address()),
-            quota.durable(),
-            quota.firstBlockId(),
-            info.checksum());
+            List.of(pending.source.getAddress()),
+            grant.durable(),
+            grant.grantId(),
+            info.checksum(),
+            target.share(),
+            info.capped() ? info.recordCount() : 0);
     environment.callNode(
-        holder.address(),
-        new TaskMessage.StoreOutput(holder.incarnation(), store),
+        target.getAddress(),
+        new TaskMessage.StoreOutput(target.holder().incarnation(), store),
         StoreLatency.REQUEST_TIMEOUT_MILLIS,
         reply -> handleReply(pending, request, reply));
     return true;
@@ -252,7 +240,7 @@ final class CopyQueue {
       if (reply instanceof BlockMessage.StoreOutcome outcome && outcome.stored()) {
         latency.recordLatency(environment.getTimeMillis() - request.sentMillis());
         pending.confirmedAddresses.add(request.address());
-      } else {
+      } else if (!reply.equals(BlockMessage.StoreOutcome.REFUSED)) {
         pending.owner.unconfirmedAddresses.add(request.address());
       }
     }
@@ -260,7 +248,7 @@ final class CopyQueue {
   }
 
   private void finishBlock(PendingBlock pending) {
-    QuotaState owner = pending.owner;
+    GrantState owner = pending.owner;
     for (Request request : pending.requests) {
       owner.unconfirmedAddresses.add(request.address());
       if (isOverdue(request, 1)) {
@@ -276,14 +264,14 @@ final class CopyQueue {
     reportIfFinished(owner);
   }
 
-  private void reportIfFinished(QuotaState owner) {
+  private void reportIfFinished(GrantState owner) {
     if (owner.closed && owner.pendingBlockCount == 0) {
-      long quotaId = owner.quota.firstBlockId();
-      quotasById.remove(quotaId);
+      long grantId = owner.grant.grantId();
+      grantsById.remove(grantId);
       sendReport(
-          new DriverMessage.QuotaReplicated(
+          new DriverMessage.CopyReport(
               lease,
-              quotaId,
+              grantId,
               owner.finishedBlocks,
               owner.unconfirmedAddresses,
               owner.slowAddresses),

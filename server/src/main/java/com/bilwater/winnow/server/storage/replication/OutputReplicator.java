@@ -1,9 +1,8 @@
 package com.bilwater.winnow.server.storage.replication;
 
-import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
-import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,15 +25,12 @@ public final class OutputReplicator {
     this.environment = environment;
   }
 
-  /** Returns the reply to a writer that has copies for this worker. */
-  public TaskMessage.Activity describeActivity(JobLease lease) {
-    CopyQueue queue = queues.get(lease);
-    return new TaskMessage.Activity(
-        environment.getActivity(lease), queue == null ? 0 : queue.getBacklogBlockCount());
-  }
-
   void replicateBlock(
-      JobLease lease, String driverAddress, BlockQuota quota, DriverMessage.WrittenBlock block) {
+      JobLease lease,
+      String driverAddress,
+      WriteGrant grant,
+      WriteGrant.Range range,
+      DriverMessage.WrittenBlock block) {
     environment.scheduleAction(
         0,
         () ->
@@ -44,20 +40,20 @@ public final class OutputReplicator {
                     _ ->
                         new CopyQueue(
                             lease, driverAddress, environment, () -> queues.remove(lease)))
-                .addBlock(quota, block));
+                .addBlock(grant, range, block));
   }
 
-  /** Reports the replicas of {@code quota}, if it has any, once its copies have ended. */
-  void closeQuota(JobLease lease, BlockQuota quota) {
-    updateQueue(lease, quota, queue -> queue.closeQuota(quota));
+  /** Reports the replicas of {@code grant}, if it has any, once its copies have ended. */
+  void closeGrant(JobLease lease, WriteGrant grant) {
+    updateQueue(lease, grant, queue -> queue.closeGrant(grant));
   }
 
-  void cancelQuota(JobLease lease, BlockQuota quota) {
-    updateQueue(lease, quota, queue -> queue.cancelQuota(quota));
+  void cancelGrant(JobLease lease, WriteGrant grant) {
+    updateQueue(lease, grant, queue -> queue.cancelGrant(grant));
   }
 
-  private void updateQueue(JobLease lease, BlockQuota quota, Consumer<CopyQueue> update) {
-    if (!quota.successors().isEmpty()) {
+  private void updateQueue(JobLease lease, WriteGrant grant, Consumer<CopyQueue> update) {
+    if (grant.ranges().stream().anyMatch(range -> !range.copyTargets().isEmpty())) {
       environment.scheduleAction(0, () -> Optional.ofNullable(queues.get(lease)).ifPresent(update));
     }
   }

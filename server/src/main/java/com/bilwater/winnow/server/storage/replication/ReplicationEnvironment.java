@@ -1,7 +1,5 @@
 package com.bilwater.winnow.server.storage.replication;
 
-import com.bilwater.winnow.protocol.message.JobActivity;
-import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import java.util.function.Consumer;
 
@@ -21,7 +19,4 @@ public interface ReplicationEnvironment {
 
   /** Returns whether the worker at {@code address} is suspect, degraded or down. */
   boolean isSuspect(String address);
-
-  /** Returns what this worker is doing for the job of {@code lease}. */
-  JobActivity getActivity(JobLease lease);
 }

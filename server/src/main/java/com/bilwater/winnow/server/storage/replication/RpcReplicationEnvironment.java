@@ -1,7 +1,5 @@
 package com.bilwater.winnow.server.storage.replication;
 
-import com.bilwater.winnow.protocol.message.JobActivity;
-import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeRuntime;
@@ -48,11 +46,6 @@ public final class RpcReplicationEnvironment implements ReplicationEnvironment, 
   @Override
   public boolean isSuspect(String address) {
     return environment.isSuspect(address) || environment.isDegraded(address);
-  }
-
-  @Override
-  public JobActivity getActivity(JobLease lease) {
-    return environment.getActivity(lease);
   }
 
   @Override

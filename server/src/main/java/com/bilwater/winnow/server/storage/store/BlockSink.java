@@ -8,6 +8,12 @@ import java.lang.foreign.MemorySegment;
 public interface BlockSink extends AutoCloseable {
   BlockKey getKey();
 
+  /**
+   * Declares the block's records capped, and tries to reserve {@code minRecords} to {@code
+   * maxRecords} in total. Returns the most records that the block may have.
+   */
+  long reserveRecords(long minRecords, long maxRecords);
+
   /** Appends whole pages, the first of which starts at {@code firstRecord}. */
   void appendPages(long firstRecord, MemorySegment pages);
 

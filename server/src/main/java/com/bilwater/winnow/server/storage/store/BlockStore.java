@@ -283,6 +283,22 @@ public final class BlockStore {
     return checkLease(writer, lease);
   }
 
+  /**
+   * Returns the writer of the block of {@code request}, with a reservation of up to {@code
+   * maxRecords}, or null if the share has no room for it.
+   */
+  public @Nullable BlockWriter tryOpenWriter(BlockMessage.OpenWrite request, long maxRecords) {
+    BlockWriter writer = getOrCreateWriter(request.lease(), request.blockId(), false);
+    directory.getLedger().applyShare(request.lease().jobId(), request.share());
+    if (writer != null
+        && request.minRecords() > 0
+        && writer.reserveRecords(request.minRecords(), maxRecords) == 0) {
+      writer.close();
+      return null;
+    }
+    return writer;
+  }
+
   /** Returns the writer of an incomplete block, if there is one. */
   public synchronized @Nullable BlockWriter findWriter(BlockKey key) {
     JobBlocks job = jobs.get(key.jobId());

@@ -69,26 +69,17 @@ public final class BlockWriter implements BlockSink {
     return epoch;
   }
 
-  /** Declares whether a task writes capped records. The driver knows the size of a copy itself. */
-  public void setCapped(boolean capped) {
-    try (var _ = lock.acquireLock()) {
-      this.capped = capped;
-    }
-  }
-
-  /**
-   * Declares the block's records capped, and returns how many it may have after asking the ledger
-   * for {@code minRecords} to {@code maxRecords} in total.
-   */
+  @Override
   public long reserveRecords(long minRecords, long maxRecords) {
     try (var _ = lock.acquireLock()) {
       if (aborted) {
         throw createAbortFailure();
       }
-      if (finishedBlock == null) {
-        capped = true;
-        reservedRecords = directory.reserveRecords(key, fileNumber, minRecords, maxRecords);
+      if (finishedBlock != null) {
+        return finishedBlock.recordCount();
       }
+      capped = true;
+      reservedRecords = directory.reserveRecords(key, fileNumber, minRecords, maxRecords);
       return reservedRecords;
     }
   }

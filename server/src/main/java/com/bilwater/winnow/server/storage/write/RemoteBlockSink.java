@@ -3,10 +3,10 @@ package com.bilwater.winnow.server.storage.write;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
 import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
-import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.Response;
@@ -21,18 +21,28 @@ import org.jspecify.annotations.Nullable;
 /** Sends a block's pages to the worker that stores it, one request per buffer. */
 final class RemoteBlockSink implements BlockSink {
   private final ReplicaClient client;
-  private final JobLease lease;
+  private final BlockMessage.OpenWrite openRequest;
   private final BlockKey key;
   private final String address;
-  private final boolean capped;
+  private long reservedRecords;
 
-  RemoteBlockSink(
-      ReplicaClient client, JobLease lease, long blockId, String address, boolean capped) {
+  RemoteBlockSink(ReplicaClient client, BlockMessage.OpenWrite openRequest, String address) {
     this.client = client;
-    this.lease = lease;
+    this.openRequest = openRequest;
     this.address = address;
-    this.capped = capped;
-    key = new BlockKey(lease.jobId(), blockId);
+    key = new BlockKey(openRequest.lease().jobId(), openRequest.blockId());
+  }
+
+  /** Returns whether the worker admits the block. */
+  boolean tryOpen() {
+    reservedRecords =
+        ((BlockMessage.WriteAccepted) sendRequest(openRequest, Body.EMPTY)).reservedRecords();
+    return reservedRecords > 0;
+  }
+
+  @Override
+  public long reserveRecords(long minRecords, long maxRecords) {
+    return reservedRecords;
   }
 
   @Override
@@ -55,14 +65,14 @@ final class RemoteBlockSink implements BlockSink {
   public void close() {}
 
   private Message sendPages(long firstRecord, MemorySegment pages, @Nullable BlockKind finalKind) {
-    WritePages request = new WritePages(lease, key.blockId(), firstRecord, finalKind, capped);
+    return sendRequest(
+        new WritePages(openRequest.lease(), key.blockId(), firstRecord, finalKind),
+        Body.of(pages.asByteBuffer()));
+  }
+
+  private Message sendRequest(Message request, Body body) {
     try {
-      return client.callReplicas(
-          key,
-          List.of(address),
-          () -> request,
-          Body.of(pages.asByteBuffer()),
-          Response::getMessage);
+      return client.callReplicas(key, List.of(address), () -> request, body, Response::getMessage);
     } catch (WinnowException e) {
       if (e.getCode() == ErrorCode.INSUFFICIENT_DISK) {
         // Tells the driver which of the allocated blocks is on the full disk.

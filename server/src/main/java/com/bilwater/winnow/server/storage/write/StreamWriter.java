@@ -6,10 +6,10 @@ import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
-import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.storage.replication.AttemptQuotas;
+import com.bilwater.winnow.protocol.message.WriteGrant;
+import com.bilwater.winnow.server.storage.replication.GrantCursor;
 import com.bilwater.winnow.server.storage.store.BlockKey;
 import com.bilwater.winnow.server.storage.store.BlockSink;
 import com.bilwater.winnow.server.storage.store.BlockTrailer;
@@ -67,7 +67,7 @@ public final class StreamWriter implements AutoCloseable {
         continue;
       }
       if (block == null) {
-        block = new OpenBlock(output.allocateBlock(kind));
+        block = new OpenBlock(output.openBlock(kind));
       }
       row +=
           block.writePage(
@@ -109,34 +109,42 @@ public final class StreamWriter implements AutoCloseable {
     if (block != null) {
       BlockKind blockKind = kind.isCapped() ? BlockKind.CAPPED : BlockKind.UNCAPPED;
       blocks.add(block.sink.finishBlock(block.flushedRecords, block.getBufferedPages(), blockKind));
+      block.markFlushed();
       block = null;
-      output.getQuotas().finishBlock(kind, blocks.getLast());
+      output.getCursor().finishBlock(kind, blocks.getLast());
     }
   }
 
   /** The block being written, whose last pages are still in the buffer. */
   private final class OpenBlock {
-    final AttemptQuotas.Allocation allocation;
+    final GrantCursor.Allocation allocation;
     final BlockKey key;
     final BlockSink sink;
+    long maxRecords;
     long writtenRecords;
     long writtenBytes;
     int pageCount;
     long flushedRecords;
     long bufferedBytes;
 
-    OpenBlock(AttemptQuotas.Allocation allocation) {
-      this.allocation = allocation;
-      sink = output.getSinks().openSink(allocation, kind.isCapped());
+    OpenBlock(TaskOutputWriter.AdmittedBlock admitted) {
+      allocation = admitted.allocation();
+      sink = admitted.sink();
       key = sink.getKey();
+      maxRecords = allocation.getMaxRecords();
     }
 
-    /** Encodes one page and returns its row count. */
+    /** Encodes one page and returns its row count, which is 0 if the target admits no more. */
     int writePage(RecordBatch batch, int firstRow, long maxRowCount, PageEncoder encoder) {
-      long maxRows =
-          Math.min(allocation.maxPageRecords(), allocation.maxRecords() - writtenRecords);
       int rowCount =
-          PageEncoder.getPageRowCount(batch, firstRow, Math.clamp(maxRows, 1, maxRowCount));
+          PageEncoder.getPageRowCount(
+              batch, firstRow, Math.min(maxRowCount, maxRecords - writtenRecords));
+      if (kind.isCapped()) {
+        rowCount = reserveRows(Math.min(rowCount, allocation.grant().maxPageRecords()));
+        if (rowCount == 0) {
+          return 0;
+        }
+      }
       if (bufferedBytes + PageEncoder.getMaxByteCount(batch, firstRow, rowCount) > BUFFER_BYTES) {
         flushPages();
       }
@@ -147,31 +155,47 @@ public final class StreamWriter implements AutoCloseable {
       writtenBytes += byteCount;
       writtenRecords += rowCount;
       pageCount++;
-      if (exceedsRecordCap() && !isFull()) {
+      if (isCharged() && output.addUnsentRecords(rowCount) && !isFull()) {
         flushPages();
       }
       return rowCount;
     }
 
+    /** Returns how many of {@code rowCount} further records the target admits. */
+    int reserveRows(int rowCount) {
+      long endRecord = writtenRecords + rowCount;
+      long reservedRecords = sink.reserveRecords(writtenRecords + 1, endRecord);
+      if (reservedRecords < endRecord || sink instanceof RemoteBlockSink) {
+        maxRecords = reservedRecords;
+      }
+      return (int) (Math.min(reservedRecords, endRecord) - writtenRecords);
+    }
+
     void flushPages() {
       sink.appendPages(flushedRecords, getBufferedPages());
+      markFlushed();
+    }
+
+    void markFlushed() {
+      if (isCharged()) {
+        output.addUnsentRecords(flushedRecords - writtenRecords);
+      }
       flushedRecords = writtenRecords;
       bufferedBytes = 0;
     }
 
     /**
-     * The driver charges a remote block to its target, and only the write buffer to this machine.
-     * The newest page is still in the task's batch, which the task's reservation covers.
+     * Returns whether unsent pages count against the write buffer, as the reservation of a remote
+     * block is on another machine. The newest page is still in the task's batch, which is charged
+     * by itself.
      */
-    boolean exceedsRecordCap() {
-      return kind.isCapped()
-          && sink instanceof RemoteBlockSink
-          && writtenRecords - flushedRecords > allocation.writeBufferRecords();
+    boolean isCharged() {
+      return kind.isCapped() && sink instanceof RemoteBlockSink;
     }
 
     boolean isFull() {
-      return writtenRecords >= allocation.maxRecords()
-          || writtenBytes >= BlockQuota.BLOCK_BYTES
+      return writtenRecords >= maxRecords
+          || writtenBytes >= WriteGrant.BLOCK_BYTES
           || pageCount == BlockTrailer.MAX_PAGE_COUNT;
     }
 

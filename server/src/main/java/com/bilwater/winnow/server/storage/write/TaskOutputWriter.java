@@ -1,18 +1,16 @@
 package com.bilwater.winnow.server.storage.write;
 
-import static java.util.Objects.requireNonNull;
-
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.page.PageEncoder;
 import com.bilwater.winnow.core.page.RecordDigest;
 import com.bilwater.winnow.core.round.OutputKind;
-import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.storage.replication.AttemptQuotas;
+import com.bilwater.winnow.server.storage.replication.GrantCursor;
+import com.bilwater.winnow.server.storage.store.BlockSink;
 import com.bilwater.winnow.server.storage.store.BufferPool;
 import java.util.EnumMap;
 import java.util.List;
@@ -20,8 +18,8 @@ import java.util.Map;
 
 /** The output streams of one attempt. Not thread-safe, except for {@link #getReplicaFailures}. */
 public final class TaskOutputWriter implements AutoCloseable {
-  private final AttemptQuotas quotas;
-  private final QuotaClient quotaClient;
+  private final GrantCursor cursor;
+  private final GrantClient grantClient;
   private final BlockSinks sinks;
   private final BufferPool buffers;
   private final Runnable cancellationCheck;
@@ -30,15 +28,18 @@ public final class TaskOutputWriter implements AutoCloseable {
   private List<TaskWork.StreamRange> skippedRanges = List.of();
   private long recordDigest;
 
+  /** The capped records of all streams that wait for a remote write. */
+  private long unsentRecords;
+
   public TaskOutputWriter(
-      AttemptQuotas quotas,
-      QuotaClient quotaClient,
+      GrantCursor cursor,
+      GrantClient grantClient,
       BlockSinks sinks,
       BufferPool buffers,
       Runnable cancellationCheck) {
 
-    this.quotas = quotas;
-    this.quotaClient = quotaClient;
+    this.cursor = cursor;
+    this.grantClient = grantClient;
     this.sinks = sinks;
     this.buffers = buffers;
     this.cancellationCheck = cancellationCheck;
@@ -65,7 +66,7 @@ public final class TaskOutputWriter implements AutoCloseable {
   public TaskOutput finishOutput(byte[] summary) {
     List<TaskOutput.Stream> streams =
         currentRuns.values().stream().map(run -> run.endRun().finishStream()).toList();
-    quotas.finishOutput();
+    cursor.finishOutput();
     return new TaskOutput(
         streams.stream().filter(stream -> !stream.blocks().isEmpty()).toList(),
         summary,
@@ -84,6 +85,11 @@ public final class TaskOutputWriter implements AutoCloseable {
     return digest;
   }
 
+  /** Returns the most capped records that may wait for a remote write. */
+  public long getWriteBufferRecords() {
+    return cursor.getWriteBufferRecords();
+  }
+
   /** Returns the remote targets that could not be written. */
   public List<ReplicaFailure> getReplicaFailures() {
     return sinks.getFailures();
@@ -97,26 +103,39 @@ public final class TaskOutputWriter implements AutoCloseable {
       run.stream.close();
     }
     currentRuns.clear();
-    quotas.abortOutput();
+    cursor.abortOutput();
   }
 
-  AttemptQuotas getQuotas() {
-    return quotas;
+  GrantCursor getCursor() {
+    return cursor;
   }
 
-  AttemptQuotas.Allocation allocateBlock(OutputKind kind) {
-    AttemptQuotas.Allocation allocation = quotas.openBlock(kind);
-    if (allocation != null) {
-      return allocation;
+  /** An open block and its allocation. */
+  record AdmittedBlock(GrantCursor.Allocation allocation, BlockSink sink) {}
+
+  /** Opens the next block of a stream on the first target that admits it. */
+  AdmittedBlock openBlock(OutputKind kind) {
+    while (true) {
+      GrantCursor.Allocation allocation = cursor.findAllocation(kind);
+      if (allocation == null) {
+        cursor.addGrant(grantClient.requestGrant(cursor.createRequest(kind)));
+        continue;
+      }
+      BlockSink sink = sinks.tryOpenSink(allocation);
+      if (sink != null) {
+        cursor.openBlock(allocation);
+        return new AdmittedBlock(allocation, sink);
+      }
+      cursor.recordRefusal(allocation);
     }
-    DriverMessage.QuotaGrant grant = quotaClient.requestQuota(quotas.createRequest(kind));
-    quotas.addGrant(kind, grant);
-    sinks.openConnections(grant.quotas());
-    return requireNonNull(quotas.openBlock(kind));
   }
 
-  BlockSinks getSinks() {
-    return sinks;
+  /**
+   * Changes the count of unsent capped records, and returns whether it exceeds the write buffer.
+   */
+  boolean addUnsentRecords(long recordCount) {
+    unsentRecords += recordCount;
+    return unsentRecords > cursor.getWriteBufferRecords();
   }
 
   private final class RunWriter implements RecordWriter {

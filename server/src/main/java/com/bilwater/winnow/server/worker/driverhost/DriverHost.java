@@ -109,7 +109,7 @@ public final class DriverHost implements AutoCloseable {
   public Future<Message> submitRequest(DriverMessage.Request request) {
     HostedDriver hosted = drivers.get(request.lease());
     Future<Message> reply = eventLoop.submit(() -> dispatchRequest(request));
-    return hosted != null && request instanceof DriverMessage.QuotaReplicated
+    return hosted != null && request instanceof DriverMessage.CopyReport
         ? CompletableFuture.completedFuture(new Message.Ack())
         : reply;
   }

@@ -15,6 +15,7 @@ import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeCounter;
+import com.bilwater.winnow.server.storage.AttemptBuffers;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.read.ReadSession;
 import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
@@ -95,16 +96,18 @@ public final class WorkExecutor implements AttemptExecutor {
     NodeCounter.STARTED_ATTEMPTS.incrementCount(attempt.work().getClass());
     Runnable cancellationCheck = context::checkCancellation;
     ReadSession session = storage.openReadSession(context.getLease().jobId(), cancellationCheck);
-    session.extendPrefetch(attempt.prefetchRecords(), getInputs(attempt.work()));
+
     TaskOutputWriter output =
         storage.openOutput(
             context.getLease(),
             context.getDriverAddress(),
             attempt.attemptId(),
-            attempt.quota(),
+            attempt.grant(),
             cancellationCheck);
-    try (session;
+    try (AttemptBuffers buffers = storage.reserveBuffers(context.getLease(), attempt, output);
+        session;
         output) {
+      session.extendPrefetch(buffers.getPrefetchRecords(), getInputs(attempt.work()));
       return output.finishOutput(executeWork(context, memory, session, output));
     } finally {
       List<ReplicaFailure> failures = new ArrayList<>(session.getReplicaFailures());

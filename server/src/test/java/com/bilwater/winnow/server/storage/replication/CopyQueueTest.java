@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Holder;
-import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,12 +24,12 @@ import org.junit.jupiter.api.Test;
 
 class CopyQueueTest implements ReplicationEnvironment {
   private static final String WRITER = "writer";
-  private static final List<String> SUCCESSORS = List.of("a", "b", "c");
+  private static final List<String> COPY_TARGETS = List.of("a", "b", "c");
   private static final long BLOCK_INTERVAL_MILLIS = 100;
 
   private final TreeMap<Long, Deque<Runnable>> actionsByTime = new TreeMap<>();
-  private final Map<String, JobActivity> activities = new HashMap<>();
-  private final Map<String, Integer> backlogs = new HashMap<>();
+  private final Set<String> fullAddresses = new HashSet<>();
+  private final Set<String> unconfirmedAddresses = new HashSet<>();
   private final Set<String> silentAddresses = new HashSet<>();
   private final List<String> copyAddresses = new ArrayList<>();
   private final List<DriverMessage.ReplicatedBlock> reportedBlocks = new ArrayList<>();
@@ -41,121 +38,65 @@ class CopyQueueTest implements ReplicationEnvironment {
   private final CopyQueue queue = new CopyQueue(new JobLease(1, 1), "driver", this, () -> {});
 
   @Test
-  void loadingWriterSyncsAtOnceAndCopiesAfterItsScan() {
-    setActivity(JobActivity.READING_INPUT, WRITER);
-    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
-    advanceTime(25_000);
+  void syncsAndCopiesEachBlockAtOnceAndReportsOnce() {
+    writeBlocks(100);
+
     assertThat(syncCount).isEqualTo(100);
-    assertThat(copyAddresses).isEmpty();
-    assertThat(reportedBlocks).isEmpty();
-
-    setActivity(JobActivity.COMPUTING, WRITER);
-    advanceTime(500);
     assertReplicated(100);
+    assertThat(copyAddresses).hasSize(100).containsAll(COPY_TARGETS);
   }
 
   @Test
-  void loadingSuccessorsGetNoDeferrableCopies() {
-    setActivity(JobActivity.READING_INPUT, "a", "c");
-    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
-    assertThat(copyAddresses).containsOnly("b");
-    assertReplicated(100);
+  void refusedCopyGoesToAnotherTargetAndNeedsNoDeletion() {
+    fullAddresses.addAll(List.of("a", "c"));
+    writeBlocks(30);
+
+    assertReplicated(30);
+    assertThat(reportedBlocks).allMatch(block -> block.addresses().contains("b"));
+    assertThat(unconfirmedAddresses).isEmpty();
   }
 
   @Test
-  void computingSuccessorIsAvoidedWhileTwoOthersAreIdle() {
-    setActivity(JobActivity.COMPUTING, "a");
-    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
-    assertReplicated(100);
-    // The first block is sent upon the first reply.
-    assertThat(copyAddresses.subList(1, 100)).containsOnly("b", "c");
+  void blockThatEveryTargetRefusesIsLeftToTheDriver() {
+    fullAddresses.addAll(COPY_TARGETS);
+    writeBlocks(1);
+
+    assertThat(copyAddresses).containsExactlyInAnyOrderElementsOf(COPY_TARGETS);
+    assertThat(reportedBlocks)
+        .singleElement()
+        .returns(List.of(WRITER), DriverMessage.ReplicatedBlock::addresses);
   }
 
   @Test
-  void computingSuccessorIsUsedBesideASingleIdleOne() {
-    setActivity(JobActivity.COMPUTING, "a");
-    setActivity(JobActivity.READING_INPUT, "c");
-    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
-    assertReplicated(100);
-    assertThat(copyAddresses).containsOnly("a", "b");
-  }
-
-  @Test
-  void successorThatIsFurtherBehindIsSparedOnlyByAFasterWriter() {
-    backlogs.put("a", 100);
-    setActivity(JobActivity.READING_INPUT, WRITER);
-    writeBlocks(200, true, 1);
-    setActivity(JobActivity.IDLE, WRITER);
-    advanceTime(1000);
-    assertReplicated(200);
-    assertThat(copyAddresses.subList(20, 80)).contains("a", "b", "c");
-    assertThat(copyAddresses.subList(140, 200)).containsOnly("b", "c");
-  }
-
-  @Test
-  void backlogIsLimitedInSize() {
-    setActivity(JobActivity.READING_INPUT, WRITER);
-    writeBlocks(700, true, 50);
-    assertThat(copyAddresses).hasSize(700 - CopyDeferral.MAX_DEFERRED_BLOCKS);
-  }
-
-  @Test
-  void backlogIsLimitedInAge() {
-    setActivity(JobActivity.READING_INPUT, WRITER, "a", "b", "c");
-    writeBlocks(100, true, 1000);
-    assertThat(copyAddresses).hasSizeBetween(60, 61);
-  }
-
-  @Test
-  void otherOutputIsNeverDeferred() {
-    setActivity(JobActivity.READING_INPUT, WRITER, "a", "b", "c");
-    writeBlocks(100, false, BLOCK_INTERVAL_MILLIS);
-    assertReplicated(100);
-  }
-
-  @Test
-  void copiesAvoidAnIdleSuccessorThatStopsAnswering() {
-    setActivity(JobActivity.READING_INPUT, WRITER, "b", "c");
-    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
+  void copiesAvoidATargetThatStopsAnswering() {
     silentAddresses.add("a");
-    setActivity(JobActivity.IDLE, WRITER, "b");
-    advanceTime(500);
-    assertReplicated(100);
-  }
+    writeBlocks(100);
 
-  private void setActivity(JobActivity activity, String... addresses) {
-    Stream.of(addresses).forEach(address -> activities.put(address, activity));
+    assertReplicated(100);
+    assertThat(unconfirmedAddresses).containsExactly("a");
   }
 
   private void assertReplicated(int blockCount) {
     assertThat(reportedBlocks)
         .hasSize(blockCount)
         .allSatisfy(block -> assertThat(block.addresses()).hasSize(2).contains(WRITER));
-    assertThat(copyAddresses).hasSize(blockCount);
   }
 
-  private void writeBlocks(int blockCount, boolean deferrable, long intervalMillis) {
-    List<Holder> holders =
-        Stream.concat(Stream.of(WRITER), SUCCESSORS.stream())
-            .map(address -> new Holder(address, 1))
+  private void writeBlocks(int blockCount) {
+    CapShare share = new CapShare(1, blockCount, 1);
+    List<WriteGrant.Target> targets =
+        Stream.concat(Stream.of(WRITER), COPY_TARGETS.stream())
+            .map(address -> new WriteGrant.Target(new Holder(address, 1), share))
             .toList();
-    BlockQuota quota =
-        new BlockQuota(
-            0,
-            blockCount,
-            holders.getFirst(),
-            blockCount,
-            1,
-            1,
-            holders.subList(1, holders.size()),
-            true,
-            deferrable);
-    for (int blockId = 0; blockId < blockCount; blockId++) {
-      BlockInfo info = new BlockInfo(blockId, 1, BlockQuota.BLOCK_BYTES, true);
-      queue.addBlock(quota, new DriverMessage.WrittenBlock(OutputKind.ROUND_RECORDS, info));
-      advanceTime(intervalMillis);
+    var range =
+        new WriteGrant.Range(1, blockCount, targets.getFirst(), targets.subList(1, targets.size()));
+    WriteGrant grant = new WriteGrant(0, share, List.of(range), 1, 1, 1, 0, true);
+    for (int blockId = 1; blockId <= blockCount; blockId++) {
+      BlockInfo info = new BlockInfo(blockId, 1, WriteGrant.BLOCK_BYTES, true);
+      queue.addBlock(grant, range, new DriverMessage.WrittenBlock(OutputKind.ROUND_RECORDS, info));
+      advanceTime(BLOCK_INTERVAL_MILLIS);
     }
-    queue.closeQuota(quota);
+    queue.closeGrant(grant);
   }
 
   private void advanceTime(long durationMillis) {
@@ -182,12 +123,9 @@ class CopyQueueTest implements ReplicationEnvironment {
       String address, Message request, long timeoutMillis, Consumer<Message> onReply) {
     Message reply =
         switch (request) {
-          case TaskMessage.GetActivity _ ->
-              new TaskMessage.Activity(
-                  activities.getOrDefault(address, JobActivity.IDLE),
-                  backlogs.getOrDefault(address, 0));
-          case DriverMessage.QuotaReplicated report -> {
+          case DriverMessage.CopyReport report -> {
             reportedBlocks.addAll(report.blocks());
+            unconfirmedAddresses.addAll(report.unconfirmedAddresses());
             yield new Message.Ack();
           }
           default -> {
@@ -196,7 +134,9 @@ class CopyQueueTest implements ReplicationEnvironment {
             } else {
               copyAddresses.add(address);
             }
-            yield new BlockMessage.StoreOutcome(true, List.of());
+            yield fullAddresses.contains(address)
+                ? BlockMessage.StoreOutcome.REFUSED
+                : new BlockMessage.StoreOutcome(true, List.of());
           }
         };
     if (!silentAddresses.contains(address)) {
@@ -207,10 +147,5 @@ class CopyQueueTest implements ReplicationEnvironment {
   @Override
   public boolean isSuspect(String address) {
     return false;
-  }
-
-  @Override
-  public JobActivity getActivity(JobLease lease) {
-    return activities.getOrDefault(WRITER, JobActivity.IDLE);
   }
 }

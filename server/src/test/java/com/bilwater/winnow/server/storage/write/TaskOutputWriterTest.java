@@ -8,8 +8,10 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
 import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
+import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
@@ -51,7 +53,7 @@ class TaskOutputWriterTest extends StorageFixture {
     assertThat(stream.runRecordCounts()).containsExactly(130, 70);
     assertThat(stream.blocks()).isEqualTo(node.listBlocks()).allMatch(BlockInfo::capped);
     assertThat(stream.blocks()).extracting(BlockInfo::recordCount).containsExactly(100L, 100L);
-    assertThat(quotaRequests.getLast().writtenBlocks())
+    assertThat(grantRequests.getLast().writtenBlocks())
         .extracting(DriverMessage.WrittenBlock::info)
         .containsExactly(stream.blocks().getFirst());
     assertThat(BlockDirectory.listBlockFiles(node.directory))
@@ -105,8 +107,8 @@ class TaskOutputWriterTest extends StorageFixture {
       writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 350, 64);
       List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
 
-      assertThat(quotaRequests).hasSize(2);
-      assertThat(quotaRequests.getLast().writtenBlocks())
+      assertThat(grantRequests).hasSize(2);
+      assertThat(grantRequests.getLast().writtenBlocks())
           .extracting(DriverMessage.WrittenBlock::info)
           .isEqualTo(blocks.subList(0, 3));
       assertThat(first.listBlocks()).containsExactly(blocks.get(0), blocks.get(3));
@@ -121,7 +123,9 @@ class TaskOutputWriterTest extends StorageFixture {
     List<Long> requestOffsets = new CopyOnWriteArrayList<>();
     target.replyFilter =
         (request, reply) -> {
-          requestOffsets.add(((WritePages) request).firstRecord());
+          if (request instanceof WritePages write) {
+            requestOffsets.add(write.firstRecord());
+          }
           return reply;
         };
     maxBlockRecords = 90;
@@ -131,6 +135,54 @@ class TaskOutputWriterTest extends StorageFixture {
 
       assertThat(requestOffsets).containsExactly(0L, 30L, 60L);
     }
+  }
+
+  @Test
+  void fillsEachTargetToItsShareAndReportsTheRefusals() throws IOException {
+    TestNode writer = startNode();
+    TestNode first = startNode();
+    TestNode second = startNode();
+    maxBlockRecords = 100;
+    shareRecords = 130;
+    try (TaskOutputWriter output =
+        openOutput(writer, writer, writer, writer, first, first, first, second)) {
+      writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 380, 64);
+      var _ = output.finishOutput(new byte[0]);
+    }
+
+    assertThat(writer.listBlocks()).extracting(BlockInfo::recordCount).containsExactly(100L, 30L);
+    assertThat(first.listBlocks()).extracting(BlockInfo::recordCount).containsExactly(100L, 30L);
+    assertThat(second.listBlocks()).extracting(BlockInfo::recordCount).containsExactly(100L, 20L);
+    assertThat(grantRequests).hasSize(2);
+    assertThat(grantRequests.getLast().refusedBlockIds()).hasSize(2);
+  }
+
+  @Test
+  void restartedHolderChargesItsFilesUntilTheyAreDeleted() throws IOException {
+    TestNode source = startNode();
+    TestNode holder = startNode();
+    maxBlockRecords = 100;
+    BlockInfo oldBlock = writeBlocks(holder, 100).getFirst();
+    BlockInfo block = writeBlocks(source, 60).getFirst();
+    holder.restartStorage(Long.MAX_VALUE);
+    var copy =
+        new BlockMessage.StoreBlock(
+            LEASE,
+            block.blockId(),
+            getAddresses(source),
+            false,
+            1,
+            block.checksum(),
+            new CapShare(1, 159, 100),
+            60);
+
+    assertThat(holder.sendRequest(copy)).isEqualTo(BlockMessage.StoreOutcome.REFUSED);
+    assertThat(holder.listFiles()).hasSize(1);
+    holder.sendRequest(
+        new BlockMessage.DeleteBlocks(LEASE, List.of(oldBlock.blockId()), List.of(), 2));
+    assertThat(holder.sendRequest(copy)).isEqualTo(new BlockMessage.StoreOutcome(true, List.of()));
+    assertThat(holder.sendRequest(new BlockMessage.SetShare(LEASE, new CapShare(2, 0, 100))))
+        .isEqualTo(new BlockMessage.ShareApplied(60));
   }
 
   @Test
@@ -179,7 +231,7 @@ class TaskOutputWriterTest extends StorageFixture {
   @Test
   void waitsForADeferredAllocationAndStopsAtARejection() throws IOException {
     TestNode node = startNode();
-    driverReplies.addAll(Collections.nCopies(3, new DriverMessage.QuotaDeferred()));
+    driverReplies.addAll(Collections.nCopies(3, new DriverMessage.GrantDeferred()));
     assertThat(writeBlocks(node, 10)).hasSize(1);
 
     driverReplies.add(new Failure(new Reason(ErrorCode.STALE_EPOCH, "Injected")));

@@ -6,14 +6,15 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.store.Waits;
 import java.time.Duration;
 
-/** Asks the job's driver for more quota. */
-public final class QuotaClient {
+/** Asks the job's driver for another grant. */
+public final class GrantClient {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAX_DRIVER_OUTAGE = Duration.ofSeconds(20);
   private static final int MAX_REFUSED_CONNECTIONS = 3;
@@ -24,7 +25,7 @@ public final class QuotaClient {
   private final Runnable cancellationCheck;
   private final RpcClient<Message> rpcClient;
 
-  public QuotaClient(
+  public GrantClient(
       String driverAddress, Runnable cancellationCheck, RpcClient<Message> rpcClient) {
 
     this.driverAddress = driverAddress;
@@ -34,14 +35,14 @@ public final class QuotaClient {
   }
 
   /** Repeats the request while the driver defers it, and for a bounded time without a reply. */
-  DriverMessage.QuotaGrant requestQuota(DriverMessage.RequestQuota request) {
+  WriteGrant requestGrant(DriverMessage.RequestGrant request) {
     long lastReplyNanos = NodeRuntime.getCurrent().getTimeNanos();
     int refusedCount = 0;
     for (long delayMillis = 1; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
       cancellationCheck.run();
       try {
         Message reply = rpcClient.call(driverAddress, request, REQUEST_TIMEOUT);
-        if (reply instanceof DriverMessage.QuotaGrant grant) {
+        if (reply instanceof DriverMessage.GrantIssued(WriteGrant grant)) {
           return grant;
         } else if (reply instanceof Failure(Reason reason)) {
           throw new WinnowException(reason);
