@@ -13,16 +13,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A matching is greedy by weight up to its least skipped edge, which is an input edge with no
  * endpoint in a pair that precedes or equals it. For K = max(4n, 65,536), weight order promises no
- * skipped edge in an input of at most K rows, and otherwise none among about K/2 lightest edges.
- * This check uses the matched vertices for n, and requires K/5 edges, which a valid job misses with
- * a probability below 1e-17.
+ * skipped edge in an input of at most K rows, and otherwise none among the 0.4 K to 0.7 K lightest
+ * edges. This check uses the matched vertices for n, and requires K/5 edges, which a valid job
+ * misses with a probability below 1e-12.
  *
  * <p>For m input edges and n matched vertices: one pass or rarely two, O(m + n) expected time and
  * O(n) memory.
  */
 public final class MatchingChecker implements Checker {
-  /** Statistics of a valid matching. */
-  public record Report(long inputEdgeCount, long pairCount, double totalWeight) {}
+  /**
+   * Statistics of a valid matching.
+   *
+   * @param exactWeightOrder whether no edge is skipped; absent unless weight order is checked
+   */
+  public record Report(
+      long inputEdgeCount,
+      long pairCount,
+      double totalWeight,
+      @Nullable Boolean exactWeightOrder) {}
 
   static final double SLOTS_PER_PAIR = 5;
 
@@ -93,7 +101,11 @@ public final class MatchingChecker implements Checker {
       matching.requireSortedRows();
     }
     EdgeList pairs = matching.getEdges();
-    return new Report(evidence.counts()[EdgeScan.EDGE_COUNT_INDEX], pairs.size, pairs.sumWeights());
+    return new Report(
+        evidence.counts()[EdgeScan.EDGE_COUNT_INDEX],
+        pairs.size,
+        pairs.sumWeights(),
+        weightOrder ? evidence.leastEdge() == null : null);
   }
 
   /** Requires K/5 edges before the least skipped edge of a large input. */

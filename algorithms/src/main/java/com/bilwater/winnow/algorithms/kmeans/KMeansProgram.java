@@ -13,8 +13,8 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
-import com.bilwater.winnow.core.round.ReplannableProgram;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -27,10 +27,11 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Runs the planned rounds. Each one broadcasts the candidates or centers of the previous one. */
-final class KMeansProgram implements ReplannableProgram {
+final class KMeansProgram implements JobProgram {
   private final long seed;
   private final InputSchema schema;
   private final List<Run> input;
@@ -68,8 +69,8 @@ final class KMeansProgram implements ReplannableProgram {
   }
 
   @Override
-  public Step replanRounds(ClusterLimits limits) {
-    return replacePlanner(new KMeansPlanner(planner.getSchedule(), limits));
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    return Optional.of(replacePlanner(new KMeansPlanner(planner.getSchedule(), limits)));
   }
 
   Step replacePlanner(KMeansPlanner newPlanner) {

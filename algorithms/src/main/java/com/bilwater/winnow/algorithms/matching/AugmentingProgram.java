@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultMetrics;
@@ -13,7 +14,10 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,18 +31,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class AugmentingProgram implements JobProgram {
   private final JobProgram greedy;
-  private final MatchingPlan plan;
-  private final TaskSizes sizes;
+  private final Function<ClusterLimits, MatchingPlan> planner;
   private final List<Run> input;
+  private MatchingPlan plan;
+
+  /** The sizes of the added round. */
+  private TaskSizes sizes;
+
   private int countTaskCount;
   private double edgeCount;
   private Step.@Nullable Finish greedyResult;
 
-  /** Wraps {@code greedy}; {@code sizes} are those of the added round. */
-  AugmentingProgram(JobProgram greedy, MatchingPlan plan, TaskSizes sizes, List<Run> input) {
+  AugmentingProgram(
+      JobProgram greedy,
+      MatchingPlan plan,
+      Function<ClusterLimits, MatchingPlan> planner,
+      List<Run> input) {
     this.greedy = greedy;
     this.plan = plan;
-    this.sizes = sizes;
+    this.planner = planner;
+    sizes = Objects.requireNonNull(plan.getAugmentingSizes());
     this.input = input;
     edgeCount = (double) Runs.countRecords(input);
   }
@@ -108,6 +120,17 @@ final class AugmentingProgram implements JobProgram {
       return step;
     }
     greedyResult = finish;
+    return planAddedRound();
+  }
+
+  @Override
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    plan = planner.apply(limits);
+    sizes = Objects.requireNonNull(plan.getAugmentingSizes());
+    return greedyResult == null ? greedy.replanRounds(limits) : Optional.of(planAddedRound());
+  }
+
+  private Step planAddedRound() {
     long maxRank = RankOrder.getMaxRank(Math.min(1, plan.getAugmentingSampleSize() / edgeCount));
     return new Step.Round(
         MatchingPlan.AUGMENT_ROUND,
@@ -143,12 +166,14 @@ final class AugmentingProgram implements JobProgram {
                             ? pairs
                             : output.getRuns(OutputKind.ROUND_STATE)))
             .toList();
+    Map<String, String> labels = new TreeMap<>(previous.metrics().labels());
+    if (addedPairCount > 0) {
+      labels.replace(MatchingProgram.EXACT_WEIGHT_ORDER, Boolean.toString(false));
+    }
     BigInteger weightSum = new BigInteger(output.summaries().getFirst());
     return new Step.Finish(
         tables,
         new ResultMetrics(
-            counts,
-            MatchingProgram.describeWeight(sizes.graph(), pairs, weightSum),
-            previous.metrics().labels()));
+            counts, MatchingProgram.describeWeight(sizes.graph(), pairs, weightSum), labels));
   }
 }

@@ -6,7 +6,7 @@ sealed interface EdgeWindow {
     return Long.MAX_VALUE;
   }
 
-  /** The edges up to the broadcast limit edge, or all without a broadcast, in weight order. */
+  /** The edges up to the broadcast {@link WindowLimit}, or all without one, in weight order. */
   record LightEdges() implements EdgeWindow {}
 
   /**

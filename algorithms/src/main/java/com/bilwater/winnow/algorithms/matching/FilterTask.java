@@ -2,8 +2,6 @@ package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
-import com.bilwater.winnow.algorithms.graph.EdgeReader;
-import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
@@ -14,7 +12,6 @@ import com.bilwater.winnow.core.round.TaskSplits;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A map task: scans a part of the input and shuffles the live edges of {@code window}. Its splits
@@ -97,7 +94,7 @@ record FilterTask(
     if (matchedCount > 0) {
       matched.mergeBroadcast(context, scanBuffer.byteCount());
     }
-    Edge limitEdge = window instanceof EdgeWindow.LightEdges ? readLimitEdge(context) : null;
+    Edge limitEdge = WindowLimit.readLimit(context, scanBuffer.byteCount());
     boolean shared = splits.getSplitCount() > 1;
     List<SplitScanner> scanners =
         splits.runSplits(
@@ -137,16 +134,5 @@ record FilterTask(
     return speculative && !abandoned
         ? ByteBuffer.allocate(Long.BYTES).putLong(speculativeEdgeCount).array()
         : new byte[0];
-  }
-
-  private @Nullable Edge readLimitEdge(TaskContext context) {
-    EdgeReader edgeReader = new EdgeReader(graph.weighted(), 1);
-    long allocatedBytes = context.getMemory().getAllocatedBytes();
-    try (RecordReader reader =
-        context.openBroadcast(0, context.getBroadcast().size(), scanBuffer.byteCount())) {
-      return edgeReader.readEdges(reader) ? edgeReader.getEdges().getEdge(0) : null;
-    } finally {
-      context.getMemory().releaseTo(allocatedBytes);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -12,18 +13,30 @@ import java.util.List;
  * pairs, and as state their vertices. Its edges are live, so it needs no earlier round's vertices.
  * In the {@code last} round its state is instead the unmatched ones of the vertex ids in its inputs
  * after the sorted runs.
+ *
+ * @param windowSampleCount if positive, the input after the sorted runs is the sample of the {@link
+ *     WeightWindows}, and the task writes the next {@link WindowLimit}
  */
 record GreedyTask(
     MatchingGraph graph,
     EdgeWindow window,
     long matchedCount,
     boolean last,
+    int windowSampleCount,
     WindowMerge merge,
     ScanBuffer scanBuffer,
     int resultPageRows)
     implements MatchingTask {
-  private long getSetCapacity(boolean listsUnmatched) {
-    return Math.max(0, graph.domain().maxVertexCount() - (listsUnmatched ? 0 : matchedCount));
+  /**
+   * What the task reports.
+   *
+   * @param weightSum the {@linkplain WeightSum#getExactSum exact sum} of the new pairs' weights
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Summary(byte[] weightSum, long liveSampleCount) {}
+
+  private long getSetCapacity(boolean readsBroadcast) {
+    return Math.max(0, graph.domain().maxVertexCount() - (readsBroadcast ? 0 : matchedCount));
   }
 
   TaskPlan createPlan(List<Run> inputs) {
@@ -31,27 +44,42 @@ record GreedyTask(
         inputs,
         graph.getVertexSetBytes(getSetCapacity(inputs.size() > merge.getRunCount()))
             + Math.max(scanBuffer.byteCount(), merge.getRequiredBytes()),
-        merge.getBufferedRecords() + resultPageRows,
+        Math.max(
+                merge.getBufferedRecords(),
+                windowSampleCount == 0 ? 0 : scanBuffer.recordCount() + windowSampleCount)
+            + resultPageRows,
         merge.threadCount());
   }
 
-  /** Returns the {@linkplain WeightSum#getExactSum exact sum} of the new pairs' weights. */
   @Override
   public byte[] runTask(TaskContext context) {
-    boolean listsUnmatched = context.getInputs().size() > merge.getRunCount();
-    VertexSet matched = graph.createVertexSet(context.getMemory(), getSetCapacity(listsUnmatched));
-    if (listsUnmatched) {
-      matched.mergeBroadcast(context, scanBuffer.byteCount());
-    }
+    boolean readsBroadcast = context.getInputs().size() > merge.getRunCount();
+    VertexSet matched = graph.createVertexSet(context.getMemory(), getSetCapacity(readsBroadcast));
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
     PairWriter writer = new PairWriter(context, graph.weighted(), resultPageRows);
     merge.mergeRuns(
         context, window instanceof EdgeWindow.RankRange, new GreedyMatcher(matched, writer));
     BigInteger weightSum = writer.finishRun();
-    if (last) {
-      UnmatchedIds.copyAbsentIds(context, scanBuffer, merge.getRunCount(), matched);
-    } else {
+    context.getMemory().releaseTo(allocatedBytes);
+    if (!last) {
       matched.writeState(0, 1, context.startRun(OutputKind.ROUND_STATE, 0));
     }
-    return weightSum.toByteArray();
+    if (readsBroadcast && matchedCount > 0) {
+      matched.mergeBroadcast(context, scanBuffer.byteCount());
+    }
+    long liveSampleCount = 0;
+    if (last) {
+      UnmatchedIds.copyAbsentIds(context, scanBuffer, merge.getRunCount(), matched);
+    } else if (windowSampleCount > 0) {
+      EdgeSelector selector = new EdgeSelector();
+      liveSampleCount =
+          new WindowLimit(windowSampleCount)
+              .writeLimit(
+                  context,
+                  scanBuffer,
+                  merge.getRunCount(),
+                  edges -> selector.keepLiveEdges(edges, matched));
+    }
+    return RecordCodec.encode(Summary.class, new Summary(weightSum.toByteArray(), liveSampleCount));
   }
 }

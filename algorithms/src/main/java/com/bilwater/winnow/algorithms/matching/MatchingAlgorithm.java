@@ -15,16 +15,17 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Maximal matching by filtering (Lattanzi, Moseley, Suri, Vassilvitskii 2011) on rank prefixes.
  *
  * <p>The result equals the sequential greedy matching in one edge order, which the input and the
- * seed define: optionally the O(n) lightest edges by (weight, lower id, higher id), then all edges
- * in {@link RankOrder}. Each round sends the live edges of the next part of that order to one task.
- * It has at least half as many pairs as a maximum matching. On request, an {@link
- * AugmentingProgram} enlarges it.
+ * seed define: optionally by (weight, lower id, higher id) for as many {@link WeightWindows} as the
+ * round limit allows, then any remaining edges in {@link RankOrder}. Each round sends the live
+ * edges of the next part of that order to one task. It has at least half as many pairs as a maximum
+ * matching. On request, an {@link AugmentingProgram} enlarges it.
  *
  * <p>For m edges on n vertices: O(log(m / n)) rounds of O(m) work. Task memory is a worst-case
  * bound. A task reads at most max(L, 4n) distinct edges, except with probability below 1e-9.
@@ -37,7 +38,7 @@ public final class MatchingAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 3;
+    return 4;
   }
 
   @Override
@@ -83,15 +84,16 @@ public final class MatchingAlgorithm implements Algorithm {
       ClusterLimits limits,
       List<Run> input,
       List<Run> sideInput) {
-    MatchingPlan plan = new MatchingPlan(spec, statistics, limits);
+    Function<ClusterLimits, MatchingPlan> planner =
+        planLimits -> new MatchingPlan(spec, statistics, planLimits);
+    MatchingPlan plan = planner.apply(limits);
     MatchingProgram program =
-        new MatchingProgram(plan, statistics.schema().declaredVertexCount(), input);
+        new MatchingProgram(plan, planner, statistics.schema().declaredVertexCount(), input);
     JobProgram greedy =
         plan.mergesInTwoLevels() ? new TwoLevelMergeProgram(program, plan.getSizes()) : program;
-    TaskSizes augmentingSizes = plan.getAugmentingSizes();
-    return augmentingSizes == null
-        ? greedy
-        : new AugmentingProgram(greedy, plan, augmentingSizes, input);
+    return plan.getOptions().maximizesPairs()
+        ? new AugmentingProgram(greedy, plan, planner, input)
+        : greedy;
   }
 
   @Override

@@ -25,6 +25,11 @@ record MatchingGraph(
     return new RankOrder(Hashing.deriveKey(seed, 1), weighted, false);
   }
 
+  /** Returns this graph with the ranks that select the sample of the {@link WeightWindows}. */
+  MatchingGraph deriveSampleGraph() {
+    return new MatchingGraph(Hashing.deriveKey(seed, 4), domain, weighted, weightRange, false);
+  }
+
   /**
    * Returns this graph with ranks that are independent of the greedy matching, and runs that are
    * sorted by id.

@@ -10,7 +10,6 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.TaskContext;
-import com.bilwater.winnow.core.round.TaskSplits;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,7 +17,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plan of a matching job: an optional weight phase, then windows of random ranks.
+ * The plan of a matching job: windows of the weight order, of random ranks, or first one and then
+ * the other.
  *
  * <p>The load limit bounds a window, and {@link WindowCostModel} may choose smaller ones.
  */
@@ -59,9 +59,20 @@ final class MatchingPlan {
   private final long distinctEdgeCount;
   private final TaskSizes sizes;
   private final @Nullable TaskSizes augmentingSizes;
-  private final WindowCostModel costModel;
-  private final RankSchedule schedule;
+  private final TaskSizes oneLevelSizes;
+  private final long loadLimit;
+
+  /** The rounds of the greedy matching. */
+  private final int roundLimit;
+
+  private final @Nullable WeightWindows weightWindows;
+
+  /** The windows if no edge is matched by weight. */
+  private final RankPlan rankPlan;
+
   private final boolean twoLevelMerge;
+
+  record RankPlan(WindowCostModel costModel, RankSchedule schedule) {}
 
   /** Plans a job, or refuses it. */
   MatchingPlan(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
@@ -88,49 +99,55 @@ final class MatchingPlan {
             ? vertexCount
             : statistics.unseededVertexCount();
     distinctEdgeCount = boundDistinctEdges(vertexCount);
-    TaskSizes oneLevelSizes =
+    weightWindows =
+        options.prefersLightEdges() && boundDistinctEdges(orderVertexCount) > getLightEdgeLimit()
+            ? WeightWindows.create(getLightEdgeLimit(), distinctEdgeCount, recordCount)
+            : null;
+    oneLevelSizes =
         TaskSizes.chooseSizes(
             graph,
             graph.getVertexSetBytes(vertexCount),
             recordCount,
             limits,
-            options.prefersLightEdges() && !samplesWeights());
+            options.prefersLightEdges() && weightWindows == null);
     augmentingSizes = options.maximizesPairs() ? chooseAugmentingSizes() : null;
     int addedRoundCount = options.maximizesPairs() ? 1 : 0;
 
-    long loadLimit =
+    roundLimit = Math.min(spec.maxRounds(), MAX_WINDOW_COUNT) - addedRoundCount;
+    loadLimit =
         Math.max(
             limits.taskMemoryBytes() / EdgeBuffer.getEdgeBytes(graph.getBufferDomain()),
             LOAD_EDGES_PER_VERTEX * Math.max(vertexCount, orderVertexCount));
-    long lightEdgeCount = Math.min(distinctEdgeCount, getLightEdgeLimit());
+    long lightEdgeCount =
+        Math.max(
+            Math.min(distinctEdgeCount, getLightEdgeLimit()),
+            weightWindows == null
+                ? 0
+                : weightWindows.getMaxWindowEdges() + weightWindows.getMaxSampleEdges());
     if (options.prefersLightEdges() && lightEdgeCount > loadLimit) {
       throw new WinnowException(
           ErrorCode.MEMORY_LIMIT_EXCEEDED,
           "edge_order weight sends %d edges to one task, but the load limit is %d edges with task memory of %d bytes"
               .formatted(lightEdgeCount, loadLimit, limits.taskMemoryBytes()));
     }
-    RankSchedule widest = new RankSchedule(vertexCount, distinctEdgeCount, loadLimit, List.of());
-    int minRoundCount = listRoundNames(widest).size() + addedRoundCount;
-    if (minRoundCount > Math.min(spec.maxRounds(), MAX_WINDOW_COUNT)) {
+    RankSchedule widest = RankSchedule.createWidest(vertexCount, distinctEdgeCount, loadLimit);
+    int minRoundCount = listRequiredRounds(widest).size();
+    if (minRoundCount > roundLimit) {
       throw new WinnowException(
           ErrorCode.ROUND_LIMIT_EXCEEDED,
           "Matching %d edges on %d vertices takes %d rounds at the load limit of %d edges, but max_rounds is %d"
-              .formatted(recordCount, vertexCount, minRoundCount, loadLimit, spec.maxRounds()));
+              .formatted(
+                  recordCount,
+                  vertexCount,
+                  minRoundCount + addedRoundCount,
+                  loadLimit,
+                  spec.maxRounds()));
     }
-    costModel =
-        new WindowCostModel(
-            oneLevelSizes,
-            widest,
-            recordCount,
-            limits.getNetworkModel(),
-            options.prefersLightEdges());
-    schedule =
-        costModel.chooseSchedule(
-            candidate ->
-                listRoundNames(candidate).size() + addedRoundCount
-                    <= Math.min(spec.maxRounds(), MAX_WINDOW_COUNT));
+    rankPlan =
+        planRanks(
+            vertexCount, distinctEdgeCount, weightWindows == null ? roundLimit : roundLimit - 2);
     twoLevelMerge =
-        listRoundNames(schedule).equals(List.of(LIGHT_ROUND))
+        listRoundNames().equals(List.of(LIGHT_ROUND))
             && spec.maxRounds() > 1 + addedRoundCount
             && oneLevelSizes.hasSmallPages()
             && oneLevelSizes.estimateFetchCount((double) recordCount) > MAX_ONE_LEVEL_FETCHES
@@ -173,16 +190,30 @@ final class MatchingPlan {
     return twoLevelMerge;
   }
 
-  private List<String> listRoundNames(RankSchedule candidate) {
+  /** Returns the fastest rank windows of at most {@code roundCount} rounds, or else the widest. */
+  RankPlan planRanks(long unmatchedCount, long liveEdgeCount, int roundCount) {
+    WindowCostModel costModel =
+        new WindowCostModel(
+            oneLevelSizes,
+            RankSchedule.createWidest(unmatchedCount, liveEdgeCount, loadLimit),
+            recordCount,
+            limits.getNetworkModel());
+    return new RankPlan(
+        costModel,
+        costModel.chooseSchedule(schedule -> schedule.countWindows(0, roundCount) <= roundCount));
+  }
+
+  /** Lists the rounds if the first weight window matches nothing, and ranks follow it. */
+  private List<String> listRequiredRounds(RankSchedule schedule) {
     List<String> names = new ArrayList<>();
-    if (samplesWeights()) {
+    if (weightWindows != null) {
       names.add(SAMPLE_ROUND);
     }
     if (options.prefersLightEdges()) {
       names.add(LIGHT_ROUND);
     }
-    if (samplesWeights() || !options.prefersLightEdges()) {
-      names.addAll(Collections.nCopies(candidate.countWindows(MAX_WINDOW_COUNT), RANK_ROUND));
+    if (weightWindows != null || !options.prefersLightEdges()) {
+      names.addAll(Collections.nCopies(schedule.countWindows(0, MAX_WINDOW_COUNT), RANK_ROUND));
     }
     if (options.listsUnmatched() && names.size() == 1) {
       names.add(LIST_ROUND);
@@ -190,17 +221,41 @@ final class MatchingPlan {
     return names;
   }
 
-  /**
-   * Returns the most distinct edges that the weight phase matches. It is the same on any cluster.
-   */
-  long getLightEdgeLimit() {
+  /** Lists the most rounds. Further weight windows take those that ranks do not need. */
+  private List<String> listRoundNames() {
+    List<String> names = listRequiredRounds(rankPlan.schedule());
+    if (weightWindows == null) {
+      return names;
+    }
+    long windowCount = weightWindows.boundWindowCount(weightWindows.getMaxSampleEdges());
+    if (windowCount < roundLimit) {
+      names.removeIf(RANK_ROUND::equals);
+    }
+    while (names.size() < Math.min(roundLimit, 1 + windowCount)) {
+      names.add(1, LIGHT_ROUND);
+    }
+    if (options.listsUnmatched() && names.size() < roundLimit) {
+      names.add(LIST_ROUND);
+    }
+    return names;
+  }
+
+  /** Returns the most distinct edges that a task of a weight round reads, on any cluster. */
+  private long getLightEdgeLimit() {
     return Math.max(MIN_LIGHT_EDGE_LIMIT, LOAD_EDGES_PER_VERTEX * orderVertexCount);
   }
 
-  /** Returns whether the weight phase needs a limit edge because it may not cover all edges. */
-  boolean samplesWeights() {
-    return options.prefersLightEdges()
-        && boundDistinctEdges(orderVertexCount) > getLightEdgeLimit();
+  /** Returns null unless the weight order may need several windows. */
+  @Nullable WeightWindows getWeightWindows() {
+    return weightWindows;
+  }
+
+  RankPlan getRankPlan() {
+    return rankPlan;
+  }
+
+  int getRoundLimit() {
+    return roundLimit;
   }
 
   MatchingOptions getOptions() {
@@ -209,14 +264,6 @@ final class MatchingPlan {
 
   TaskSizes getSizes() {
     return sizes;
-  }
-
-  WindowCostModel getCostModel() {
-    return costModel;
-  }
-
-  RankSchedule getSchedule() {
-    return schedule;
   }
 
   /** Returns the most records in the state of a vertex set. */
@@ -248,33 +295,35 @@ final class MatchingPlan {
     long pairCount = Math.min(distinctEdgeCount, vertexCount / 2);
     long stateRecords = getStateRecords() + (options.listsUnmatched() ? vertexCount : 0);
     long runCount = sizes.getSplitCount() + recordCount / sizes.runCapacity();
-    long sampleRecords =
-        Math.min(recordCount, (long) sizes.mapTaskCount() * WeightSampleTask.SAMPLE_SIZE);
-    long maxEdgeRecords = sampleRecords;
+    long sampleEdges = weightWindows == null ? 0 : weightWindows.getMaxSampleEdges();
+    long maxEdgeRecords = 0;
     List<RoundBound> rounds = new ArrayList<>();
-    for (String name : listRoundNames(schedule)) {
-      if (name.equals(SAMPLE_ROUND)) {
-        rounds.add(
-            new RoundBound(
-                name,
-                TaskSplits.getRequiredBytes(sizes.threadCount(), sizes.scanBuffer().byteCount()),
-                sampleRecords,
-                sampleRecords,
-                1));
-        continue;
-      }
-      long windowEdges = name.equals(LIGHT_ROUND) ? getLightEdgeLimit() : schedule.windowEdges();
+    for (String name : listRoundNames()) {
+      boolean sampling = name.equals(SAMPLE_ROUND);
+      // Any later round of a job with weight windows can be one of ranks.
+      long windowEdges =
+          sampling
+              ? sampleEdges
+              : name.equals(LIGHT_ROUND) && weightWindows == null ? getLightEdgeLimit() : loadLimit;
       long edgeRecords = (long) Math.min((double) recordCount, (double) runCount * windowEdges);
       maxEdgeRecords = Math.max(maxEdgeRecords, edgeRecords);
       rounds.add(
-          new RoundBound(
-              name,
-              sizes.getMaxTaskBytes(),
-              Math.max(edgeRecords, getVertexShuffleRecords()),
-              edgeRecords + getVertexShuffleRecords(),
-              pairCount + stateRecords));
+          sampling
+              ? new RoundBound(
+                  name,
+                  sizes.getMaxTaskBytes(),
+                  edgeRecords,
+                  edgeRecords,
+                  sampleEdges + WindowLimit.VALUE_COUNT)
+              : new RoundBound(
+                  name,
+                  sizes.getMaxTaskBytes(),
+                  Math.max(edgeRecords + sampleEdges, getVertexShuffleRecords()),
+                  edgeRecords + getVertexShuffleRecords(),
+                  pairCount + stateRecords + WindowLimit.VALUE_COUNT));
     }
-    long storedRecords = 2 * recordCount + 2 * pairCount + Math.max(maxEdgeRecords, pairCount);
+    long storedRecords =
+        2 * (recordCount + pairCount + sampleEdges) + Math.max(maxEdgeRecords, pairCount);
     if (twoLevelMerge) {
       RoundBound light = rounds.removeFirst();
       rounds.add(

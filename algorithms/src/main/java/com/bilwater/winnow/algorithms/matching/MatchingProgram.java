@@ -2,8 +2,10 @@ package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.algorithms.graph.WeightSum;
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultMetrics;
@@ -13,153 +15,177 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
-import com.bilwater.winnow.core.round.TaskSplits;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the rounds of a matching job. Every round scans the input again, so only the pairs and the
- * matched set are committed.
+ * Plans the rounds of a matching job. Every round scans the input again, so only the pairs, the
+ * matched set and a small sample are committed.
  *
  * <p>One round also collects the vertices that are still unmatched, which gives the vertex count.
  * It is the last round, or the one before it if the last must list the unmatched vertices.
- *
- * <p>The schedule's bound holds for any graph, and far fewer edges are usually live. When the rest
- * is estimated to fit, the window is speculative: the round is the last if the map tasks' counts
- * confirm that, and otherwise matches only the scheduled window.
  */
 final class MatchingProgram implements JobProgram {
   static final String UNMATCHED_COUNT = "unmatched_vertex_count";
   static final String UNLISTED_COUNT = "unlisted_vertex_count";
   static final String TOTAL_WEIGHT = "total_weight";
+  static final String EXACT_WEIGHT_ORDER = "exact_weight_order";
 
   private static final String NO_PAIRS_NOTE =
       "Every row is a self-loop or outside the weight range; if the two columns number different"
           + " things, such as workers and tasks, give them distinct ids";
 
-  /** A split may write this multiple of its share of a speculative window. */
-  private static final int MAX_TASK_SKEW = 4;
-
-  /** The estimate of the live edges is high if the bound on the vertex count is. */
-  private static final double ESTIMATE_TOLERANCE = 1.5;
-
-  private final MatchingPlan plan;
-  private final TaskSizes sizes;
+  private final Function<ClusterLimits, MatchingPlan> planner;
   private final MatchingGraph graph;
   private final boolean listsUnmatched;
   private final long declaredVertexCount;
   private final List<Run> input;
+  private final WindowSequence windows;
+  private MatchingPlan plan;
+
+  // The output of the finished rounds.
   private final List<Run> pairs = new ArrayList<>();
 
   /** The vertices of the pairs, as one run per round; workers cache the earlier runs. */
   private final List<Run> matchedSets = new ArrayList<>();
 
-  private BigInteger weightSum = BigInteger.ZERO;
-  private boolean sampling;
-  private EdgeWindow window = new EdgeWindow.LightEdges();
-
-  /** The current window as fractions of all ranks; the end is 1 once every edge is covered. */
-  private double windowStart;
-
-  private double windowEnd;
-  private boolean speculating;
-  private long windowEdgeCount;
-  private boolean collectedVertices;
-  private boolean lastRound;
-  private long vertexCount;
+  private List<Run> sample = List.of();
+  private List<Run> windowLimit = List.of();
   private List<Run> unmatchedCandidates = List.of();
+  private BigInteger weightSum = BigInteger.ZERO;
+  private boolean collectedVertices;
+  private long vertexCount;
+  private int roundCount;
 
-  MatchingProgram(MatchingPlan plan, long declaredVertexCount, List<Run> input) {
+  // The current round.
+  private WindowSequence.Window window = new WindowSequence.Window(new EdgeWindow.LightEdges(), 0);
+  private boolean collectsVertices;
+  private long windowEdgeCount;
+
+  /** Creates a program that follows {@code plan}, and gets any later one from {@code planner}. */
+  MatchingProgram(
+      MatchingPlan plan,
+      Function<ClusterLimits, MatchingPlan> planner,
+      long declaredVertexCount,
+      List<Run> input) {
     this.plan = plan;
+    this.planner = planner;
     this.declaredVertexCount = declaredVertexCount;
-    sizes = plan.getSizes();
-    graph = sizes.graph();
-    listsUnmatched = plan.getOptions().listsUnmatched();
     this.input = input;
+    graph = plan.getSizes().graph();
+    listsUnmatched = plan.getOptions().listsUnmatched();
+    windows = new WindowSequence(plan);
   }
 
   @Override
   public Step planFirstStep() {
-    sampling = plan.samplesWeights();
-    if (sampling) {
+    return planRound();
+  }
+
+  @Override
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    plan = planner.apply(limits);
+    return windows.replacePlan(plan, countRemainingRounds())
+        ? Optional.of(planRound())
+        : Optional.empty();
+  }
+
+  private int countRemainingRounds() {
+    return plan.getRoundLimit() - roundCount;
+  }
+
+  /** Returns the weight windows if the current round samples their edges. */
+  private @Nullable WeightWindows findSampledWindows() {
+    return roundCount == 0 ? plan.getWeightWindows() : null;
+  }
+
+  private Step planRound() {
+    WeightWindows sampled = findSampledWindows();
+    if (sampled != null) {
+      EdgeWindow ranks =
+          new EdgeWindow.RankRange(
+              Long.MIN_VALUE, RankOrder.getMaxRank(sampled.getSampleRate()), 0);
       return new Step.Round(
           MatchingPlan.SAMPLE_ROUND,
-          sizes.planMapTasks(
-              input, (splits, runs) -> createSampleTask(false, splits).createPlan(runs)),
+          getSampleSizes().planFilterTasks(input, ranks, 0, 0),
           List.of(),
           List.of());
     }
-    return plan.getOptions().prefersLightEdges()
-        ? planLightRound(List.of())
-        : planRankRound(plan.getSchedule().getWindowEnd(0), 0);
+    if (windows.coversAllEdges()) {
+      window = new WindowSequence.Window(new EdgeWindow.RankRange(0, 0, 0), 1);
+      return planFilterRound(MatchingPlan.LIST_ROUND, List.of());
+    }
+    window = windows.chooseWindow(!windowLimit.isEmpty());
+    return planFilterRound(
+        windows.isInWeightOrder() ? MatchingPlan.LIGHT_ROUND : MatchingPlan.RANK_ROUND, input);
   }
 
-  /** The limit edge is expected to follow half as many edges as the weight phase may have. */
-  private WeightSampleTask createSampleTask(boolean reduces, TaskSplits splits) {
-    double sampleFraction = 2.0 * WeightSampleTask.SAMPLE_SIZE / plan.getLightEdgeLimit();
-    return new WeightSampleTask(
-        graph, RankOrder.getMaxRank(sampleFraction), reduces, sizes.scanBuffer(), splits);
+  private TaskSizes getSampleSizes() {
+    return plan.getSizes().withGraph(graph.deriveSampleGraph());
   }
 
-  private Step planLightRound(List<Run> limitEdge) {
-    windowEnd = limitEdge.isEmpty() ? 1 : 0;
-    return planFilterRound(MatchingPlan.LIGHT_ROUND, input, limitEdge);
-  }
-
-  private Step planRankRound(double end, long speculativeRows) {
-    speculating = speculativeRows > 0;
-    windowStart = windowEnd;
-    windowEnd = end;
-    window =
-        new EdgeWindow.RankRange(
-            windowStart == 0 ? Long.MIN_VALUE : RankOrder.getMaxRank(windowStart) + 1,
-            RankOrder.getMaxRank(end),
-            speculativeRows);
-    return planFilterRound(MatchingPlan.RANK_ROUND, input, List.copyOf(matchedSets));
-  }
-
-  private Step planFilterRound(String name, List<Run> edges, List<Run> broadcast) {
-    lastRound = windowEnd == 1 && (collectedVertices || !listsUnmatched);
-    boolean collectsVertices =
+  private Step planFilterRound(String name, List<Run> edges) {
+    collectsVertices =
         !collectedVertices
-            && (windowEnd == 1
-                || (listsUnmatched && plan.getSchedule().getWindowEnd(windowEnd) == 1));
-    collectedVertices |= collectsVertices;
+            && (window.end() == 1
+                || (listsUnmatched
+                    && (countRemainingRounds() == 2 || windows.precedesLastWindow(window))));
     int vertexPartitionCount =
-        collectsVertices || speculating ? plan.countVertexPartitions(countMatchedVertices()) : 0;
+        collectsVertices || window.isSpeculative()
+            ? plan.countVertexPartitions(countMatchedVertices())
+            : 0;
     return new Step.Round(
         name,
-        sizes.planFilterTasks(edges, window, countMatchedVertices(), vertexPartitionCount),
-        broadcast,
-        Stream.concat(pairs.stream(), matchedSets.stream()).toList());
+        plan.getSizes()
+            .planFilterTasks(edges, window.edges(), countMatchedVertices(), vertexPartitionCount),
+        concatenateRuns(List.of(matchedSets, windowLimit)),
+        concatenateRuns(List.of(pairs, matchedSets, sample, unmatchedCandidates)));
+  }
+
+  private static List<Run> concatenateRuns(List<List<Run>> lists) {
+    return lists.stream().flatMap(List::stream).toList();
   }
 
   private long countMatchedVertices() {
     return 2 * Runs.countRecords(pairs);
   }
 
+  private boolean isLastRound() {
+    return window.end() == 1 && (collectedVertices || !listsUnmatched);
+  }
+
   @Override
   public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+    TaskSizes sizes = plan.getSizes();
     List<Run> edgeRuns = mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS);
-    if (sampling) {
+    WeightWindows sampled = findSampledWindows();
+    if (sampled != null) {
       return List.of(
-          createSampleTask(true, new TaskSplits(0, List.of(edgeRuns.size()))).createPlan(edgeRuns));
+          new WeightSampleTask(
+                  getSampleSizes().createMerge(edgeRuns),
+                  sampled.windowSampleCount(),
+                  sizes.scanBuffer(),
+                  sizes.resultPageRows())
+              .createPlan(edgeRuns));
     }
     long runEdges = TaskSizes.countLongestRun(edgeRuns);
-    if (speculating) {
+    if (window.isSpeculative()) {
       edgeRuns = resolveSpeculation(edgeRuns, mapOutput.summaries());
     }
     windowEdgeCount = Runs.countRecords(edgeRuns);
     List<TaskPlan> tasks = new ArrayList<>();
     tasks.add(
         createGreedyTask(sizes.createMerge(edgeRuns, runEdges))
-            .createPlan(Stream.concat(edgeRuns.stream(), unmatchedCandidates.stream()).toList()));
-    if (!collectedVertices) {
+            .createPlan(
+                concatenateRuns(List.of(edgeRuns, isLastRound() ? unmatchedCandidates : sample))));
+    if (!collectsVertices) {
       return tasks;
     }
     VertexUnionTask unionTask =
@@ -177,14 +203,16 @@ final class MatchingProgram implements JobProgram {
   }
 
   GreedyTask createGreedyTask(WindowMerge merge) {
+    WeightWindows weights = plan.getWeightWindows();
     return new GreedyTask(
         graph,
-        window,
+        window.edges(),
         countMatchedVertices(),
-        lastRound,
+        isLastRound(),
+        weights == null || sample.isEmpty() ? 0 : weights.windowSampleCount(),
         merge,
-        sizes.scanBuffer(),
-        sizes.resultPageRows());
+        plan.getSizes().scanBuffer(),
+        plan.getSizes().resultPageRows());
   }
 
   /** Makes the round the last if all live edges are within the load limit; returns its edges. */
@@ -192,10 +220,9 @@ final class MatchingProgram implements JobProgram {
     List<OptionalLong> speculativeCounts =
         summaries.stream().map(FilterTask::decodeSpeculativeEdgeCount).toList();
     if (speculativeCounts.stream().allMatch(OptionalLong::isPresent)
-        && Runs.countRecords(edgeRuns) <= plan.getSchedule().windowEdges()) {
-      windowEnd = 1;
-      collectedVertices = true;
-      lastRound = true;
+        && Runs.countRecords(edgeRuns) <= windows.getMaxRankEdges()) {
+      window = new WindowSequence.Window(window.edges(), 1);
+      collectsVertices = true;
       return edgeRuns;
     }
     return edgeRuns.stream()
@@ -206,63 +233,47 @@ final class MatchingProgram implements JobProgram {
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    List<Run> records = reduceOutput.getRuns(OutputKind.ROUND_RECORDS);
     List<Run> stateRuns = reduceOutput.getRuns(OutputKind.ROUND_STATE);
-    if (sampling) {
-      sampling = false;
-      return planLightRound(stateRuns);
+    List<Run> firstTaskState = stateRuns.stream().filter(run -> run.task() == 0).toList();
+    int setCount = WindowLimit.countMatchedSets(firstTaskState);
+    windowLimit = firstTaskState.subList(setCount, firstTaskState.size());
+    boolean sampled = findSampledWindows() != null;
+    roundCount++;
+    if (sampled) {
+      sample = records;
+    } else {
+      boolean last = isLastRound();
+      if (collectsVertices) {
+        collectedVertices = true;
+        vertexCount =
+            countMatchedVertices()
+                + reduceOutput.summaries().stream()
+                    .skip(1)
+                    .mapToLong(VertexUnionTask::decodeVertexCount)
+                    .sum();
+        unmatchedCandidates = stateRuns.stream().filter(run -> run.task() > 0).toList();
+      }
+      GreedyTask.Summary summary =
+          RecordCodec.decode(GreedyTask.Summary.class, reduceOutput.summaries().getFirst());
+      pairs.addAll(records);
+      weightSum = weightSum.add(new BigInteger(summary.weightSum()));
+      if (last) {
+        return finishJob(firstTaskState);
+      }
+      matchedSets.addAll(firstTaskState.subList(0, setCount));
+      windows.finishWindow(
+          window,
+          windowEdgeCount,
+          Runs.countRecords(records),
+          summary.liveSampleCount(),
+          countRemainingRounds());
     }
-    List<byte[]> summaries = reduceOutput.summaries();
-    if (collectedVertices && vertexCount == 0) {
-      vertexCount =
-          countMatchedVertices()
-              + summaries.stream().skip(1).mapToLong(VertexUnionTask::decodeVertexCount).sum();
+    if (windowLimit.isEmpty() || !windows.isInWeightOrder()) {
+      sample = List.of();
+      windowLimit = List.of();
     }
-    long previousMatchedCount = countMatchedVertices();
-    pairs.addAll(reduceOutput.getRuns(OutputKind.ROUND_RECORDS));
-    weightSum = weightSum.add(new BigInteger(summaries.getFirst()));
-    unmatchedCandidates = stateRuns.stream().filter(run -> run.task() > 0).toList();
-    List<Run> greedyState = stateRuns.stream().filter(run -> run.task() == 0).toList();
-    if (lastRound) {
-      return finishJob(greedyState);
-    }
-    matchedSets.addAll(greedyState);
-    if (windowEnd == 1) {
-      window = new EdgeWindow.RankRange(0, 0, 0);
-      return planFilterRound(MatchingPlan.LIST_ROUND, List.of(), List.copyOf(matchedSets));
-    }
-    return planNextWindow(previousMatchedCount);
-  }
-
-  private Step planNextWindow(long previousMatchedCount) {
-    WindowCostModel costModel = plan.getCostModel();
-    double end = plan.getSchedule().getWindowEnd(windowEnd);
-    if (end == 1
-        || (windowEnd > 0
-            && RankSchedule.getMaxRemainingEdges(windowStart, windowEnd, windowEdgeCount)
-                <= costModel.getMaxFinalEdges())) {
-      return planRankRound(1, 0);
-    }
-    if (listsUnmatched
-        || estimateRemainingEdges(previousMatchedCount)
-            > ESTIMATE_TOLERANCE * costModel.getMaxSpeculativeEdges()) {
-      return planRankRound(end, 0);
-    }
-    long taskRows =
-        MAX_TASK_SKEW * Math.ceilDiv(costModel.getMaxFinalEdges(), sizes.getSplitCount());
-    return planRankRound(end, Math.min(sizes.runCapacity(), taskRows));
-  }
-
-  /** Assumes that the last round matched the endpoints of a live edge independently. */
-  private double estimateRemainingEdges(long previousMatchedCount) {
-    double maxVertexCount = (double) graph.domain().maxVertexCount();
-    double unmatchedFraction =
-        (maxVertexCount - countMatchedVertices())
-            / Math.max(1, maxVertexCount - previousMatchedCount);
-    double previousEdges =
-        windowEnd == 0
-            ? plan.getSchedule().edgeCount()
-            : windowEdgeCount * (1 - windowEnd) / (windowEnd - windowStart);
-    return previousEdges * unmatchedFraction * unmatchedFraction;
+    return planRound();
   }
 
   private Step finishJob(List<Run> unmatchedIds) {
@@ -287,6 +298,9 @@ final class MatchingProgram implements JobProgram {
     Map<String, String> labels =
         new TreeMap<>(
             Map.of("edge_order", plan.getOptions().prefersLightEdges() ? "weight" : "random"));
+    if (graph.weighted()) {
+      labels.put(EXACT_WEIGHT_ORDER, Boolean.toString(windows.isInWeightOrder()));
+    }
     // A maximal matching has a pair if any edge is not a self-loop.
     if (vertexCount > 0 && Runs.countRecords(pairs) == 0) {
       labels.put("note", NO_PAIRS_NOTE);

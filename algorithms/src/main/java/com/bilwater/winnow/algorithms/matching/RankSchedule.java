@@ -18,6 +18,10 @@ record RankSchedule(
     long vertexCount, long edgeCount, long windowEdges, List<Double> preferredEnds) {
   private static final double TAIL_EXPONENT = 27;
 
+  static RankSchedule createWidest(long vertexCount, long edgeCount, long windowEdges) {
+    return new RankSchedule(vertexCount, edgeCount, windowEdges, List.of());
+  }
+
   /** Returns the fraction of all ranks at which the window that starts at {@code start} ends. */
   double getWindowEnd(double start) {
     return Math.min(
@@ -30,9 +34,7 @@ record RankSchedule(
     double liveEdges =
         start == 0
             ? edgeCount
-            : Math.min(
-                (double) edgeCount,
-                (maxPairs + getDeviation(maxPairs)) / -StrictMath.log1p(-start));
+            : Math.min((double) edgeCount, addDeviation(maxPairs) / -StrictMath.log1p(-start));
     if (liveEdges <= windowEdges) {
       return 1;
     }
@@ -49,18 +51,28 @@ record RankSchedule(
    * {@code start} to {@code end} had at most {@code liveEdges}.
    */
   static double getMaxRemainingEdges(double start, double end, long liveEdges) {
-    double meanEdges = (liveEdges + getDeviation((double) liveEdges)) * (1 - end) / (end - start);
-    return meanEdges + getDeviation(meanEdges);
+    double meanEdges = addDeviation((double) liveEdges) * (1 - end) / (end - start);
+    return addDeviation(meanEdges);
+  }
+
+  /** Bounds a sum of independent indicators by its mean, or its mean by the sum. */
+  static double addDeviation(double count) {
+    return count + getDeviation(count);
   }
 
   private static double getDeviation(double count) {
     return Math.sqrt(2 * TAIL_EXPONENT * count) + 2 * TAIL_EXPONENT;
   }
 
-  /** Returns the number of windows, or {@code limit + 1} if it exceeds {@code limit}. */
-  int countWindows(int limit) {
+  /**
+   * Returns the number of windows from {@code firstStart} on, or {@code limit + 1} if it exceeds
+   * {@code limit}.
+   */
+  int countWindows(double firstStart, int limit) {
     int windowCount = 0;
-    for (double start = 0; start < 1 && windowCount <= limit; start = getWindowEnd(start)) {
+    for (double start = firstStart;
+        start < 1 && windowCount <= limit;
+        start = getWindowEnd(start)) {
       windowCount++;
     }
     return windowCount;

@@ -241,6 +241,20 @@ record TaskSizes(
         mergeRecords);
   }
 
+  TaskSizes withGraph(MatchingGraph otherGraph) {
+    return new TaskSizes(
+        otherGraph,
+        stateBytes,
+        mapTaskCount,
+        threadCount,
+        scanBuffer,
+        runCapacity,
+        pageRows,
+        resultPageRows,
+        mergeBytes,
+        mergeRecords);
+  }
+
   private int findPageRows(int runCount, int prefetchPages) {
     return (int)
         BinarySearch.findLargest(

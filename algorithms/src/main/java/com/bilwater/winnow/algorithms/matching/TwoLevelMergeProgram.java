@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  *
  * <p>At a small input fraction or task memory, one task that merges all sorted runs may buffer a
  * few dozen edges of each, and so makes tens of thousands of requests. Here the first round merges
- * groups of runs, and the second matches their output.
+ * groups of runs, and the second matches their output. The pages of that output fit only the
+ * planned merge, so a replan repeats the first round.
  */
 final class TwoLevelMergeProgram implements JobProgram {
   private final MatchingProgram oneRound;

@@ -43,7 +43,8 @@ abstract sealed class VertexSet implements VertexLookup permits DenseVertexSet, 
   final void mergeBroadcast(TaskContext context, int readerBytes) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     try (RecordReader reader =
-        context.openBroadcast(0, context.getBroadcast().size(), readerBytes)) {
+        context.openBroadcast(
+            0, WindowLimit.countMatchedSets(context.getBroadcast()), readerBytes)) {
       mergeState(reader, Long.MAX_VALUE);
     }
     context.getMemory().releaseTo(allocatedBytes);

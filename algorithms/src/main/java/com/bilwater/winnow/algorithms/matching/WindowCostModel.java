@@ -23,7 +23,6 @@ final class WindowCostModel {
   /** Some graphs need every planned window, so each costs this fraction of a round. */
   private static final double PLANNED_WINDOW_COST = 0.25;
 
-  private static final double VERTICES_PER_UNMATCHED_AFTER_WEIGHT_PHASE = 3;
   private static final double FIRST_END_RATIO = 0.9;
   private static final int FIRST_END_COUNT = 80;
   private static final int MAX_EXPECTED_WINDOW_COUNT = 6;
@@ -33,14 +32,8 @@ final class WindowCostModel {
   private final double fetchNanoseconds;
   private final double roundNanoseconds;
   private final double edgeNanoseconds;
-  private final double initialVerticesPerUnmatched;
 
-  WindowCostModel(
-      TaskSizes sizes,
-      RankSchedule widest,
-      long recordCount,
-      NetworkModel network,
-      boolean followsWeightPhase) {
+  WindowCostModel(TaskSizes sizes, RankSchedule widest, long recordCount, NetworkModel network) {
     this.sizes = sizes;
     this.widest = widest;
     // Requests for large pages from nearby workers overlap the merge.
@@ -57,8 +50,6 @@ final class WindowCostModel {
         (MERGE_EDGE_NANOSECONDS
                 + network.getDistantShare() * network.estimateTransferNanos(EDGE_BYTES))
             * (dense ? 1 : SPARSE_EDGE_FACTOR);
-    initialVerticesPerUnmatched =
-        followsWeightPhase ? VERTICES_PER_UNMATCHED_AFTER_WEIGHT_PHASE : 1;
   }
 
   /** Returns the most remaining live edges that are matched sooner in one window than in two. */
@@ -74,7 +65,7 @@ final class WindowCostModel {
         (double) getMaxFinalEdges(), 0.75 * sizes.getSplitCount() * sizes.runCapacity());
   }
 
-  /** Returns the fastest schedule that {@code fitsRoundLimit}, which the widest must. */
+  /** Returns the fastest schedule that {@code fitsRoundLimit}, or else the widest. */
   RankSchedule chooseSchedule(Predicate<RankSchedule> fitsRoundLimit) {
     double maxSpeculativeEdges = getMaxSpeculativeEdges();
     RankSchedule best = widest;
@@ -91,7 +82,7 @@ final class WindowCostModel {
                 + estimateWindowNanoseconds(remainingEdges)
                 + PLANNED_WINDOW_COST
                     * roundNanoseconds
-                    * widest.withPreferredEnds(ends).countWindows(MatchingPlan.MAX_WINDOW_COUNT);
+                    * widest.withPreferredEnds(ends).countWindows(0, MatchingPlan.MAX_WINDOW_COUNT);
         if (nanoseconds < bestNanoseconds
             && (widest.getWindowEnd(start) == 1 || remainingEdges <= maxSpeculativeEdges)
             && fitsRoundLimit.test(widest.withPreferredEnds(ends))) {
@@ -109,11 +100,11 @@ final class WindowCostModel {
   }
 
   private double getMeanDegree() {
-    return 2.0 * widest.edgeCount() / widest.vertexCount();
+    return 2.0 * widest.edgeCount() / Math.max(1, widest.vertexCount());
   }
 
   private double estimateVerticesPerUnmatched(double prefix) {
-    return initialVerticesPerUnmatched + getMeanDegree() * prefix;
+    return 1 + getMeanDegree() * prefix;
   }
 
   private double estimateLiveEdges(double start, double end) {

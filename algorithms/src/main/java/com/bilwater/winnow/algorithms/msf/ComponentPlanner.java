@@ -40,6 +40,7 @@ final class ComponentPlanner {
   private static final int MAX_READER_BYTES = 8 << 20;
   private static final long HASH_PURPOSE = -2;
 
+  private final JobSpec spec;
   private final InputStatistics statistics;
   private final ClusterLimits limits;
   private final VertexDomain domain;
@@ -50,6 +51,7 @@ final class ComponentPlanner {
 
   /** Creates a planner, or refuses a job whose vertex state does not fit one task. */
   ComponentPlanner(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    this.spec = spec;
     this.statistics = statistics;
     this.limits = limits;
     domain = VertexDomain.create(statistics);
@@ -91,6 +93,10 @@ final class ComponentPlanner {
     scanner =
         new InputScanner(
             readerBytes, Math.min(readerBytes / 4, threadRecords - batchRows), batchRows);
+  }
+
+  ComponentPlanner withLimits(ClusterLimits newLimits) {
+    return new ComponentPlanner(spec, statistics, newLimits);
   }
 
   /** Returns {@code forestPlan} with these tasks in each round, because any may be the last. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
@@ -23,7 +24,7 @@ final class ComponentProgram implements JobProgram {
   static final String TABLE_NAME = "components";
 
   private final MsfProgram forest;
-  private final ComponentPlanner planner;
+  private ComponentPlanner planner;
 
   // The tasks that this program has appended to the stages of the current round.
   private int mapTaskCount;
@@ -56,6 +57,12 @@ final class ComponentProgram implements JobProgram {
     return extendStep(
         forest.planNextStep(forestMapOutput, forestReduceOutput),
         output.selectTasks(taskCount - mapTaskCount - reduceTaskCount, taskCount).runs());
+  }
+
+  @Override
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    planner = planner.withLimits(limits);
+    return forest.replanRounds(limits).map(step -> extendStep(step, List.of()));
   }
 
   @Override

@@ -7,11 +7,13 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,10 @@ final class MsfPlanner {
     this.limits = limits;
     recordCount = statistics.recordCount();
     wholeGraphPlanner = createPassPlanner(new Scope.WholeGraph());
+  }
+
+  ClusterLimits getLimits() {
+    return limits;
   }
 
   /**
@@ -120,18 +126,56 @@ final class MsfPlanner {
    * {@code contraction} that cost less than the pass over the whole graph, and then that one.
    */
   List<Pass> listSecondPasses(MsfPlan plan, Scope.Contraction contraction) {
-    if (contraction.getMaxLabel() >= LabelWriter.MAX_LABEL
-        || contraction.getExtraBytes() + OperationSizer.getMinMemoryBytes(getDomain(contraction))
-            > limits.taskMemoryBytes()) {
+    if (!fitsTask(contraction)) {
       return List.of(plan.wholeGraph());
     }
-    Scope.Contraction packed = contraction.withPackedTable();
-    Scope scope = 2 * packed.getExtraBytes() <= limits.slotMemoryBytes() ? packed : contraction;
     Stream<Pass> passes =
-        createPassPlanner(scope).listPasses().stream()
+        createPassPlanner(chooseTable(contraction)).listPasses().stream()
             .takeWhile(pass -> pass.cost() < plan.wholeGraph().cost())
             .filter(pass -> pass.isWithinBounds(plan.wholeGraph()));
     return Stream.concat(passes, Stream.of(plan.wholeGraph())).toList();
+  }
+
+  private boolean fitsTask(Scope scope) {
+    return (!(scope instanceof Scope.Contraction contraction)
+            || contraction.getMaxLabel() < LabelWriter.MAX_LABEL)
+        && scope.getExtraBytes() + OperationSizer.getMinMemoryBytes(getDomain(scope))
+            <= limits.taskMemoryBytes();
+  }
+
+  private Scope chooseTable(Scope.Contraction contraction) {
+    Scope.Contraction packed = contraction.withPackedTable();
+    return 2 * packed.getExtraBytes() <= limits.slotMemoryBytes() ? packed : contraction;
+  }
+
+  /** Returns the cheapest plan of one pass and at most {@code roundCount} rounds. */
+  Optional<MsfPlan> findSinglePassPlan(int roundCount, long retainedRecords) {
+    return findPass(wholeGraphPlanner, roundCount, retainedRecords)
+        .map(pass -> createPlan(null, pass));
+  }
+
+  /** Returns the cheapest pass of at most {@code roundCount} rounds over {@code contraction}. */
+  Optional<Pass> findContractedPass(
+      Scope.Contraction contraction, int roundCount, long retainedRecords) {
+    return fitsTask(contraction)
+        ? findPass(createPassPlanner(chooseTable(contraction)), roundCount, retainedRecords)
+        : Optional.empty();
+  }
+
+  private static Optional<Pass> findPass(
+      PassPlanner planner, int roundCount, long retainedRecords) {
+    return planner.listPasses().stream()
+        .filter(
+            pass ->
+                pass.getRoundCount() <= roundCount && planner.fitsStorage(pass, retainedRecords))
+        .findFirst();
+  }
+
+  /** See {@link PassPlanner#continuePass}. */
+  Optional<Pass> continuePass(Pass pass, int stageIndex, List<Run> runs, long retainedRecords) {
+    return fitsTask(pass.scope())
+        ? createPassPlanner(pass.scope()).continuePass(pass, stageIndex, runs, retainedRecords)
+        : Optional.empty();
   }
 
   private double estimateCost(MsfPlan plan) {

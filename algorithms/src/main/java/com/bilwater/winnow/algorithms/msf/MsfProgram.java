@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.msf;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.algorithms.graph.WeightSum;
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
@@ -21,21 +22,29 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the passes of an {@link MsfPlan}. The result is the concatenation of their forests. */
 final class MsfProgram implements JobProgram {
   private final InputStatistics statistics;
   private final List<Run> input;
-  private final Pass wholeGraph;
-  private final Function<Pass, PassProgram> programFactory;
-  private final Function<Scope.Contraction, Pass> secondPassPlanner;
+  private final JobSpec spec;
+  private Function<Scope.Contraction, Pass> secondPassPlanner;
+  private Pass wholeGraph;
+  private int slotCount;
   private PassProgram program;
+  private int finishedRoundCount;
   private PrefixResult prefix = PrefixResult.NONE;
 
   /** The part of the result that the first pass contributes, and the labels of its components. */
   private record PrefixResult(
-      List<Run> forest, BigInteger weight, long vertexCount, List<Run> labels) {
-    static final PrefixResult NONE = new PrefixResult(List.of(), BigInteger.ZERO, 0, List.of());
+      List<Run> forest,
+      BigInteger weight,
+      long vertexCount,
+      List<Run> labels,
+      Scope.@Nullable Contraction contraction) {
+    static final PrefixResult NONE =
+        new PrefixResult(List.of(), BigInteger.ZERO, 0, List.of(), null);
   }
 
   MsfProgram(
@@ -46,10 +55,11 @@ final class MsfProgram implements JobProgram {
       List<Run> input) {
     this.statistics = statistics;
     this.input = input;
-    wholeGraph = plan.wholeGraph();
+    this.spec = spec;
     this.secondPassPlanner = secondPassPlanner;
-    programFactory = pass -> new PassProgram(pass, spec, statistics, plan.limits().slotCount());
-    program = programFactory.apply(Objects.requireNonNullElse(plan.prefix(), plan.wholeGraph()));
+    wholeGraph = plan.wholeGraph();
+    slotCount = plan.limits().slotCount();
+    program = createPassProgram(Objects.requireNonNullElse(plan.prefix(), plan.wholeGraph()));
   }
 
   @Override
@@ -66,6 +76,7 @@ final class MsfProgram implements JobProgram {
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    finishedRoundCount++;
     StageOutput output = program.isReducing() ? reduceOutput : mapOutput;
     if (!program.isFinished()) {
       return createRound(program.planNextStage(output));
@@ -94,9 +105,59 @@ final class MsfProgram implements JobProgram {
     if (secondPass.scope() instanceof Scope.Contraction) {
       prefix =
           new PrefixResult(
-              forest, weight, summary.vertexCount(), output.getRuns(OutputKind.ROUND_STATE));
+              forest,
+              weight,
+              summary.vertexCount(),
+              output.getRuns(OutputKind.ROUND_STATE),
+              summary.contraction());
     }
     return startPass(secondPass);
+  }
+
+  @Override
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    MsfPlanner planner = new MsfPlanner(spec, statistics, limits);
+    slotCount = limits.slotCount();
+    int roundCount = spec.maxRounds() - finishedRoundCount;
+    long retainedRecords = 2 * Runs.countRecords(prefix.forest());
+    if (program.isScanning()) {
+      return replanSecondPass(planner, roundCount, retainedRecords);
+    }
+    if (!program.replanMerges(planner, retainedRecords)
+        || program.countRemainingRounds() > roundCount) {
+      return Optional.empty();
+    }
+    if (program.isPrefix()) {
+      Optional<MsfPlan> fallback =
+          planner.findSinglePassPlan(
+              roundCount - program.countRemainingRounds(),
+              2 * Runs.countRecords(program.getStageInput()));
+      if (fallback.isEmpty()) {
+        return Optional.empty();
+      }
+      wholeGraph = fallback.get().wholeGraph();
+      secondPassPlanner =
+          contraction -> planner.listSecondPasses(fallback.get(), contraction).getFirst();
+    }
+    return Optional.of(createRound(program.repeatStage()));
+  }
+
+  private Optional<Step> replanSecondPass(
+      MsfPlanner planner, int roundCount, long retainedRecords) {
+    Optional<Pass> contracted =
+        Optional.ofNullable(prefix.contraction())
+            .flatMap(
+                contraction ->
+                    planner.findContractedPass(contraction, roundCount, retainedRecords));
+    if (contracted.isPresent()) {
+      return contracted.map(this::startPass);
+    }
+    prefix = PrefixResult.NONE;
+    return planner.findSinglePassPlan(roundCount, 0).map(MsfPlan::wholeGraph).map(this::startPass);
+  }
+
+  private PassProgram createPassProgram(Pass pass) {
+    return new PassProgram(pass, spec, statistics, slotCount);
   }
 
   @Override
@@ -123,7 +184,7 @@ final class MsfProgram implements JobProgram {
   }
 
   private Step startPass(Pass pass) {
-    program = programFactory.apply(pass);
+    program = createPassProgram(pass);
     return createRound(program.planMapTasks(input));
   }
 

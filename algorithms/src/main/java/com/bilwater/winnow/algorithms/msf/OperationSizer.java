@@ -154,6 +154,18 @@ final class OperationSizer {
     return new Operation.Merge(merger, sizeJoinScanner(merger, 1, recordCount), 1);
   }
 
+  /** Returns the widest merge of runs whose pages have {@code pageRows}, if two of them fit. */
+  Optional<Operation.Merge> sizeMergeOfPages(long runCount, int pageRows) {
+    for (int fanIn = Math.clamp(runCount, 2, Math.max(2, maxRunCount)); fanIn >= 2; fanIn--) {
+      RunMerger merger = new RunMerger(fanIn, pageRows, 1);
+      if (merger.getRequiredBytes(domain) <= mergeBytes
+          && merger.getBufferedRecords() + maxPageRows <= maxBufferedRecords) {
+        return Optional.of(new Operation.Merge(merger, sizeJoinScanner(merger, 1, 0), 1));
+      }
+    }
+    return Optional.empty();
+  }
+
   /** A single thread gets the resources of {@code merger}. Several get a larger buffer each. */
   private InputScanner sizeJoinScanner(RunMerger merger, int threadCount, long recordCount) {
     if (threadCount == 1) {

@@ -5,9 +5,13 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Enumerates the passes over one {@link Scope} that respect the load limit and the task limits.
@@ -127,6 +131,41 @@ final class PassPlanner {
   /** Returns all candidates, whatever their round count and storage, the cheapest first. */
   List<Pass> listPasses() {
     return rankedPasses;
+  }
+
+  /**
+   * Returns {@code pass}, which had other limits, with the fewest new merges after the stage at
+   * {@code stageIndex}. That stage has written the sorted {@code runs}.
+   */
+  Optional<Pass> continuePass(Pass pass, int stageIndex, List<Run> runs, long retainedRecords) {
+    Stage finished = pass.stages().get(stageIndex).withOutput(Runs.countRecords(runs), runs.size());
+    Optional<Operation.Merge> merge =
+        sizer.sizeMergeOfPages(runs.size(), pass.getOutputPageRows(stageIndex));
+    List<Pass> passes = new ArrayList<>();
+    int groupCount = finished.groups().groupCount();
+    for (int divisor = Math.min(2, groupCount);
+        merge.isPresent() && divisor <= groupCount;
+        divisor *= 2) {
+      Stage next =
+          finished.createNext(
+              merge.get(), singleGroup.withGroupCount(groupCount / divisor), loadLimit);
+      addMergeRounds(passes, new ArrayList<>(List.of(finished, next)), loadLimit, divisor);
+    }
+    // A pass counts one replica of its first stage's output, and this stage has committed two.
+    return passes.stream()
+        .filter(rest -> fitsStorage(rest, retainedRecords + finished.outputRecords()))
+        .min(Comparator.comparingInt(Pass::getRoundCount))
+        .map(
+            rest ->
+                createPass(
+                        Stream.concat(
+                                pass.stages().stream().limit(stageIndex), rest.stages().stream())
+                            .toList())
+                    .withRangeCount(pass.rangeCount()));
+  }
+
+  boolean fitsStorage(Pass pass, long retainedRecords) {
+    return pass.getStoredRecords() + retainedRecords <= cap.clusterStoredRecords();
   }
 
   private List<Pass> rankPasses() {

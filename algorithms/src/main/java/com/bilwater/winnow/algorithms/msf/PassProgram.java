@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -24,11 +25,11 @@ import java.util.TreeMap;
  * the pass as soon as the remaining edges fit one task.
  */
 final class PassProgram {
-  private final Pass pass;
   private final InputStatistics statistics;
   private final WeightRange weightRange;
   private final long excludedKey;
-  private final int slotCount;
+  private Pass pass;
+  private int slotCount;
   private Edge end = Edge.MAX;
   private int stageIndex;
 
@@ -40,6 +41,11 @@ final class PassProgram {
 
   /** Whether the tasks of the latest stage report quantiles. */
   private boolean summarized;
+
+  /** The output of the stage before the latest, and whether it has quantiles. */
+  private StageOutput previousOutput = new StageOutput(List.of(), List.of());
+
+  private boolean previousSummarized;
 
   PassProgram(Pass pass, JobSpec spec, InputStatistics statistics, int slotCount) {
     this.slotCount = slotCount;
@@ -98,6 +104,8 @@ final class PassProgram {
 
   /** Returns the tasks that read the latest stage's {@code output}; none if it has no edges. */
   List<TaskPlan> planNextStage(StageOutput output) {
+    previousOutput = output;
+    previousSummarized = summarized;
     SortedRuns sortedRuns = summarized ? SortedRuns.decodeOutput(output) : null;
     List<Run> runs = output.runs();
     if (sortedRuns != null
@@ -129,6 +137,35 @@ final class PassProgram {
     // The largest tasks come first, so that the smallest fill the last wave.
     taskInputs.sort(Comparator.comparingLong(Runs::countRecords).reversed());
     return createWholeRangeTasks(groups, taskInputs);
+  }
+
+  /** Returns whether the latest stage reads the job's input. */
+  boolean isScanning() {
+    return stageIndex == 0;
+  }
+
+  /**
+   * Replaces the latest stage, which is a round of merges, and those after it. Returns false if
+   * {@code planner} has no replacement.
+   */
+  boolean replanMerges(MsfPlanner planner, long retainedRecords) {
+    Optional<Pass> newPass =
+        planner.continuePass(pass, stageIndex - 1, previousOutput.runs(), retainedRecords);
+    pass = newPass.orElse(pass);
+    slotCount = planner.getLimits().slotCount();
+    return newPass.isPresent();
+  }
+
+  /** Returns the most rounds of this pass from the latest stage on, which is a round of merges. */
+  int countRemainingRounds() {
+    return pass.stages().size() - stageIndex;
+  }
+
+  /** Returns the tasks of the latest stage after {@link #replanMerges}. */
+  List<TaskPlan> repeatStage() {
+    stageIndex--;
+    summarized = previousSummarized;
+    return planNextStage(previousOutput);
   }
 
   private static void splitPartition(List<Run> runs, Stage stage, List<List<Run>> taskInputs) {

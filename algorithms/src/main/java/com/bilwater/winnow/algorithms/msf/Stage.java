@@ -97,6 +97,12 @@ record Stage(
         nextTaskCount);
   }
 
+  /** Returns this stage with the exact size of its output. */
+  Stage withOutput(long recordCount, long outputRunCount) {
+    return new Stage(
+        operation, groups, taskRecords, taskCount, recordCount, outputRunCount, outputRunCount);
+  }
+
   /** Returns the most output records that the next stage reads. */
   long getReadRecords() {
     return operation instanceof Operation.Select select

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.StageOutput;
@@ -26,6 +27,11 @@ record AddressProgram(JobProgram program) implements JobProgram {
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
     return convertStep(program.planNextStep(mapOutput, reduceOutput));
+  }
+
+  @Override
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    return program.replanRounds(limits).map(AddressProgram::convertStep);
   }
 
   @Override

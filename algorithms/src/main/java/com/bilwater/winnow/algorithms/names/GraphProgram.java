@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -54,6 +55,11 @@ final class GraphProgram implements JobProgram {
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
     return wrapStep(program.planNextStep(mapOutput, reduceOutput));
+  }
+
+  @Override
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    return program.replanRounds(limits).map(this::wrapStep);
   }
 
   @Override

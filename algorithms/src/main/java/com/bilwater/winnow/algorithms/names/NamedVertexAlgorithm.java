@@ -237,7 +237,8 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
       return statistics.schema().hasStringIds() ? new AddressProgram(program) : program;
     }
     return new NamedVertexProgram(
-        planDictionary(spec, statistics, limits),
+        planLimits -> planDictionary(spec, statistics, planLimits),
+        limits,
         graphAlgorithm.createProgram(
             getGraphSpec(spec, false), graphStatistics, graphLimits, input, List.of()),
         () -> {
@@ -277,7 +278,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     return spec.withMaxRounds(spec.maxRounds() - (restarted ? 2 : 1));
   }
 
-  private static ClusterLimits getGraphLimits(ClusterLimits limits) {
+  static ClusterLimits getGraphLimits(ClusterLimits limits) {
     return new ClusterLimits(
         limits.workerCount(),
         limits.machineCount(),

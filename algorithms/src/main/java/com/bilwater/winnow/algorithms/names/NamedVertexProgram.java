@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +39,13 @@ final class NamedVertexProgram implements JobProgram {
   /** A result table, and the range of the last round's tasks that write it. */
   private record PendingTable(ResultTable table, int fromTask, int toTask) {}
 
-  private final DictionaryPlan plan;
+  private final Function<ClusterLimits, DictionaryPlan> planner;
   private final JobProgram wrappedProgram;
   private final Supplier<JobProgram> restartedProgram;
   private final List<Run> input;
   private final List<Run> bindings;
   private final List<PendingTable> pendingTables = new ArrayList<>();
+  private DictionaryPlan plan;
   private JobProgram graphProgram;
   private List<Run> allNames = List.of();
   private List<Run> collidingNames = List.of();
@@ -52,19 +56,21 @@ final class NamedVertexProgram implements JobProgram {
   private int graphMapTaskCount;
   private int graphReduceTaskCount;
 
-  /** Null before the last round. */
-  private @Nullable ResultMetrics metrics;
+  /** The wrapped algorithm's result; null before the last round. */
+  private Step.@Nullable Finish graphResult;
 
   /**
    * Creates a program. {@code restartedProgram} replaces {@code wrappedProgram} after a collision.
    */
   NamedVertexProgram(
-      DictionaryPlan plan,
+      Function<ClusterLimits, DictionaryPlan> planner,
+      ClusterLimits limits,
       JobProgram wrappedProgram,
       Supplier<JobProgram> restartedProgram,
       List<Run> input,
       List<Run> bindings) {
-    this.plan = plan;
+    this.planner = planner;
+    plan = planner.apply(limits);
     this.wrappedProgram = wrappedProgram;
     this.restartedProgram = restartedProgram;
     this.input = input;
@@ -100,7 +106,7 @@ final class NamedVertexProgram implements JobProgram {
   @Override
   public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
     if (dictionaryBuilt) {
-      return metrics == null ? graphProgram.planReduceTasks(mapOutput) : List.of();
+      return graphResult == null ? graphProgram.planReduceTasks(mapOutput) : List.of();
     }
     List<TaskPlan> tasks =
         new ArrayList<>(graphProgram.planReduceTasks(mapOutput.selectTasks(0, graphMapTaskCount)));
@@ -116,14 +122,22 @@ final class NamedVertexProgram implements JobProgram {
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
-    if (metrics != null) {
-      return finishJob(mapOutput, metrics);
+    if (graphResult != null) {
+      return finishJob(mapOutput, graphResult.metrics());
     }
     Step step =
         dictionaryBuilt
             ? graphProgram.planNextStep(mapOutput, reduceOutput)
             : finishFirstRound(mapOutput, reduceOutput);
     return step instanceof Step.Finish finish ? planResolveRound(finish) : step;
+  }
+
+  @Override
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    plan = planner.apply(limits);
+    return graphResult == null
+        ? graphProgram.replanRounds(NamedVertexAlgorithm.getGraphLimits(limits))
+        : Optional.of(planResolveRound(graphResult));
   }
 
   private Step finishFirstRound(StageOutput mapOutput, StageOutput reduceOutput) {
@@ -151,7 +165,8 @@ final class NamedVertexProgram implements JobProgram {
   }
 
   private Step planResolveRound(Step.Finish finish) {
-    metrics = finish.metrics();
+    graphResult = finish;
+    pendingTables.clear();
     List<TaskPlan> tasks = new ArrayList<>();
     for (ResultTable table : finish.tables()) {
       int fromTask = tasks.size();

@@ -93,7 +93,7 @@ class MatchingAlgorithmTest {
     return readEdges(table, -Double.MAX_VALUE, Double.MAX_VALUE);
   }
 
-  private static List<Pair> matchSequentially(Stream<Pair> orderedEdges) {
+  static List<Pair> matchSequentially(Stream<Pair> orderedEdges) {
     Set<Long> matched = new HashSet<>();
     List<Pair> pairs = new ArrayList<>();
     for (Pair pair : orderedEdges.toList()) {
@@ -105,7 +105,7 @@ class MatchingAlgorithmTest {
     return pairs;
   }
 
-  private static Stream<Pair> sortByRank(Map<Pair, Double> edges, long seed) {
+  static Stream<Pair> sortByRank(Map<Pair, Double> edges, long seed) {
     long key = Hashing.deriveKey(seed, 0);
     return edges.keySet().stream()
         .sorted(
@@ -113,7 +113,7 @@ class MatchingAlgorithmTest {
                 pair -> Hashing.hashLong(Hashing.hashLong(key, pair.lowerId()), pair.higherId())));
   }
 
-  private static Stream<Pair> sortByWeight(Map<Pair, Double> edges) {
+  static Stream<Pair> sortByWeight(Map<Pair, Double> edges) {
     return edges.entrySet().stream()
         .sorted(
             Map.Entry.<Pair, Double>comparingByValue()
@@ -122,7 +122,7 @@ class MatchingAlgorithmTest {
         .map(Map.Entry::getKey);
   }
 
-  private static List<Pair> getPairs(JobOutcome outcome) {
+  static List<Pair> getPairs(JobOutcome outcome) {
     return IntStream.range(0, outcome.getResult().getRowCount())
         .mapToObj(row -> Pair.readRow(outcome.getResult(), row))
         .toList();
@@ -243,20 +243,6 @@ class MatchingAlgorithmTest {
     assertEquals(single.taskCount() + 2, partitioned.taskCount());
     assertEquals(single.tables(), partitioned.tables());
     assertEquals(single.metrics(), partitioned.metrics());
-  }
-
-  @Test
-  void largeGraphIsMatchedByWeightPrefixAndThenByRank() {
-    JobInput input = GraphShape.HUB.createInput(400_000, Ids.DENSE, Weights.RANDOM, 5);
-    Map<Pair, Double> edges = readEdges(input.records());
-    List<Pair> actual = getPairs(runJob(input, 9, Map.of(), EVERYDAY));
-    List<Pair> byWeight = matchSequentially(sortByWeight(edges));
-    int prefixLength = Arrays.mismatch(actual.toArray(), byWeight.toArray());
-    assertTrue(prefixLength > 0.75 * actual.size(), "pairs matched by weight: " + prefixLength);
-    assertEquals(
-        matchSequentially(
-            Stream.concat(byWeight.stream().limit(prefixLength), sortByRank(edges, 9))),
-        actual);
   }
 
   @Test

@@ -96,9 +96,6 @@ class MatchingPlanCoverageTest {
       }
       recordFeature(Feature.TWO_LEVEL_MERGE, task instanceof MergeTask);
       recordFeature(
-          Feature.PARALLEL_SAMPLE,
-          task instanceof WeightSampleTask sample && sample.splits().getSplitCount() > 1);
-      recordFeature(
           Feature.VERTEX_PARTITIONS,
           task instanceof VertexUnionTask union && union.partitionCount() > 1);
       return summary;
@@ -125,8 +122,16 @@ class MatchingPlanCoverageTest {
             splitCount > 1);
       }
       recordFeature(
+          Feature.PARALLEL_SAMPLE,
+          splitCount > 1
+              && task.graph().weighted()
+              && task.matchedCount() == 0
+              && task.window() instanceof EdgeWindow.RankRange);
+      recordFeature(
           Feature.WEIGHT_LIMIT,
-          task.window() instanceof EdgeWindow.LightEdges && !context.getBroadcast().isEmpty());
+          task.window() instanceof EdgeWindow.LightEdges
+              && WindowLimit.countMatchedSets(context.getBroadcast())
+                  < context.getBroadcast().size());
     }
 
     private void observeMerge(GreedyTask task, TaskContext context) {

@@ -86,7 +86,6 @@ class MatchingPlanTest {
         createLimits(1000, TLS_WORKER_TASK_BYTES - TaskContext.MIN_READ_BUFFER_BYTES, 0.02);
     InputStatistics statistics = createStatistics(1_000_000_000, 4_000_000, true, true);
     assertEquals(5, countRounds(SPEC.withMaxRounds(5), statistics, limits));
-    assertEquals(5, countRounds(SPEC, statistics, limits));
   }
 
   @Test

@@ -65,12 +65,12 @@ class ReleasedResultsTest {
         .map(row -> (Hashing.mixBits(3 * row + column) >>> 1) % bound);
   }
 
-  /** The digests are of the id columns that version 1.0.0 returns, without the header. */
+  /**
+   * The digests are of the id columns that version 1.0.0 returns, without the header. That version
+   * matched larger weighted inputs partly by rank.
+   */
   @ParameterizedTest
   @CsvSource({
-    "200000,30000,1000000000039,164337015,weight,d8d063d6a20646fc3e29790397952003",
-    "200000,30000,2,1,weight,7d130e483d183292fca550dc70e5d619",
-    "200000,30000,1,2,weight,2683192f3f8d4c0e62678a40d206bfb8",
     "126000,30000,1021,3,weight,0838d31ef170d2faf738c4cb645efaee",
     "100000,342,1000000000039,4,weight,d7a1f248acd02bd8d363ce7c75609f7a",
     "100000,30000,1000000000039,5,random,e0b16b84fdf7666cc2e73c60587b12c2"

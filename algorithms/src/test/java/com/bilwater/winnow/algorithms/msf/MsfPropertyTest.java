@@ -8,17 +8,24 @@ import com.bilwater.winnow.algorithms.msf.GraphShape.Ids;
 import com.bilwater.winnow.algorithms.msf.GraphShape.Weights;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobInput;
+import com.bilwater.winnow.algorithms.testing.JobOutcome;
+import com.bilwater.winnow.algorithms.testing.LoadedInput;
+import com.bilwater.winnow.algorithms.testing.ReplanningAlgorithm;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Admission;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -102,6 +109,52 @@ class MsfPropertyTest {
     ExpectedForest.computeForest(input)
         .assertMatches(
             InProcessEngine.runJob(new MsfAlgorithm(_ -> forced), spec, input, limits, seed));
+  }
+
+  @Test
+  void mostJobsKeepTheirRoundsUnderLessMemory() {
+    Set<String> continuedRounds = new HashSet<>();
+    int replanCount = 0;
+    int keptCount = 0;
+    for (int seed = 0; seed < Integer.getInteger("winnow.msf.seeds", 40); seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      JobInput input = drawGraph(random, drawLogUniform(random, 20_000, 80_000), seed);
+      int workerCount = drawLogUniform(random, 25, 500);
+      ClusterLimits limits = createLimits(workerCount, 16 << 20, 24.0 / workerCount);
+      ClusterLimits newLimits = createLimits(workerCount, 3 << 20, 24.0 / workerCount);
+      JobSpec spec =
+          createSpec("msf", seed, Map.of("list_components", Boolean.toString(seed % 3 == 0)))
+              .withMaxRounds(12);
+      MsfPlanner planner = new MsfPlanner(spec, input.computeStatistics(), limits);
+      List<MsfPlan> plans =
+          new ArrayList<>(
+              seed % 2 == 0 ? planner.listPrefixPlans() : planner.listSinglePassPlans());
+      plans.add(planner.choosePlan());
+      MsfPlan plan = plans.get(random.nextInt(plans.size()));
+      int keptRoundCount = random.nextInt(1, 3);
+
+      Optional<JobOutcome> outcome =
+          ReplanningAlgorithm.runJob(
+              new MsfAlgorithm(_ -> plan),
+              spec,
+              LoadedInput.storeUnchanged(input),
+              limits,
+              newLimits,
+              keptRoundCount);
+
+      outcome.ifPresent(ExpectedForest.computeForest(input)::assertMatches);
+      List<String> names =
+          outcome.stream()
+              .flatMap(job -> job.rounds().stream())
+              .skip(keptRoundCount)
+              .map(round -> round.name())
+              .toList();
+      continuedRounds.addAll(names);
+      keptCount += names.isEmpty() ? 0 : 1;
+      replanCount += outcome.isEmpty() || !names.isEmpty() ? 1 : 0;
+    }
+    assertThat(continuedRounds).contains("merge prefix", "filter", "merge");
+    assertThat(keptCount).isGreaterThan(replanCount * 3 / 4);
   }
 
   private static JobInput drawGraph(SplittableRandom random, int edgeCount, int seed) {

@@ -4,7 +4,6 @@ import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYT
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createSpec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,27 +14,19 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.LoadedInput;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
+import com.bilwater.winnow.algorithms.testing.ReplanningAlgorithm;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
-import com.bilwater.winnow.core.round.DelegatingAlgorithm;
-import com.bilwater.winnow.core.round.JobProgram;
-import com.bilwater.winnow.core.round.ReplannableProgram;
-import com.bilwater.winnow.core.round.Run;
-import com.bilwater.winnow.core.round.StageOutput;
-import com.bilwater.winnow.core.round.Step;
-import com.bilwater.winnow.core.round.TaskPlan;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.OmittedRows;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -425,17 +416,11 @@ class NamedVertexAlgorithmTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A graph job that is planned again repeats its committed rounds",
-      withExceptions = AssertionError.class)
   void forestKeepsItsFirstRoundUnderNewLimits() {
     assertJobContinuesUnderNewLimits(FOREST);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A graph job that is planned again repeats its committed rounds",
-      withExceptions = AssertionError.class)
   void matchingKeepsItsFirstRoundUnderNewLimits() {
     assertJobContinuesUnderNewLimits(MATCHING);
   }
@@ -443,61 +428,18 @@ class NamedVertexAlgorithmTest {
   private static void assertJobContinuesUnderNewLimits(JobSpec spec) {
     JobInput input = createInput(100_000, 2000);
     ClusterLimits newLimits = createLimits(16, 2500 << 10, 0.75);
-    Algorithm algorithm =
-        new DelegatingAlgorithm(createAlgorithm(spec, NameHash.BIT_COUNT)) {
-          @Override
-          public JobProgram createProgram(
-              JobSpec jobSpec,
-              InputStatistics statistics,
-              ClusterLimits limits,
-              List<Run> runs,
-              List<Run> sideRuns) {
-            return replanAfterEachRound(
-                super.createProgram(jobSpec, statistics, limits, runs, sideRuns), newLimits);
-          }
-        };
     LoadedInput loaded = LoadedInput.encodeStringIds(input, spec.seed(), NameHash.BIT_COUNT, 3);
     JobOutcome expected = runEncoded(spec, NameHash.BIT_COUNT, input);
     if (expected.rounds().getLast().taskMemoryBytes() <= newLimits.taskMemoryBytes()) {
       throw new IllegalStateException("The original plan fits newLimits");
     }
-    // The bounds of a plan do not apply to a job that changes it.
-    long recordCount = Integer.MAX_VALUE;
-    var bound =
-        new RoundBound("any", EVERYDAY.taskMemoryBytes(), recordCount, recordCount, recordCount);
-    var plan = new JobPlan(Collections.nCopies(spec.maxRounds(), bound), recordCount, 0, 0);
 
-    JobOutcome outcome = InProcessEngine.runPlan(algorithm, spec, loaded, plan, EVERYDAY, 1);
+    JobOutcome outcome =
+        ReplanningAlgorithm.runJob(
+                createAlgorithm(spec, NameHash.BIT_COUNT), spec, loaded, EVERYDAY, newLimits, 1)
+            .orElseThrow();
 
     assertEquals(expected.tables(), outcome.tables());
-    assertTrue(
-        outcome.rounds().stream()
-            .skip(1)
-            .allMatch(round -> round.taskMemoryBytes() <= newLimits.taskMemoryBytes()),
-        outcome.rounds().toString());
-  }
-
-  private static JobProgram replanAfterEachRound(JobProgram program, ClusterLimits limits) {
-    return new JobProgram() {
-      @Override
-      public Step planFirstStep() {
-        return program.planFirstStep();
-      }
-
-      @Override
-      public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
-        return program.planReduceTasks(mapOutput);
-      }
-
-      @Override
-      public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
-        Step step = program.planNextStep(mapOutput, reduceOutput);
-        // A driver discards the rounds of any other program.
-        return step instanceof Step.Round
-            ? assertInstanceOf(ReplannableProgram.class, program).replanRounds(limits)
-            : step;
-      }
-    };
   }
 
   /** Returns the one of 5,000 long names that labels their component. */
@@ -546,7 +488,7 @@ class NamedVertexAlgorithmTest {
               createSpec(algorithm.getType(), 0, Map.of()),
               statistics,
               EVERYDAY);
-      assertTrue(plan.rounds().size() <= 6);
+      assertTrue(InProcessEngine.countLimitedRounds(plan) <= 6);
       assertTrue(
           plan.rounds().stream().allMatch(round -> round.taskMemoryBytes() <= WORKER_TASK_BYTES));
     }

@@ -96,6 +96,11 @@ public final class InProcessEngine {
         layoutSeed);
   }
 
+  /** Omits the round that only an input of release 1.0.0 has, which max_rounds does not count. */
+  public static long countLimitedRounds(JobPlan plan) {
+    return plan.rounds().stream().filter(round -> !round.name().equals("count vertices")).count();
+  }
+
   /** Runs a job within the bounds of {@code plan}. */
   public static JobOutcome runPlan(
       Algorithm algorithm,
@@ -105,7 +110,7 @@ public final class InProcessEngine {
       ClusterLimits limits,
       long layoutSeed) {
     InputStatistics statistics = input.statistics();
-    checkBound("planned rounds", plan.rounds().size(), spec.maxRounds());
+    checkBound("planned rounds", countLimitedRounds(plan), spec.maxRounds());
     for (RoundBound bound : plan.rounds()) {
       checkBound(
           bound.name() + ": planned task memory",

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.core.round;
 
+import com.bilwater.winnow.core.job.ClusterLimits;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,6 +22,18 @@ public interface JobProgram {
 
   /** Returns what follows the round that produced these outputs. */
   Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput);
+
+  /**
+   * Plans the remaining rounds for {@code limits}, which admit the job, and returns the replacement
+   * of the latest step. That step is a round after the first, whose reduce tasks have not been
+   * planned. The result does not change.
+   *
+   * <p>Returns nothing if no plan under {@code limits} can continue from the finished rounds. The
+   * program is then unusable, and the engine repeats the rounds with a new one.
+   */
+  default Optional<Step> replanRounds(ClusterLimits limits) {
+    return Optional.empty();
+  }
 
   /**
    * Returns the start of a result table if the {@code ROUND_RECORDS} of the latest planned stage

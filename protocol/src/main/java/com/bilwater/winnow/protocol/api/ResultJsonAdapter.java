@@ -30,9 +30,15 @@ final class ResultJsonAdapter
     json.addProperty("digest", result.digest());
     result.metrics().values().forEach((name, value) -> json.add(name, context.serialize(value)));
     result.metrics().counts().forEach(json::addProperty);
-    result.metrics().labels().forEach(json::addProperty);
+    result.metrics().labels().forEach((name, label) -> json.add(name, convertLabel(label)));
     json.add("tables", gson.toJsonTree(result.tables()));
     return json;
+  }
+
+  private static JsonPrimitive convertLabel(String label) {
+    return label.equals("true") || label.equals("false")
+        ? new JsonPrimitive(Boolean.valueOf(label))
+        : new JsonPrimitive(label);
   }
 
   @Override

@@ -80,7 +80,7 @@ class ForeignFileTest extends ScriptedScenario {
         .isInstanceOf(ManifestPointer.Stored.class);
     restartCluster(
         message ->
-            getEntry().events().stream().anyMatch(event -> event.type().equals("REPLANNED"))
+            getEntry().events().stream().anyMatch(event -> event.type().equals("ROUNDS_REPEATED"))
                 ? message
                 : removePartChecksums(message));
 

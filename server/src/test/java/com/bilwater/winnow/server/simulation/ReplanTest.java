@@ -37,6 +37,7 @@ class ReplanTest extends ScriptedScenario {
   @Test
   void plansForTheRemainingWorkersOnceForAllSuccessors() {
     waitUntil("the job is planned again", () -> getTaskMemoryBytes() == SMALL_TASK_BYTES);
+    waitUntil("the rounds are discarded", () -> getEntry().execution().rounds().isEmpty());
     waitUntil("a round is committed", () -> getEntry().execution().rounds().size() == 1);
     sentMessages.clear();
     getDriverHost().drivers.get(getEntry().getLease()).stopDriver();

@@ -1,14 +1,14 @@
 package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.round.ReplannableProgram;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Step;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** A {@link SyntheticProgram} whose remaining tasks get the resources of the latest limits. */
-final class ReplannableSyntheticProgram extends SyntheticProgram implements ReplannableProgram {
+final class ReplannableSyntheticProgram extends SyntheticProgram {
   private final Function<ClusterLimits, SyntheticProgram> factory;
 
   ReplannableSyntheticProgram(
@@ -29,8 +29,8 @@ final class ReplannableSyntheticProgram extends SyntheticProgram implements Repl
   }
 
   @Override
-  public Step replanRounds(ClusterLimits limits) {
+  public Optional<Step> replanRounds(ClusterLimits limits) {
     applyLimits(limits);
-    return repeatRound();
+    return Optional.of(repeatRound());
   }
 }

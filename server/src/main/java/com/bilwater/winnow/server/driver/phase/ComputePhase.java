@@ -9,7 +9,6 @@ import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
-import com.bilwater.winnow.core.round.ReplannableProgram;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
@@ -22,6 +21,7 @@ import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +85,6 @@ final class ComputePhase implements Phase {
             input.getRuns(OutputKind.ROUND_RECORDS),
             input.getRuns(OutputKind.ROUND_STATE));
     step = program.planFirstStep();
-    job.replanner.setProgramReplannable(program instanceof ReplannableProgram);
 
     maxRoundRecords =
         plan.rounds().stream()
@@ -138,12 +137,13 @@ final class ComputePhase implements Phase {
     return replayed.getLiveBlocks();
   }
 
-  /** Replays a change of limits that kept the rounds before it. */
-  void replayLimits(ClusterLimits limits) {
+  /** Replays a change of limits, and returns whether the program can keep the rounds before it. */
+  boolean replayLimits(ClusterLimits limits) {
     job.replanner.setLastKeptStageIndex(job.lineage.getStages().size() - 1);
-    if (step instanceof Step.Round) {
-      step = ((ReplannableProgram) program).replanRounds(limits);
-    }
+    Optional<Step> newStep =
+        step instanceof Step.Round ? program.replanRounds(limits) : Optional.of(step);
+    step = newStep.orElse(step);
+    return newStep.isPresent();
   }
 
   @Override

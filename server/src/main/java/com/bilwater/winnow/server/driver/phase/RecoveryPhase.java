@@ -286,7 +286,11 @@ public final class RecoveryPhase implements Phase {
     for (byte[] bytes : manifests.subList(firstIndex, manifests.size())) {
       Manifest manifest = Manifest.decodeManifest(bytes);
       if (manifest instanceof Manifest.Limits(ClusterLimits limits)) {
-        compute.replayLimits(limits);
+        if (!compute.replayLimits(limits)) {
+          job.replanner.repeatRounds(
+              choice, "The new plan cannot continue from the committed rounds");
+          return this;
+        }
       } else {
         roundBlocks = compute.replayRound((Manifest.Round) manifest);
         roundCount++;

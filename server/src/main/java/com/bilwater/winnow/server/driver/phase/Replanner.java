@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * smaller.
  *
  * <p>The result does not depend on the plan, but the rounds can. A successor driver continues after
- * the committed rounds of a {@code ReplannableProgram}, and repeats those of any other program.
+ * the committed rounds, unless the program has no plan for that under the new limits.
  */
 final class Replanner {
   /** A worker that restarts within this time costs the job none of its rounds. */
@@ -47,7 +47,6 @@ final class Replanner {
   private Task.@Nullable Resources missingResources;
 
   private long missingSinceMillis;
-  private boolean programReplannable;
 
   /** The last stage that was committed under earlier limits, or 0, which is the load. */
   private int lastKeptStageIndex;
@@ -63,10 +62,6 @@ final class Replanner {
     this.scheduler = scheduler;
     this.stoppedWorkers = stoppedWorkers;
     this.commits = commits;
-  }
-
-  void setProgramReplannable(boolean programReplannable) {
-    this.programReplannable = programReplannable;
   }
 
   void setLastKeptStageIndex(int lastKeptStageIndex) {
@@ -117,7 +112,7 @@ final class Replanner {
     checkedTiers = tiers;
     Planner.Choice choice = findPlan(tiers).orElse(null);
     if (choice != null && !choice.limits().equals(limits)) {
-      changeLimits(choice, programReplannable && commits.areManifestsAvailable());
+      changeLimits(choice, commits.areManifestsAvailable());
     } else if (choice != null && lastKeptStageIndex > 0) {
       // The plan fits the workers, so the blocks of the earlier plan may be what does not.
       changeLimits(choice, /* keepsRounds= */ false);
