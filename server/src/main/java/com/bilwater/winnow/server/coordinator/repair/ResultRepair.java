@@ -235,19 +235,20 @@ final class ResultRepair {
 
   private void startBlocks() {
     startingBlocks = true;
-    int positionLimit = scanPosition + MAX_BLOCKS_PER_STEP;
+    int startedCount = 0;
     while (!finished && scanPosition < 2 * blocks.size()) {
-      if (scanPosition == positionLimit) {
+      if (startedCount == MAX_BLOCKS_PER_STEP) {
         // startingBlocks stays set until the next step, so that no reply starts blocks meanwhile.
         laterSteps.execute(this::startBlocks);
         return;
       }
       int index = scanPosition % blocks.size();
-      if (scanPosition < blocks.size() ? !hasSpareReplica(index) : !startedBlocks.get(index)) {
+      if (scanPosition < blocks.size() ? hasLastFile(index) : !startedBlocks.get(index)) {
         if (!canStartBlock(index)) {
           break;
         }
         startedBlocks.set(index);
+        startedCount++;
         activeBlockCount++;
         activeByteCount += blocks.get(index).block().byteCount();
         new BlockRepair(index).startRepair();
@@ -265,9 +266,8 @@ final class ResultRepair {
     }
   }
 
-  private boolean hasSpareReplica(int blockIndex) {
-    return inventory.streamAllHolders(blockIndex).filter(this::isRetaining).count()
-        >= MIN_REPLICA_COUNT;
+  private boolean hasLastFile(int index) {
+    return inventory.getHolders(index).size() + inventory.getUncheckedHolders(index).size() < 2;
   }
 
   /** Concurrent large copies over the slow link of a degraded worker would all time out. */

@@ -39,6 +39,7 @@ class LargeResultTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b");
   private final JobLease lease = cluster.getLease(cluster.submitJob(""));
   private final ResultManifest manifest = createManifest();
+  private final List<Long> copiedBlockIds = new ArrayList<>();
 
   /** Every block has random holders with UUIDs, a random size, and an id far from the last. */
   private static ResultManifest createManifest() {
@@ -134,8 +135,8 @@ class LargeResultTest {
         .isTrue();
   }
 
-  @Test
-  void repairsOnlyTheBlocksOfAWorkerThatHasLostItsFiles() {
+  /** Starts the holders, and returns their files, which a test may change. */
+  private Map<String, List<BlockInfo>> startHolders() {
     Map<String, List<BlockInfo>> filesByWorkerId = new TreeMap<>();
     manifest
         .blocks()
@@ -149,8 +150,6 @@ class LargeResultTest {
                                 .computeIfAbsent(id, _ -> new ArrayList<>())
                                 .add(replicas.block())));
     filesByWorkerId.keySet().forEach(cluster::startWorker);
-    String emptyWorkerId = manifest.blocks().getFirst().workerIds().getFirst();
-    int lostCount = filesByWorkerId.put(emptyWorkerId, List.of()).size();
     cluster.blockHandler =
         (workerId, request) ->
             switch (request) {
@@ -159,9 +158,32 @@ class LargeResultTest {
                       filesByWorkerId.getOrDefault(workerId, List.of()), Set.of());
               case BlockMessage.VerifyBlock verify ->
                   new BlockMessage.BlockVerified(verify.checksum());
-              case BlockMessage.StoreBlock _ -> new BlockMessage.StoreOutcome(true, List.of());
+              case BlockMessage.StoreBlock store -> {
+                copiedBlockIds.add(store.blockId());
+                yield new BlockMessage.StoreOutcome(true, List.of());
+              }
               default -> throw new AssertionError(request);
             };
+    return filesByWorkerId;
+  }
+
+  @Test
+  void copiesABlockWithOneReplicaFirst() {
+    Map<String, List<BlockInfo>> filesByWorkerId = startHolders();
+    ResultManifest.Replicas first = manifest.blocks().getFirst();
+    ResultManifest.Replicas last = manifest.blocks().getLast();
+    filesByWorkerId.get(first.workerIds().getFirst()).remove(first.block());
+    last.workerIds().subList(0, 2).forEach(id -> filesByWorkerId.get(id).remove(last.block()));
+    cluster.commitRecord(createPublication());
+    runChecks(1);
+
+    assertThat(copiedBlockIds).startsWith(last.block().blockId());
+  }
+
+  @Test
+  void repairsOnlyTheBlocksOfAWorkerThatHasLostItsFiles() {
+    String emptyWorkerId = manifest.blocks().getFirst().workerIds().getFirst();
+    int lostCount = startHolders().put(emptyWorkerId, List.of()).size();
     cluster.commitRecord(createPublication());
     runChecks(1);
     assertThat(cluster.records)
