@@ -79,6 +79,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [msf-kernels](msf-kernels.md) | Cache misses in the union-find kernels |
 | [msf-contraction](msf-contraction.md) | Contracting a weight prefix, and splitting the last merge |
 | [msf-parallel-merges](msf-parallel-merges.md) | Merges and the filter scan on all cores |
+| [msf-billions](msf-billions.md) | More than 2^31 slots in 32-bit values, and digests in segments |
 | [msf-range-tasks](msf-range-tasks.md) | Profiles of the range tasks and the filter scan on real machines |
 
 ## Matchings
@@ -86,6 +87,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | File | Subject |
 |---|---|
 | [matching-rounds](matching-rounds.md) | Windows, scans and the serial greedy task |
+| [matching-weight-windows](matching-weight-windows.md) | Exact greedy matching by weight, within the rounds of the random order |
 | [matching-maximize-pairs](matching-maximize-pairs.md) | One more round for fewer unmatched vertices |
 
 ## String vertex ids

@@ -18,6 +18,11 @@ or the job waits for workers again although its plan fits them.
 
 **Script.** With real processes, a job lost its worker of 32 cores after two rounds. It was planned again, committed six rounds in all, and had the digests of an undisturbed run.
 
-**Still open** for forests and matchings, for which nothing was implemented. Their rounds depend on the task memory: a forest's stages divide the edges for it, and it sets a matching's windows.
-Admission bounds the rounds and the stored records of a plan that starts from the input. No such bound exists for a plan that continues another, so it could exceed `--max-rounds` or the cap.
-In `NamedVertexAlgorithmTest`, `forestKeepsItsFirstRoundUnderNewLimits` and `matchingKeepsItsFirstRoundUnderNewLimits` are expected to fail.
+**Forests and matchings, in release 4.0.0.** Admission bounds only a plan that starts from the input, so a continuation can exceed `--max-rounds` or the cap.
+`replanRounds` may therefore answer that it has no plan, and the successor then discards the rounds. That replaced the marker interface, which a wrapping program could not forward.
+
+- A forest at the start of a pass plans that pass again. Within a pass it plans new merges from the exact size of the committed runs, whose page size binds the first one.
+- A matching's weight windows do not depend on the cluster. Its rank windows continue from the last one's end. The two-level merge repeats its one round.
+- A round count from the running driver would have saved the second change of driver. But its program is ahead of the commits, so only a successor can ask.
+
+`ReplanTest` now waits until the rounds are discarded, because its program cannot continue and that takes a second entry. `ForeignFileTest` expects that entry's event, `ROUNDS_REPEATED`.
