@@ -1,17 +1,20 @@
 package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -49,8 +52,11 @@ class ControlPlaneBenchmark {
 
   private final Map<String, Long> messageCounts = new HashMap<>();
   private final Map<String, Long> byteCounts = new HashMap<>();
+  private final Map<String, Set<String>> peersByAddress = new HashMap<>();
   private final Map<String, Integer> maxBytesByType = new TreeMap<>();
   private final Map<String, Integer> countsByType = new TreeMap<>();
+  private final Map<String, Integer> hostCountsByType = new HashMap<>();
+  private final Set<String> driverAddresses = new HashSet<>();
   private final Map<String, CpuTimer> stageTimers = new LinkedHashMap<>();
   private final SequencedSet<String> launchedStageNames = new LinkedHashSet<>();
 
@@ -124,26 +130,39 @@ class ControlPlaneBenchmark {
         "Driver's retained heap: %.1f MiB%nLeader: %s%n", driverHeapBytes / 1048576.0, leaderTimer);
     messageCounts.entrySet().stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-        .limit(3)
+        .limit(4)
         .forEach(
             entry ->
                 System.out.printf(
-                    "%s: %d messages, %.1f MB%n",
-                    entry.getKey(), entry.getValue(), byteCounts.get(entry.getKey()) / 1e6));
+                    "%s: %d messages, %.1f MB, %d peers%n",
+                    entry.getKey(),
+                    entry.getValue(),
+                    byteCounts.get(entry.getKey()) / 1e6,
+                    peersByAddress.get(entry.getKey()).size()));
     countsByType.forEach(
         (type, count) ->
             System.out.printf(
-                "  %s: %d messages, max %d bytes%n", type, count, maxBytesByType.get(type)));
+                "  %s: %d messages, %d at a driver's host, max %d bytes%n",
+                type, count, hostCountsByType.getOrDefault(type, 0), maxBytesByType.get(type)));
   }
 
   /** Returns a copy of {@code message}, so that its receiver shares no memory with its sender. */
   private Message measureMessage(String source, String target, Message message) {
+    if (message instanceof DriverMessage.StartDriver) {
+      driverAddresses.add(target);
+    }
     byte[] bytes = RecordCodec.encode(Message.class, message);
     for (String address : List.of(source, target)) {
       messageCounts.merge(address, 1L, Long::sum);
+      peersByAddress
+          .computeIfAbsent(address, _ -> new HashSet<>())
+          .add(address.equals(source) ? target : source);
       byteCounts.merge(address, (long) bytes.length, Long::sum);
     }
     countsByType.merge(message.getClass().getSimpleName(), 1, Integer::sum);
+    if (driverAddresses.contains(source) || driverAddresses.contains(target)) {
+      hostCountsByType.merge(message.getClass().getSimpleName(), 1, Integer::sum);
+    }
     maxBytesByType.merge(message.getClass().getSimpleName(), bytes.length, Math::max);
     return RecordCodec.decode(Message.class, bytes);
   }
