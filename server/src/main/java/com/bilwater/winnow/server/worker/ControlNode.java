@@ -10,6 +10,7 @@ import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.task.WorkExecutor;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -63,6 +64,16 @@ final class ControlNode implements ControlRouter.Node, AutoCloseable {
     } else {
       client.sendMessage(address, message);
     }
+  }
+
+  @Override
+  public CompletableFuture<Message> startCall(String address, Message request, long timeoutMillis) {
+    return client.callAsync(address, request, Duration.ofMillis(timeoutMillis));
+  }
+
+  @Override
+  public boolean isSuspect(String address) {
+    return membership.isSuspect(address);
   }
 
   @Override

@@ -62,7 +62,9 @@ public final class ControlRouter {
       case ListingMessage.RequestListing(ListingMessage.Query query) ->
           CompletableFuture.completedFuture(lister.addQuery(query));
       case ListingMessage.FetchListing fetch -> listings.fetchListing(fetch);
-      default -> throw createUnexpected(request);
+      default ->
+          CompletableFuture.completedFuture(
+              new Message.Failure(createUnexpected(request).getReason()));
     };
   }
 

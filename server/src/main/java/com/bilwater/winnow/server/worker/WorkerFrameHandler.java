@@ -2,12 +2,17 @@ package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.RelayMessage;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
+import com.bilwater.winnow.server.worker.driverhost.DriverHost;
 import com.bilwater.winnow.server.worker.health.FrameForwarder;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -18,10 +23,18 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
   private final WorkerInfo workerInfo;
   private final LongSupplier catalogId;
   private final FrameForwarder forwarder;
+  private final ControlRouter control;
+  private final DriverHost drivers;
 
   /** Creates a handler that forwards over {@code directClient}. */
   WorkerFrameHandler(
-      WorkerInfo workerInfo, LongSupplier catalogId, RpcClient<Message> directClient) {
+      WorkerInfo workerInfo,
+      LongSupplier catalogId,
+      RpcClient<Message> directClient,
+      ControlRouter control,
+      DriverHost drivers) {
+    this.control = control;
+    this.drivers = drivers;
     this.workerInfo = workerInfo;
     this.catalogId = catalogId;
     forwarder = new FrameForwarder(directClient);
@@ -43,6 +56,10 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
   public boolean handleMessage(Message message, int encodedBytes) {
     return switch (message) {
       case Message.Forward _ -> forwarder.handleMessage(message, encodedBytes);
+      case RelayMessage relayed -> {
+        control.getTree().handleMessage(relayed);
+        yield true;
+      }
       default -> false;
     };
   }
@@ -52,6 +69,9 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
     return switch (request) {
       case Message.Forward _ -> forwarder.startCall(request);
       case Message.Probe _ -> CompletableFuture.completedFuture(new Message.Ack());
+      case TaskMessage.RunStage stage -> control.getStages().startCall(stage);
+      case ListingMessage call -> control.startCall(call);
+      case DriverMessage.Request call -> drivers.submitRequest(call);
       default -> null;
     };
   }

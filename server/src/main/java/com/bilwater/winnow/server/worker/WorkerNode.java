@@ -10,11 +10,9 @@ import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
-import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.MigrationMessage;
-import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -50,6 +48,7 @@ import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import com.bilwater.winnow.server.worker.relay.RelayLimits;
+import com.bilwater.winnow.server.worker.relay.RelayTree;
 import com.bilwater.winnow.server.worker.task.DiskInspector;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import com.bilwater.winnow.server.worker.task.RemotePartSource;
@@ -65,7 +64,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +74,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
-  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final ResourceStack resources;
@@ -139,7 +137,7 @@ public final class WorkerNode implements AutoCloseable {
     membership = resources.add(new MembershipAgent(coordinators));
     transport = new CatalogBoundClient(server.getClient(address), catalogPosition::getCatalogId);
     health = resources.add(new HealthAgent(transport, membership::requestHeartbeat));
-    RpcClient<Message> client = health.getClient();
+    RpcClient<Message> client = new DriverCallClient(health.getClient(), this::getRelayTree);
     storage =
         resources.add(
             new StorageService(
@@ -176,7 +174,7 @@ public final class WorkerNode implements AutoCloseable {
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
       tasks.populateMemory();
     }
-    control = createControlRouter(client, relayLimits);
+    control = createControlRouter(relayLimits);
     DriverSettings settings = createDriverSettings(configuration);
     drivers = resources.add(createDriverHost(algorithms, settings));
     fences.addListener(tasks::cancelStaleAttempts);
@@ -327,7 +325,8 @@ public final class WorkerNode implements AutoCloseable {
     endpoint.start();
     server.start(
         this::handleRequest,
-        new WorkerFrameHandler(workerInfo, catalogPosition::getCatalogId, transport));
+        new WorkerFrameHandler(
+            workerInfo, catalogPosition::getCatalogId, transport, control, drivers));
     health.start(configuration.dataDirectory(), configuration.memoryBytes(), storage::scanFiles);
     if (!Addresses.isLoopback(workerInfo.address())) {
       health.startLossMeter();
@@ -371,15 +370,15 @@ public final class WorkerNode implements AutoCloseable {
     return tasks.getActivity(lease);
   }
 
-  private ControlRouter createControlRouter(RpcClient<Message> client, RelayLimits limits) {
+  private ControlRouter createControlRouter(RelayLimits limits) {
     return new ControlRouter(
         workerInfo,
         limits,
         resources.add(
             new ControlNode(
                 workerInfo.address(),
-                message -> control.getTree().handleMessage(message),
-                client,
+                message -> getRelayTree().handleMessage(message),
+                health.getClient(),
                 membership,
                 executor,
                 this::postReport)),
@@ -398,6 +397,10 @@ public final class WorkerNode implements AutoCloseable {
         fences);
   }
 
+  private RelayTree getRelayTree() {
+    return control.getTree();
+  }
+
   private void reportChange(JobLease lease, long attemptId) {
     control.getStages().reportChange(lease, attemptId);
   }
@@ -412,10 +415,6 @@ public final class WorkerNode implements AutoCloseable {
     } else {
       call.sendText(503, "not registered with a leading coordinator\n");
     }
-  }
-
-  private static Reply<Message> awaitReply(Future<Message> reply) throws Exception {
-    return Reply.of(NodeRuntime.getCurrent().awaitResult(reply, REPLY_TIMEOUT));
   }
 
   private Reply<Message> handleRequest(Message request, BodyReader body) throws Exception {
@@ -454,7 +453,7 @@ public final class WorkerNode implements AutoCloseable {
           membership.awaitRegistration();
           yield storage.handleRequest(store, body);
         }
-        case TaskMessage.RunStage stage -> awaitReply(control.getStages().startCall(stage));
+
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.CleanUpExport cleanup -> {
           new ExportCleanup(
@@ -467,14 +466,9 @@ public final class WorkerNode implements AutoCloseable {
           workerInfo.requireIncarnation(listing.workerIncarnation());
           yield Reply.of(partLister.listParts(listing));
         }
-        case ListingMessage call -> awaitReply(control.startCall(call));
-        case RelayMessage message -> {
-          control.getTree().handleMessage(message);
-          yield Reply.of(new Message.Ack());
-        }
         case TaskMessage.ReadPart read ->
             RemotePartSource.readPart(partLister.inputs(), partLister.calls(), read);
-        case DriverMessage.Request call -> awaitReply(drivers.submitRequest(call));
+
         case Message.Forward forward -> health.forwardRequest(forward, body);
         case Message.Probe probe -> HealthAgent.answerProbe(probe);
         case DriverMessage.StartDriver start ->

@@ -13,6 +13,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.policy.ClusterView;
+import com.bilwater.winnow.server.worker.relay.RelayTree;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,10 +142,13 @@ final class HostedDriver implements DriverEnvironment {
   public void callWorker(
       WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
     observeLaunches(request);
-    host.callNode(
-        worker.address(),
-        request,
-        timeoutMillis,
+    host.control.awaitReply(
+        RelayTree.requiresDirectCall(request)
+            ? host.control.startCall(worker.address(), request, timeoutMillis)
+            : host.control
+                .router
+                .getTree()
+                .callWorker(getClusterView(), worker.address(), request, timeoutMillis),
         registerCallback(onReply)
             .andThen(
                 reply -> {

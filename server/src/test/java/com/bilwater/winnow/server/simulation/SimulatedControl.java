@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ListingMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.worker.ControlRouter;
@@ -41,6 +42,23 @@ final class SimulatedControl implements ControlRouter.Node {
 
   private void handleDisconnect(String address) {
     List.copyOf(worker.drivers.values()).forEach(driver -> driver.handleDisconnect(address));
+  }
+
+  @Override
+  public CompletableFuture<Message> startCall(String address, Message request, long timeoutMillis) {
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    worker.cluster.network.sendRequest(worker, address, request, timeoutMillis, reply::complete);
+    return reply;
+  }
+
+  @Override
+  public boolean isSuspect(String address) {
+    return worker.isSuspect(address);
+  }
+
+  /** Passes the reply on in an event, because a future would hide a violated invariant. */
+  void awaitReply(CompletableFuture<Message> reply, Consumer<Message> onReply) {
+    var _ = reply.thenAccept(message -> worker.scheduleAction(0, () -> onReply.accept(message)));
   }
 
   @Override

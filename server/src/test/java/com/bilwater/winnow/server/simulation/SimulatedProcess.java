@@ -49,7 +49,7 @@ abstract class SimulatedProcess {
     }
   }
 
-  public final void callNode(
+  public void callNode(
       String targetAddress, Message request, long timeoutMillis, Consumer<Message> onReply) {
     cluster.network.sendRequest(this, targetAddress, request, timeoutMillis, onReply);
   }

@@ -112,6 +112,17 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
     return suspectAddresses.contains(peerAddress) || health.isAvoided(peerAddress);
   }
 
+  @Override
+  public void callNode(
+      String targetAddress, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    if (request instanceof DriverMessage.Request) {
+      control.awaitReply(
+          control.router.getTree().callOrigin(targetAddress, request, timeoutMillis), onReply);
+    } else {
+      super.callNode(targetAddress, request, timeoutMillis, onReply);
+    }
+  }
+
   void callCoordinator(Message request, Consumer<Message> onReply) {
     callNode(SimulatedLeader.ADDRESS, request, COORDINATOR_TIMEOUT_MILLIS, onReply);
   }
@@ -142,6 +153,12 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
       case TaskMessage.RunStage stage -> {
         var _ = control.router.getStages().startCall(stage).thenAccept(onReply);
       }
+      case Message.Forward forward ->
+          super.callNode(
+              forward.address(),
+              Message.decodeMessage(forward.request()),
+              forward.timeoutMillis(),
+              onReply);
       case RelayMessage message -> control.router.getTree().handleMessage(message);
       case ListingMessage call -> {
         var _ = control.router.startCall(call).thenAccept(onReply);

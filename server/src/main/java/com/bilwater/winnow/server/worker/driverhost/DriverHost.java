@@ -106,9 +106,10 @@ public final class DriverHost implements AutoCloseable {
   }
 
   /** Passes {@code request} to its driver, and returns the reply. */
-  public Future<Message> submitRequest(DriverMessage.Request request) {
+  public CompletableFuture<Message> submitRequest(DriverMessage.Request request) {
     HostedDriver hosted = drivers.get(request.lease());
-    Future<Message> reply = eventLoop.submit(() -> dispatchRequest(request));
+    CompletableFuture<Message> reply =
+        CompletableFuture.supplyAsync(() -> dispatchRequest(request), eventLoop);
     return hosted != null && request instanceof DriverMessage.CopyReport
         ? CompletableFuture.completedFuture(new Message.Ack())
         : reply;
@@ -278,8 +279,9 @@ public final class DriverHost implements AutoCloseable {
       Duration timeout = Duration.ofMillis(timeoutMillis);
       Message call = Message.ForProcess.wrapRequest(worker, request);
       var _ =
-          client
-              .callAsync(worker.address(), call, timeout)
+          (RelayTree.requiresDirectCall(request)
+                  ? client.callAsync(worker.address(), call, timeout)
+                  : relays.callWorker(getClusterView(), worker.address(), call, timeoutMillis))
               .whenComplete(
                   (reply, failure) -> {
                     Message message = failure == null ? reply : convertFailure(failure);

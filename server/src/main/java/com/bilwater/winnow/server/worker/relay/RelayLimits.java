@@ -5,7 +5,8 @@ package com.bilwater.winnow.server.worker.relay;
  * connections for a whole group.
  *
  * @param maxFanOut the most recipients, or relays, that the origin addresses at once
- * @param maxPeerCount the most workers that the origin has addressed directly in the last minute
+ * @param maxPeerCount the most workers that the origin has addressed directly in the last minute. A
+ *     cluster of no more workers uses no relays
  * @param groupSize the least number of workers per relay, except in the last group
  */
 public record RelayLimits(int maxFanOut, int maxPeerCount, int groupSize) {

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.relay;
 
 import com.bilwater.winnow.protocol.message.Holder;
+import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.RelayMessage.Delivery;
@@ -8,16 +9,20 @@ import com.bilwater.winnow.protocol.message.RelayMessage.Envelope;
 import com.bilwater.winnow.protocol.message.RelayMessage.Gather;
 import com.bilwater.winnow.protocol.message.RelayMessage.Route;
 import com.bilwater.winnow.protocol.message.RelayMessage.Scatter;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.server.policy.ClusterView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's three roles in one-way control messages: origin, relay and recipient. A relay only
- * splits and concatenates, and keeps nothing that matters: an origin that misses a report calls
- * that worker directly. Thread-safe, and no method blocks. See journal/relay-tree.md.
+ * A worker's three roles in control traffic: origin, relay and recipient. A relay only splits and
+ * concatenates, and keeps nothing that matters: an origin that misses a report calls that worker
+ * directly. Thread-safe, and no method blocks. See journal/relay-tree.md.
  */
 public final class RelayTree {
   /** Held reports are sent once they reach this size, so that they usually fit one frame. */
@@ -44,6 +49,9 @@ public final class RelayTree {
   private final ScatterPlanner planner;
   private final Map<Route, HeldReports> heldByRoute = new HashMap<>();
 
+  /** The last hop of each origin's latest message, unless that was direct. */
+  private final Map<String, String> relaysByOrigin = new ConcurrentHashMap<>();
+
   public RelayTree(
       Holder self, RelayLimits limits, RelayEnvironment environment, Receiver receiver) {
     this.self = self;
@@ -64,6 +72,45 @@ public final class RelayTree {
   /** Avoids the relay of the worker at {@code address}, which a direct call has reached. */
   public void recordLoss(String address) {
     planner.recordLoss(address, environment.getTimeMillis());
+  }
+
+  /** Returns whether {@code request} stands in for a lost message, and so must bypass relays. */
+  public static boolean requiresDirectCall(Message request) {
+    return request instanceof TaskMessage.RunStage || request instanceof ListingMessage;
+  }
+
+  /** Calls a worker, through a relay of {@code view} if this origin has too many peers. */
+  public CompletableFuture<Message> callWorker(
+      ClusterView view, String address, Message request, long timeoutMillis) {
+    String relay = planner.selectRelay(view, address, false, environment.getTimeMillis());
+    return startCall(relay, address, request, timeoutMillis, () -> recordLoss(address));
+  }
+
+  /** Calls an origin, through the relay that it last used for this worker. */
+  public CompletableFuture<Message> callOrigin(
+      String address, Message request, long timeoutMillis) {
+    String relay = relaysByOrigin.get(address);
+    return startCall(
+        relay, address, request, timeoutMillis, () -> relaysByOrigin.remove(address, relay));
+  }
+
+  private CompletableFuture<Message> startCall(
+      @Nullable String relay,
+      String address,
+      Message request,
+      long timeoutMillis,
+      Runnable faultListener) {
+    if (relay != null
+        && !relay.equals(address)
+        && !relay.equals(self.address())
+        && !environment.isSuspect(relay)) {
+      byte[] bytes = Message.encodeMessage(request);
+      if (bytes.length <= ScatterPlanner.MAX_RELAYED_PAYLOAD_BYTES) {
+        var forward = new Message.Forward(address, bytes, timeoutMillis);
+        return new RelayedCall(environment, relay, forward, faultListener).startCall();
+      }
+    }
+    return environment.startCall(address, request, timeoutMillis);
   }
 
   /** Sends {@code report} at once. Each relay may hold it for {@code maxDelayMillis}. */
@@ -122,6 +169,9 @@ public final class RelayTree {
       }
       case Delivery(Route route, long incarnation, byte[] payload) -> {
         if (incarnation == self.incarnation()) {
+          relaysByOrigin.compute(
+              route.origin().address(),
+              (_, _) -> route.relayAddresses().isEmpty() ? null : route.getLastAddress());
           receiver.handleMessage(Message.decodeMessage(payload), payload.length, route);
         }
       }

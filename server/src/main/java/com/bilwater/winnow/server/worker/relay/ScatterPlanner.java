@@ -15,11 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Turns an origin's envelopes into direct deliveries and messages for relays. Thread-safe. */
 final class ScatterPlanner {
   /** A larger payload would delay the others of its relay, and is sent directly. */
-  private static final int MAX_RELAYED_PAYLOAD_BYTES = 64 << 10;
+  static final int MAX_RELAYED_PAYLOAD_BYTES = 64 << 10;
 
   /** A message for a relay ends with the envelope or branch that reaches this size. */
   private static final int MAX_SCATTER_BYTES = 128 << 10;
@@ -53,11 +54,10 @@ final class ScatterPlanner {
       Map<String, List<Holder>> recipientsByRelay = new LinkedHashMap<>();
       for (Holder recipient : envelope.recipients()) {
         String address = recipient.address();
-        boolean direct =
-            address.equals(route.origin().address())
-                || envelope.payload().length > MAX_RELAYED_PAYLOAD_BYTES
-                || (!wide && tryUsePeer(address, nowMillis));
-        String relay = direct ? null : selector.selectRelay(view, address, nowMillis);
+        String relay =
+            envelope.payload().length > MAX_RELAYED_PAYLOAD_BYTES
+                ? null
+                : selectRelay(view, address, wide, nowMillis);
         if (relay == null) {
           transmissions.add(
               new Transmission(
@@ -77,6 +77,20 @@ final class ScatterPlanner {
             scatter ->
                 transmissions.add(new Transmission(scatter.route().getLastAddress(), scatter)));
     return transmissions;
+  }
+
+  /**
+   * Returns the relay for the worker at {@code address}, or null to address it directly.
+   *
+   * @param wide whether the origin addresses many other workers at the same time
+   */
+  synchronized @Nullable String selectRelay(
+      ClusterView view, String address, boolean wide, long nowMillis) {
+    boolean direct =
+        view.workers().size() <= limits.maxPeerCount()
+            || address.equals(route.origin().address())
+            || (!wide && tryUsePeer(address, nowMillis));
+    return direct ? null : selector.selectRelay(view, address, nowMillis);
   }
 
   /** Records that a message to or from the worker at {@code address} was lost. */

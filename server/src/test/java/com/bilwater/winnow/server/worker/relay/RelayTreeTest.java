@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RelayTreeTest {
   private static final String ORIGIN = "worker-0";
   private static final int REPORT_DELAY_MILLIS = 5;
+  private static final long CALL_TIMEOUT_MILLIS = 10_000;
 
   private record Event(long timeMillis, int sequence, Runnable action) {}
 
@@ -46,7 +48,7 @@ class RelayTreeTest {
   private int eventCount;
 
   @ParameterizedTest
-  @CsvSource({"65, 65", "2000, 64", "10000, 64"})
+  @CsvSource({"257, 64", "2000, 64", "10000, 64"})
   void reachesEveryWorkerOnceWithFewPeers(int workerCount, int maxPeerCount) {
     startWorkers(workerCount);
 
@@ -75,28 +77,24 @@ class RelayTreeTest {
 
   @Test
   void ignoresAMessageForAnotherIncarnation() {
-    startWorkers(100);
+    startWorkers(300);
     List<WorkerInfo> recipients = new ArrayList<>(workers.values());
     recipients.set(7, createWorker("worker-7", 2));
 
     scatterProbe(recipients);
 
-    assertThat(reportedAddresses).hasSize(99).doesNotContain("worker-7");
+    assertThat(reportedAddresses).hasSize(299).doesNotContain("worker-7");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacesARelayThatIsSuspectOrHasLostAMessage(boolean suspect) {
-    startWorkers(200);
+    startWorkers(300);
     scatterProbe(List.copyOf(workers.values()));
-    String relay =
-        peersByAddress.get(ORIGIN).stream()
-            .filter(peer -> peersByAddress.get(peer).size() > 30)
-            .findFirst()
-            .orElseThrow();
+    String relay = findRelay();
     silentAddresses.add(relay);
     scatterAgain();
-    assertThat(reportedAddresses).hasSizeLessThan(180);
+    assertThat(reportedAddresses).hasSizeLessThan(280);
 
     if (suspect) {
       suspectIds.add(relay);
@@ -107,7 +105,75 @@ class RelayTreeTest {
     }
     scatterAgain();
 
-    assertThat(reportedAddresses).hasSize(199).doesNotContain(relay);
+    assertThat(reportedAddresses).hasSize(299).doesNotContain(relay);
+  }
+
+  @Test
+  void callsEveryWorkerWithFewPeers() {
+    startWorkers(2000);
+
+    List<CompletableFuture<Message>> replies = callWorkers();
+
+    assertThat(replies).map(CompletableFuture::join).containsOnly(new Message.Ack());
+    assertThat(peersByAddress.get(ORIGIN))
+        .hasSizeLessThan(RelayLimits.DEFAULTS.maxPeerCount() + 64);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1000", "false, 6000"})
+  void repeatsACallDirectlyIfItsRelayIsSilent(boolean suspect, long maxMillis) {
+    startWorkers(2000);
+    callWorkers();
+    String relay = findRelay();
+    silentAddresses.add(relay);
+    if (suspect) {
+      new FakeEnvironment(ORIGIN).scheduleAction(100, () -> suspectIds.add(relay));
+    }
+    long startMillis = timeMillis;
+
+    List<CompletableFuture<Message>> replies = callWorkers();
+
+    assertThat(replies).filteredOn(reply -> !reply.isDone()).hasSize(1);
+    assertThat(timeMillis - startMillis).isLessThan(maxMillis);
+  }
+
+  @Test
+  void callsAnOriginThroughTheRelayOfItsLastMessage() {
+    startWorkers(2000);
+    scatterProbe(List.copyOf(workers.values()));
+
+    List<CompletableFuture<Message>> replies =
+        trees.values().stream()
+            .map(tree -> tree.callOrigin(ORIGIN, new Message.Probe(0), CALL_TIMEOUT_MILLIS))
+            .toList();
+    runEvents();
+
+    assertThat(replies).map(CompletableFuture::join).containsOnly(new Message.Ack());
+    assertThat(peersByAddress.values())
+        .filteredOn(peers -> peers.contains(ORIGIN))
+        .hasSizeLessThanOrEqualTo(64);
+  }
+
+  private List<CompletableFuture<Message>> callWorkers() {
+    ClusterView view = createView();
+    List<CompletableFuture<Message>> replies =
+        workers.keySet().stream()
+            .map(
+                address ->
+                    trees
+                        .get(ORIGIN)
+                        .callWorker(view, address, new Message.Probe(0), CALL_TIMEOUT_MILLIS))
+            .toList();
+    runEvents();
+    return replies;
+  }
+
+  private String findRelay() {
+    return peersByAddress.get(ORIGIN).stream()
+        .filter(
+            peer -> !peer.equals(ORIGIN) && peersByAddress.getOrDefault(peer, Set.of()).size() > 20)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void scatterAgain() {
@@ -115,13 +181,19 @@ class RelayTreeTest {
     scatterProbe(List.copyOf(workers.values()));
   }
 
+  private ClusterView createView() {
+    return new ClusterView(workers, suspectIds, Set.of(), Set.of(), List.of(), 1, DiskView.EMPTY);
+  }
+
   private void scatterProbe(List<WorkerInfo> recipients) {
-    ClusterView view =
-        new ClusterView(workers, suspectIds, Set.of(), Set.of(), List.of(), 1, DiskView.EMPTY);
     trees
         .get(ORIGIN)
         .scatterMessages(
-            view, List.of(RelayMessage.Envelope.create(recipients, new Message.Probe(0))));
+            createView(), List.of(RelayMessage.Envelope.create(recipients, new Message.Probe(0))));
+    runEvents();
+  }
+
+  private void runEvents() {
     while (!events.isEmpty()) {
       Event event = events.remove();
       timeMillis = event.timeMillis();
@@ -173,6 +245,24 @@ class RelayTreeTest {
     @Override
     public void scheduleAction(long delayMillis, Runnable action) {
       events.add(new Event(timeMillis + delayMillis, eventCount++, action));
+    }
+
+    @Override
+    public boolean isSuspect(String target) {
+      return suspectIds.contains(target);
+    }
+
+    @Override
+    public CompletableFuture<Message> startCall(
+        String target, Message request, long timeoutMillis) {
+      peersByAddress.computeIfAbsent(address, _ -> new HashSet<>()).add(target);
+      if (silentAddresses.contains(target)) {
+        return new CompletableFuture<>();
+      }
+      return request instanceof Message.Forward forward
+          ? new FakeEnvironment(target)
+              .startCall(forward.address(), Message.decodeMessage(forward.request()), timeoutMillis)
+          : CompletableFuture.completedFuture(new Message.Ack());
     }
 
     @Override
