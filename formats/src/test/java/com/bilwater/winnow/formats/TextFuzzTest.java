@@ -51,6 +51,29 @@ class TextFuzzTest {
     }
   }
 
+  /** A column of at most 9 digits takes a shorter path, and its decimals are converted as ints. */
+  @Test
+  void parsesSignedNumbersOfEightToTenDigits() {
+    for (int seed = 0; seed < 30 * SCALE; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      String format = FIELD_FORMATS.get(seed % FIELD_FORMATS.size());
+      long min = List.of(0L, 10_000_000L, -999_999_999L).get(seed % 3);
+      long bound = seed % 2 == 0 ? 1_000_000_000 : 1_004_000_000;
+      StringBuilder text = new StringBuilder("source,target,weight\n");
+      List<List<Object>> expected = new ArrayList<>();
+      for (int row = 0; row < 3000; row++) {
+        long source = random.nextLong(min, bound);
+        long target = random.nextLong(min, bound) >> random.nextInt(8);
+        String weight =
+            BigDecimal.valueOf(random.nextLong(min, bound), 4 + seed % 4).toPlainString();
+        text.append(
+            (String.join(",", format, format, format) + "\n").formatted(source, target, weight));
+        expected.add(List.of(source, target, Double.parseDouble(weight)));
+      }
+      assertRowsEqual(seed, MemoryInput.createEdges(text.toString()).readRows(), expected);
+    }
+  }
+
   /** The first record takes the row parser, and one among many others takes the column decoder. */
   @Test
   void acceptsTheSameFieldsOnBothPaths() {

@@ -3,6 +3,8 @@ package com.bilwater.winnow.algorithms.graph;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 
@@ -60,8 +62,8 @@ public final class EdgeReader {
 
   private void encodeWeights(double[] weights, int count) {
     long[] keys = edges.getKeys();
-    for (int index = 0; index < count; index++) {
-      keys[index] = WeightKeys.encodeWeight(weights[index]);
-    }
+    // C2 does not vectorize the conversion of a double to bits.
+    MemorySegment.copy(MemorySegment.ofArray(weights), ValueLayout.JAVA_LONG, 0, keys, 0, count);
+    WeightKeys.encodeBits(keys, count);
   }
 }

@@ -8,6 +8,13 @@ public final class WeightKeys {
     return reverseNegatives(Double.doubleToRawLongBits(weight));
   }
 
+  /** Replaces the bits of {@code count} weights with their keys. */
+  static void encodeBits(long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] = reverseNegatives(values[index]);
+    }
+  }
+
   public static double decodeWeight(long key) {
     return Double.longBitsToDouble(reverseNegatives(key));
   }

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.RangeChecks;
 import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.math.BigDecimal;
 import java.util.List;
@@ -102,8 +103,26 @@ public record WeightRange(long minKey, long maxKey) {
         && edges.getLowerIds()[index] != edges.getHigherIds()[index];
   }
 
+  /** Returns whether {@link #includesEdge} holds for all edges, in a vectorized loop. */
+  public boolean includesAllEdges(EdgeBatch edges) {
+    long[] keys = edges.getKeys();
+    long[] lowerIds = edges.getLowerIds();
+    long[] higherIds = edges.getHigherIds();
+    long width = maxKey - minKey;
+    long union = 0;
+    for (int index = 0; index < edges.getSize(); index++) {
+      long difference = lowerIds[index] ^ higherIds[index];
+      union |=
+          RangeChecks.markAbove(keys[index] - minKey, width) | ((difference - 1) & ~difference);
+    }
+    return union >= 0;
+  }
+
   /** Removes self-loops and edges outside the range, keeping the order of the others. */
   public void removeExcludedEdges(EdgeBatch edges) {
+    if (includesAllEdges(edges)) {
+      return;
+    }
     int keptCount = 0;
     while (keptCount < edges.getSize() && includesEdge(edges, keptCount)) {
       keptCount++;

@@ -97,10 +97,9 @@ final class LabelTable {
   /** Finds the labels of {@code count} ids. */
   void findLabels(long[] ids, int count, int[] labels) {
     vertices.findValues(ids, count, slots, labels);
-    int firstIndex = findZero(labels, 0, count);
-    if (firstIndex < count) {
+    if (hasZero(labels, count)) {
       synchronized (addedLabels) {
-        addLabels(firstIndex, count, labels);
+        addLabels(findZero(labels, 0, count), count, labels);
       }
     }
   }
@@ -121,6 +120,15 @@ final class LabelTable {
               .formatted(contraction.domain().maxVertexCount()));
     }
     return contraction.componentCount() + ++addedLabels.count;
+  }
+
+  /** Unlike {@link #findZero}, this loop is vectorized. */
+  private static boolean hasZero(int[] labels, int count) {
+    int union = 0;
+    for (int index = 0; index < count; index++) {
+      union |= (labels[index] - 1) & ~labels[index];
+    }
+    return union < 0;
   }
 
   private static int findZero(int[] labels, int start, int count) {

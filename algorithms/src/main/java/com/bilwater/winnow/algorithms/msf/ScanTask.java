@@ -72,7 +72,7 @@ final class ScanTask {
     if (labels != null) {
       labels.removeInnerEdges(edges);
     }
-    if (scan.pruned()) {
+    if (scan.pruned() && !task.weightRange().includesAllEdges(edges)) {
       markExcludedEdges(edges);
     }
     if (contractionFilter != null) {

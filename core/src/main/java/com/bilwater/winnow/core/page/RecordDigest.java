@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  */
 public final class RecordDigest {
   private static final long ROW_KEY_INCREMENT = 0xd1b54a32d192ed03L;
-  private static final int GROUP_ROWS = 1024;
+  private static final int GROUP_ROWS = 4096;
   private static final long[] ROW_KEYS =
       LongStream.range(0, GROUP_ROWS).map(row -> row * ROW_KEY_INCREMENT).toArray();
   private static final ThreadLocal<long[]> GROUP =
@@ -30,13 +30,19 @@ public final class RecordDigest {
       long key = Hashing.deriveKey(streamIndex, column) + offset * ROW_KEY_INCREMENT;
       sum +=
           switch (batch.getTypes().get(column)) {
-            case INT64 -> hashWords(MemorySegment.ofArray(batch.getLongs(column)), rowCount, key);
+            case INT64 -> hashLongs(batch.getLongs(column), rowCount, key);
             case FLOAT64 ->
                 hashWords(MemorySegment.ofArray(batch.getDoubles(column)), rowCount, key);
             case STRING -> hashStrings(batch.getStrings(column), rowCount, key);
           };
     }
     return sum;
+  }
+
+  private static long hashLongs(long[] values, int rowCount, long firstKey) {
+    return rowCount <= GROUP_ROWS
+        ? hashGroup(values, rowCount, firstKey)
+        : hashWords(MemorySegment.ofArray(values), rowCount, firstKey);
   }
 
   private static long hashWords(MemorySegment values, int rowCount, long firstKey) {

@@ -5,6 +5,8 @@ import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +45,7 @@ public final class InputStatisticsCollector {
   private final IdLengthHistogram edgeLengths = new IdLengthHistogram();
   private final IdLengthHistogram bindingLengths = new IdLengthHistogram();
   private OmittedRows omittedRows = OmittedRows.NONE;
+  private long[] bits = new long[0];
   private long recordCount;
   private long bindingCount;
   private long nameBytes;
@@ -84,14 +87,11 @@ public final class InputStatisticsCollector {
     if (hasStringRowIds) {
       rowIdBytes += batch.getStrings(types.size()).getOffset(rowCount);
     }
-    for (int column = 0; column < coordinateCount; column++) {
-      updateMinMagnitude(batch.getDoubles(column), rowCount);
-    }
     int valueIndex = 0;
     for (int column = 0; column < types.size(); column++) {
       switch (types.get(column)) {
         case INT64 -> addIds(batch.getLongs(column), rowCount);
-        case FLOAT64 -> extendValueRange(valueIndex++, batch.getDoubles(column), rowCount);
+        case FLOAT64 -> addValues(valueIndex++, batch.getDoubles(column), rowCount);
         case STRING -> addAddresses(batch.getLongs(column), rowCount);
       }
     }
@@ -119,7 +119,9 @@ public final class InputStatisticsCollector {
   }
 
   private void addIds(long[] ids, int count) {
-    extendIdRange(ids, count);
+    if (!RangeChecks.containsIds(ids, count, minId, maxId)) {
+      extendIdRange(ids, count);
+    }
     vertexSketches.forEach(sketch -> sketch.addLongs(ids, count));
   }
 
@@ -161,6 +163,21 @@ public final class InputStatisticsCollector {
     }
     minId = min;
     maxId = max;
+  }
+
+  /** Few batches have a new extreme, and checking for one is much faster than finding it. */
+  private void addValues(int valueIndex, double[] values, int count) {
+    if (bits.length < count) {
+      bits = new long[values.length];
+    }
+    MemorySegment.copy(MemorySegment.ofArray(values), ValueLayout.JAVA_LONG, 0, bits, 0, count);
+    if (!RangeChecks.containsValues(bits, count, minValues[valueIndex], maxValues[valueIndex])) {
+      extendValueRange(valueIndex, values, count);
+    }
+    if (valueIndex < coordinateCount
+        && RangeChecks.hasSmallerMagnitude(bits, count, minMagnitude)) {
+      updateMinMagnitude(values, count);
+    }
   }
 
   private void extendValueRange(int valueIndex, double[] values, int count) {

@@ -149,10 +149,15 @@ final class ColumnDecoder {
   /** Without its point, a field is an integer of at most 15 digits. */
   private void decodeFixedScale(int scale, double[] target, int startRow) {
     moveStarts(1);
-    accumulateDigits(false);
+    boolean narrow = accumulateDigits(false) == 1;
     checkDigitCounts(quoteLength + 1, scale, LongDecimalParser.MAX_EXACT_DIGITS);
     consumePrefixes(mayHaveSigns());
-    divideMantissas(scale, target, startRow);
+    double divisor = (double) combineReversedDigits(1L << (scale * Byte.SIZE));
+    if (narrow) {
+      divideNarrowMantissas(divisor, target, startRow);
+    } else {
+      divideMantissas(divisor, target, startRow);
+    }
   }
 
   /** Reads the last digits, an optional point and one more word, and scales each value alone. */
@@ -176,7 +181,7 @@ final class ColumnDecoder {
 
   /**
    * Converts the digits of the gathered words, and of up to two words before them. Returns the
-   * count of words.
+   * count of words, which is 1 for at most 9 digits.
    */
   private int accumulateDigits(boolean checksLeadingZeros) {
     long stopUnion = locateStopBytes();
@@ -188,7 +193,16 @@ final class ColumnDecoder {
     int word = 1;
     for (long radix = WORD_RADIX; word < MAX_WORD_COUNT && hasMoreDigits; word++) {
       boolean followsWholeWords = stopUnion == WHOLE_WORDS;
-      stopUnion = loadDigits();
+      gatherWords(bounds.getText());
+      if (word == 1 && !haveSeveralDigits()) {
+        if (checksLeadingZeros && followsWholeWords) {
+          checkWholeWords();
+        }
+        accumulateSingleDigits();
+        consumeSingleDigits();
+        return 1;
+      }
+      stopUnion = locateStopBytes();
       if (checksLeadingZeros && !followsWholeWords) {
         checkEarlierWords();
       } else if (checksLeadingZeros && stopUnion != WHOLE_WORDS) {
@@ -200,6 +214,43 @@ final class ColumnDecoder {
       radix *= WORD_RADIX;
     }
     return word;
+  }
+
+  /** Returns whether any gathered word ends with two digits. */
+  private boolean haveSeveralDigits() {
+    long union = 0;
+    for (int row = 0; row < count; row++) {
+      long digits = toDigits(cells[WORDS + row]);
+      union |= ((digits & 0xff) - 10) & ((digits & 0xff00) - (10 << Byte.SIZE));
+    }
+    return union < 0;
+  }
+
+  /** Marks the fields whose 8 digits start with a zero. */
+  private void checkWholeWords() {
+    for (int row = 0; row < count; row++) {
+      cells[ERRORS + row] = cells[VALUES + row] - WORD_RADIX / 10;
+    }
+  }
+
+  /** Adds a ninth digit where there is one, and then marks the field only if that digit is 0. */
+  private void accumulateSingleDigits() {
+    for (int row = 0; row < count; row++) {
+      long digit = toDigits(cells[WORDS + row]) & 0xff;
+      long match = (digit - 10) >> 63;
+      long error = cells[ERRORS + row];
+      cells[VALUES + row] += (digit * WORD_RADIX) & match;
+      cells[ERRORS + row] = error ^ ((error ^ (digit - 1)) & match);
+    }
+  }
+
+  private void consumeSingleDigits() {
+    for (int row = 0; row < count; row++) {
+      long digits = toDigits(cells[WORDS + row]);
+      long match = ((digits & 0xff) - 10) >> 63;
+      cells[STARTS + row] += match;
+      cells[STOP_BYTES + row] = (digits ^ ((digits ^ (digits >>> Byte.SIZE)) & match)) & 0xff;
+    }
   }
 
   /** Returns the count of bytes after the first field's point if it is 1 to 7, and otherwise 8. */
@@ -431,10 +482,16 @@ final class ColumnDecoder {
   }
 
   /** Both operands are exact doubles, so the quotient is the nearest double. */
-  private void divideMantissas(int scale, double[] target, int startRow) {
-    double divisor = (double) combineReversedDigits(1L << (scale * Byte.SIZE));
+  private void divideMantissas(double divisor, double[] target, int startRow) {
     for (int row = 0; row < count; row++) {
       target[startRow + row] = (double) cells[VALUES + row] / divisor;
+    }
+  }
+
+  /** AVX2 converts ints to doubles, but not longs. */
+  private void divideNarrowMantissas(double divisor, double[] target, int startRow) {
+    for (int row = 0; row < count; row++) {
+      target[startRow + row] = (int) cells[VALUES + row] / divisor;
     }
   }
 

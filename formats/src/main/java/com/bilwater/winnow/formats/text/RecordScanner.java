@@ -17,7 +17,14 @@ import java.util.stream.IntStream;
  */
 final class RecordScanner {
   private static final int STRING_WINDOW_BYTES = 16 * 1024;
-  private static final int TARGET_WINDOW_ROWS = FieldBounds.MAX_ROW_COUNT * 31 / 32;
+  private static final int TARGET_WINDOW_ROWS = FieldBounds.MAX_ROW_COUNT * 17 / 16;
+
+  /**
+   * A window is parsed in multiples of this many rows. With equal counts, the processor predicts
+   * the ends of the many short loops of {@link ColumnDecoder}.
+   */
+  private static final int GROUP_ROWS = 32;
+
   private static final int MIN_WINDOW_ROWS = 8;
   private static final int MAX_BACKOFF_ROWS = 1024;
 
@@ -111,6 +118,7 @@ final class RecordScanner {
     int remainingRows = windowParser.openWindow(lines.getBytes(), lines.getPosition(), length);
     int meanRowBytes = length / Math.max(1, remainingRows);
     boolean regular = remainingRows > 0;
+    remainingRows -= remainingRows > 4 * GROUP_ROWS ? remainingRows % GROUP_ROWS : 0;
     while (regular && remainingRows > 0) {
       int rowCount =
           Math.min(

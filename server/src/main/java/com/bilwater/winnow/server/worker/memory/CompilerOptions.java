@@ -63,6 +63,8 @@ final class CompilerOptions {
   private static final List<String> COMPACT_C1_OPTIONS =
       List.of(
           "-XX:Tier3InvocationThreshold=3000",
+          // Each notification matches the method against every CompileThresholdScaling pattern.
+          "-XX:Tier0InvokeNotifyFreqLog=9",
           "-XX:Tier3CompileThreshold=4000",
           "-XX:C1MaxInlineSize=12",
           "-XX:C1InlineStackLimit=3");
@@ -144,8 +146,15 @@ final class CompilerOptions {
     List<String> options = new ArrayList<>(C1_THRESHOLDS);
     options.addAll(reserveScarce ? COMPACT_C1_OPTIONS : FAST_C1_OPTIONS);
     options.addAll(C2_THRESHOLDS);
-    addLimits(options, PER_MESSAGE_CLASSES, PER_MESSAGE_THRESHOLD_SCALE);
-    addLimits(options, PER_REQUEST_CLASSES, 1);
+    for (String pattern : PER_MESSAGE_CLASSES) {
+      options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + "::*,1");
+      options.add(
+          "-XX:CompileCommand=CompileThresholdScaling,%s::*,%s"
+              .formatted(pattern, PER_MESSAGE_THRESHOLD_SCALE));
+    }
+    for (String pattern : PER_REQUEST_CLASSES) {
+      options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + "::*,1");
+    }
     for (String method : C1_ONLY_METHODS) {
       options.add("-XX:CompileCommand=MaxNodeLimit,*." + method + ",1");
     }
@@ -156,14 +165,5 @@ final class CompilerOptions {
       options.add("-XX:CompileCommand=inline,com.bilwater.winnow." + method);
     }
     return options;
-  }
-
-  private static void addLimits(
-      List<String> options, List<String> classPatterns, double thresholdScale) {
-    for (String pattern : classPatterns) {
-      options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + "::*,1");
-      options.add(
-          "-XX:CompileCommand=CompileThresholdScaling," + pattern + "::*," + thresholdScale);
-    }
   }
 }
