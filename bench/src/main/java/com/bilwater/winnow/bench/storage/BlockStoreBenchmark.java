@@ -114,7 +114,7 @@ public final class BlockStoreBenchmark {
       server = RpcServer.bind("127.0.0.1:0", Message.class, credentials, options);
       client = RpcClient.create(Message.class, credentials, options);
       storage = new StorageService(directory, Long.MAX_VALUE, 1, this, client);
-      server.start(this::handleRequest);
+      server.start(this::handleRequest, storage);
     }
 
     Reply<Message> handleRequest(Message request, BodyReader body) throws IOException {

@@ -156,27 +156,23 @@ public sealed interface BlockMessage extends Message {
   }
 
   /**
-   * Asks for the pages that hold {@code recordCount} records from {@code firstRecord} on, or as
-   * many of them as fit both limits. An absent or corrupt block gives {@code BLOCK_UNAVAILABLE}.
+   * Opens a stream of the pages that hold {@code recordCount} records from {@code firstRecord} on,
+   * or all that the block has. The holder answers each credit with a {@link PageRange} and its
+   * pages, and ends the stream after the last. An absent or corrupt block gives {@code
+   * BLOCK_UNAVAILABLE}.
    */
-  record ReadPages(
-      long jobId,
-      long blockId,
-      long firstRecord,
-      long recordCount,
-      long maxBytes,
-      long maxRecords,
-      int checksum)
+  record OpenRead(long jobId, long blockId, long firstRecord, long recordCount, int checksum)
       implements BlockMessage {}
 
   /**
-   * The reply to {@link ReadPages}, whose body is the pages. If the first page alone exceeds a
-   * limit, the reply describes that page and has no body.
+   * As many whole pages as fit a credit. If the first page alone exceeds it, this describes that
+   * page, and no pages follow.
    */
-  record PageRange(BlockKind kind, long firstRecord, long recordCount, long byteCount)
+  record PageRange(
+      BlockKind kind, long firstRecord, long recordCount, long byteCount, long blockRecordCount)
       implements BlockMessage {
-    public boolean isWithinLimits(ReadPages request) {
-      return byteCount <= request.maxBytes() && recordCount <= request.maxRecords();
+    public boolean isWithinLimits(long maxBytes, long maxRecords) {
+      return byteCount <= maxBytes && recordCount <= maxRecords;
     }
 
     public long getEndRecord() {

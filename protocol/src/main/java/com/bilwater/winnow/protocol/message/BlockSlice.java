@@ -13,6 +13,13 @@ public record BlockSlice(
     this(blockId, firstRecord, recordCount, addresses, BlockInfo.UNKNOWN_CHECKSUM);
   }
 
+  /** Returns this slice without its first {@code count} records. */
+  public BlockSlice skipRecords(long count) {
+    return count == 0
+        ? this
+        : new BlockSlice(blockId, firstRecord + count, recordCount - count, addresses, checksum);
+  }
+
   /** Returns the same range of the file with {@code newChecksum} on {@code newAddresses}. */
   public BlockSlice withReplicas(List<String> newAddresses, int newChecksum) {
     return new BlockSlice(blockId, firstRecord, recordCount, newAddresses, newChecksum);

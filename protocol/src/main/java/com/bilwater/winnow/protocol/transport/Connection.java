@@ -370,10 +370,13 @@ final class Connection {
     unansweredPingNanos = NEVER;
   }
 
-  synchronized void receiveData(int streamId, ByteBuffer data) throws TransportException {
+  synchronized void receiveData(int streamId, ByteBuffer input, int byteCount)
+      throws TransportException {
     WireStream stream = streamsById.get(streamId);
     if (stream != null) {
-      stream.receiveData(data);
+      stream.receiveData(input, byteCount);
+    } else {
+      input.position(input.position() + byteCount);
     }
   }
 

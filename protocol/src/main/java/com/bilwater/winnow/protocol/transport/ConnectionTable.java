@@ -116,11 +116,6 @@ final class ConnectionTable {
     }
   }
 
-  boolean hasConnection(String address) {
-    Connection connection = connectionsByRoute.get(new Route(address, false));
-    return connection != null && connection.isEstablished() && !connection.isRetired();
-  }
-
   private void startConnecting(Connection connection, InetSocketAddress socketAddress) {
     var _ = tryMakeRoom(outboundConnections, options.maxIdleConnections(), connection);
     scheduleCheck();

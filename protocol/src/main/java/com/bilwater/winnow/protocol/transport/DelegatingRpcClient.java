@@ -31,8 +31,8 @@ public abstract class DelegatingRpcClient<M> implements RpcClient<M> {
   }
 
   @Override
-  public boolean hasIdleConnection(String address) {
-    return client.hasIdleConnection(address);
+  public void openConnection(String address, long expectedBytes) {
+    client.openConnection(address, expectedBytes);
   }
 
   @Override

@@ -28,6 +28,11 @@ record EncodedStream<M>(Class<M> messageType, MessageStream<byte[]> stream)
   }
 
   @Override
+  public boolean trySendPart(MemorySegment bytes, Runnable onSent) {
+    return stream.trySendPart(bytes, onSent);
+  }
+
+  @Override
   public void endStream(M trailer) {
     stream.endStream(RecordCodec.encode(messageType, trailer));
   }

@@ -87,9 +87,13 @@ final class FrameQueue {
   }
 
   static void copyAvailable(ByteBuffer source, ByteBuffer destination) {
+    copyBytes(source, destination, Math.min(source.remaining(), destination.remaining()));
+  }
+
+  /** Allocates no slice; see "A null slice" in journal/multiplexed-transport.md. */
+  static void copyBytes(ByteBuffer source, ByteBuffer destination, int byteCount) {
     int limit = source.limit();
-    source.limit(source.position() + Math.min(source.remaining(), destination.remaining()));
-    destination.put(source);
+    destination.put(source.limit(source.position() + byteCount));
     source.limit(limit);
   }
 

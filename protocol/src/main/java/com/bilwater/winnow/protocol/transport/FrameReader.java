@@ -89,8 +89,7 @@ final class FrameReader {
       }
       int byteCount = Math.min(missingBytes, input.remaining());
       if (type == FrameType.DATA) {
-        connection.receiveData(frameId, input.slice(input.position(), byteCount));
-        input.position(input.position() + byteCount);
+        connection.receiveData(frameId, input, byteCount);
       } else {
         input.get(payload, payload.length - missingBytes, byteCount);
       }

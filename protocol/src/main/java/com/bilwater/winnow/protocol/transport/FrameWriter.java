@@ -154,7 +154,7 @@ final class FrameWriter {
       }
       boolean drained = false;
       while (!drained && buffers.wire.remaining() >= MIN_WRITE_BYTES) {
-        ByteBuffer record = ByteBuffer.wrap(buffers.plaintext, 0, RecordCipher.MAX_PLAINTEXT_BYTES);
+        ByteBuffer record = buffers.plaintextView.clear().limit(RecordCipher.MAX_PLAINTEXT_BYTES);
         drained = drainQueue(record, sentActions);
         if (record.position() > 0) {
           encryptor.encryptRecord(buffers, record.position());

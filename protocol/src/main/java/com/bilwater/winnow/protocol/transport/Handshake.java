@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,9 +71,21 @@ final class Handshake {
             createTranscript(SERVER_ROLE, clientGreeting, serverGreeting));
     socket.writeBytes(
         key.computeMac(createTranscript(CLIENT_ROLE, clientGreeting, serverGreeting)));
-    var ciphers = tlsEnabled ? TlsHandshake.connect(socket, createPeers(key)) : null;
+    var ciphers = tlsEnabled ? connectTls(socket, key) : null;
     socket.flushOutput();
     return new Session(bulk, key, keys, ciphers);
+  }
+
+  /** The peer has just answered, so a permit is rarely held for one that has stopped. */
+  private static TlsHandshake.Ciphers connectTls(HandshakeSocket socket, NodeKey key)
+      throws IOException {
+    Semaphore permits = TransportResources.getInstance().outboundTlsPermits;
+    permits.acquireUninterruptibly();
+    try {
+      return TlsHandshake.connect(socket, createPeers(key));
+    } finally {
+      permits.release();
+    }
   }
 
   Session authenticateClient(StreamSocket channel) throws IOException {

@@ -20,6 +20,8 @@ final class IoBuffers implements AutoCloseable {
 
   final byte[] ciphertext = new byte[RecordCipher.MAX_RECORD_BYTES];
 
+  final ByteBuffer plaintextView = ByteBuffer.wrap(plaintext);
+
   private IoBuffers() {}
 
   static IoBuffers borrowBuffers() {

@@ -9,7 +9,8 @@ import java.lang.foreign.MemorySegment;
  *
  * <p>Headers, pages and the trailer of one direction arrive in order. An encoded request, header or
  * trailer has at most {@link #MAX_MESSAGE_BYTES}. The opener's trailer ends only its direction; the
- * acceptor's trailer or a reset closes the stream. A stream has no timeout of its own.
+ * acceptor's trailer or a reset closes the stream. A stream has no timeout of its own. Its segments
+ * are native or backed by a byte array, and smaller than 2 GiB.
  *
  * @param <M> the message type
  */
@@ -36,6 +37,12 @@ public interface MessageStream<M> {
    *     take a lock whose holder may wait.
    */
   boolean trySendPages(MemorySegment pages, long recordCount, Runnable onSent);
+
+  /**
+   * Like {@link #trySendPages}, but for the leading bytes of pages that exceed the sender's buffer.
+   * The rest of the credit remains, and the receiver sees all parts as one.
+   */
+  boolean trySendPart(MemorySegment bytes, Runnable onSent);
 
   void endStream(M trailer);
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The client of a {@link ConnectionTable}. */
 final class MultiplexedClient<M> implements RpcClient<M> {
   /** A stream that expects more uses a bulk connection. */
-  private static final long MAX_CONTROL_STREAM_BYTES = 64 << 10;
+  private static final long MAX_CONTROL_STREAM_BYTES = 256 << 10;
 
   private static final Reason ABANDONED =
       new Reason(ErrorCode.CANCELLED, "The caller has abandoned the call");
@@ -145,8 +145,8 @@ final class MultiplexedClient<M> implements RpcClient<M> {
   }
 
   @Override
-  public boolean hasIdleConnection(String address) {
-    return table.hasConnection(address);
+  public void openConnection(String address, long expectedBytes) {
+    table.failIfClosed(table.getConnection(address, expectedBytes > MAX_CONTROL_STREAM_BYTES));
   }
 
   @Override

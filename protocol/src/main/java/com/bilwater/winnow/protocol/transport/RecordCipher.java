@@ -96,13 +96,13 @@ final class RecordCipher {
       typeIndex--;
     }
     if (content[typeIndex] == ContentType.application_data) {
-      return ByteBuffer.wrap(content, 0, typeIndex);
+      return buffers.plaintextView.clear().limit(typeIndex);
     } else if (content[typeIndex] == ContentType.handshake
         && typeIndex == KEY_UPDATE.length
         && content[0] == HandshakeType.key_update) {
       // Nodes never ask for an update in return.
       updateKey();
-      return ByteBuffer.wrap(content, 0, 0);
+      return buffers.plaintextView.limit(0);
     }
     throw new IOException("Unexpected TLS record of content type " + content[typeIndex]);
   }

@@ -50,7 +50,8 @@ public interface RpcClient<M> extends AutoCloseable {
   /**
    * Opens a stream without blocking. A failure to connect arrives as a reset.
    *
-   * @param expectedBytes an estimate of the pages' size; a large stream uses a bulk connection
+   * @param expectedBytes an estimate of the most bytes that will be in transit at once; a large
+   *     stream uses a bulk connection
    */
   default MessageStream<M> openStream(
       String address,
@@ -67,8 +68,8 @@ public interface RpcClient<M> extends AutoCloseable {
    */
   default void addDisconnectListener(Consumer<String> listener) {}
 
-  /** Returns whether a call to {@code address} would probably need no handshake. */
-  boolean hasIdleConnection(String address);
+  /** Starts to open the connection that a stream of {@code expectedBytes} would use. */
+  default void openConnection(String address, long expectedBytes) {}
 
   /** Fails the current calls to {@code address} with {@code CANCELLED}, and resets its streams. */
   void cancelCalls(String address);

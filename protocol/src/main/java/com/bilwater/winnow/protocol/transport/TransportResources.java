@@ -13,6 +13,7 @@ final class TransportResources {
       new NodeLocal<>(TransportResources::new);
 
   private static final int CORES_PER_BULK_LOOP = 4;
+  private static final int MAX_OUTBOUND_TLS_HANDSHAKES = 48;
   private static final int MAX_DIRECT_WRITERS = 8;
   private static final long ACCOUNT_BYTES_PER_CORE = 2 << 20;
   private static final long MAX_QUEUED_MESSAGE_BYTES = 9 << 20;
@@ -39,6 +40,9 @@ final class TransportResources {
   /** One-way messages that wait for their connection. Without it, they are dropped. */
   final MemoryAccount queuedMessages =
       new MemoryAccount("queued messages", MAX_QUEUED_MESSAGE_BYTES);
+
+  /** Bounds the heap of the TLS handshakes of a task that contacts a thousand peers at once. */
+  final Semaphore outboundTlsPermits = new Semaphore(MAX_OUTBOUND_TLS_HANDSHAKES, true);
 
   final ElasticExecutor handshakeThreads = new ElasticExecutor("rpc-handshake");
 

@@ -28,19 +28,20 @@ final class WireStream implements MessageStream<byte[]> {
   private static final Logger LOGGER = LoggerFactory.getLogger(WireStream.class);
   private static final int MAX_REASON_LENGTH = 2000;
 
-  private record Grant(MemorySegment buffer, long recordCount) {}
+  /** The position of {@code bytes}, a view of {@code buffer}, is the number that have arrived. */
+  private record Grant(MemorySegment buffer, ByteBuffer bytes, long recordCount) {}
 
   private record Credit(long byteCount, long recordCount) {}
 
   /** Pages, and the frames that must not overtake them. */
-  private record Output(MemorySegment pages, Runnable onSent, List<ByteBuffer> nextFrames) {}
+  private record Output(ByteBuffer pages, Runnable onSent, List<ByteBuffer> nextFrames) {}
 
   private final Connection connection;
   private final int id;
   private final StreamPriority priority;
   private final boolean opener;
   private final Queue<Grant> grants = new ArrayDeque<>(2);
-  private final Queue<Credit> credits = new ArrayDeque<>(2);
+  private final Deque<Credit> credits = new ArrayDeque<>(2);
   private final Deque<Output> outputs = new ArrayDeque<>(2);
   private final long startNanos;
   private volatile @Nullable StreamHandler<byte[]> handler;
@@ -50,8 +51,6 @@ final class WireStream implements MessageStream<byte[]> {
   /** Not null until {@link #open} has run the handler, which no event may interrupt. */
   private @Nullable List<ByteBuffer> openingFrames;
 
-  private long filledBytes;
-  private long drainedBytes;
   private boolean outputEnded;
   private boolean closed;
   private boolean batchPending;
@@ -178,7 +177,7 @@ final class WireStream implements MessageStream<byte[]> {
       if (closed) {
         return;
       }
-      grants.add(new Grant(buffer, recordCount));
+      grants.add(new Grant(buffer, buffer.asByteBuffer(), recordCount));
       queueFrame(frame);
     }
     flushOutput();
@@ -186,8 +185,20 @@ final class WireStream implements MessageStream<byte[]> {
 
   @Override
   public boolean trySendPages(MemorySegment pages, long recordCount, Runnable onSent) {
+    return trySendBytes(pages, recordCount, true, onSent);
+  }
+
+  @Override
+  public boolean trySendPart(MemorySegment bytes, Runnable onSent) {
+    return trySendBytes(bytes, 0, false, onSent);
+  }
+
+  private boolean trySendBytes(
+      MemorySegment pages, long recordCount, boolean last, Runnable onSent) {
     List<ByteBuffer> nextFrames = new ArrayList<>(3);
-    nextFrames.add(encodeCounts(FrameType.DATA_END, recordCount));
+    if (last) {
+      nextFrames.add(encodeCounts(FrameType.DATA_END, recordCount));
+    }
     synchronized (connection) {
       Credit credit = credits.peek();
       if (closed
@@ -198,7 +209,10 @@ final class WireStream implements MessageStream<byte[]> {
         return false;
       }
       credits.remove();
-      outputs.add(new Output(pages, onSent, nextFrames));
+      if (!last) {
+        credits.addFirst(new Credit(credit.byteCount() - pages.byteSize(), credit.recordCount()));
+      }
+      outputs.add(new Output(pages.asByteBuffer(), onSent, nextFrames));
       connection.getQueue().addStream(this);
     }
     flushOutput();
@@ -293,14 +307,10 @@ final class WireStream implements MessageStream<byte[]> {
   int drainPages(ByteBuffer destination, int maxBytes, List<Runnable> sentActions) {
     Output output = outputs.element();
     int room = Math.min(maxBytes, destination.remaining() - FrameType.HEADER_BYTES);
-    int byteCount = (int) Math.min(room, output.pages().byteSize() - drainedBytes);
+    int byteCount = Math.min(room, output.pages().remaining());
     FrameType.DATA.putHeader(destination, id, byteCount);
-    MemorySegment.copy(
-        output.pages(), drainedBytes, MemorySegment.ofBuffer(destination), 0, byteCount);
-    destination.position(destination.position() + byteCount);
-    drainedBytes += byteCount;
-    if (drainedBytes == output.pages().byteSize()) {
-      drainedBytes = 0;
+    FrameQueue.copyBytes(output.pages(), destination, byteCount);
+    if (!output.pages().hasRemaining()) {
       sentActions.add(outputs.remove().onSent());
       output.nextFrames().forEach(this::queueFrame);
     }
@@ -329,15 +339,13 @@ final class WireStream implements MessageStream<byte[]> {
     runHandler(target -> target.handleReset(reason));
   }
 
-  /** Copies {@code data} to the oldest granted buffer. The caller holds the monitor. */
-  void receiveData(ByteBuffer data) throws TransportException {
+  /** Moves bytes of {@code input} to the oldest granted buffer. The caller holds the monitor. */
+  void receiveData(ByteBuffer input, int byteCount) throws TransportException {
     Grant grant = grants.peek();
-    if (grant == null || data.remaining() > grant.buffer().byteSize() - filledBytes) {
+    if (grant == null || byteCount > grant.bytes().remaining()) {
       throw TransportException.createProtocolError("Stream " + id + " exceeded its credit");
     }
-    MemorySegment.copy(
-        MemorySegment.ofBuffer(data), 0, grant.buffer(), filledBytes, data.remaining());
-    filledBytes += data.remaining();
+    FrameQueue.copyBytes(input, grant.bytes(), byteCount);
   }
 
   /** Handles any other frame, on the loop. */
@@ -379,8 +387,7 @@ final class WireStream implements MessageStream<byte[]> {
         throw TransportException.createProtocolError(
             "Stream %d exceeded its credit with %d records".formatted(id, recordCount));
       }
-      pages = grant.buffer().asSlice(0, filledBytes);
-      filledBytes = 0;
+      pages = grant.buffer().asSlice(0, grant.bytes().position());
     }
     runHandler(target -> target.handlePages(pages, recordCount));
   }

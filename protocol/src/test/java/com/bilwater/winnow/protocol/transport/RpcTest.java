@@ -212,18 +212,19 @@ class RpcTest {
   void clientRetiresItsLongestIdleConnection() throws Exception {
     RpcClient<String> limitedClient =
         fixture.createClient(credentials, options.withConnectionLimits(2, 4));
-    String busyAddress = getAddress(startServer(this::echoRequest));
-    String idleAddress = getAddress(startServer(this::echoRequest));
-    String newAddress = getAddress(startServer(this::echoRequest));
-    CompletableFuture<String> reply = limitedClient.callAsync(busyAddress, "block", TIMEOUT);
+    RpcServer<String> busy = startServer(this::echoRequest);
+    RpcServer<String> idle = startServer(this::echoRequest);
+    RpcServer<String> newest = startServer(this::echoRequest);
+    CompletableFuture<String> reply = limitedClient.callAsync(getAddress(busy), "block", TIMEOUT);
     blockedRequests.acquire();
-    limitedClient.call(idleAddress, "first", TIMEOUT);
+    limitedClient.call(getAddress(idle), "first", TIMEOUT);
 
-    limitedClient.call(newAddress, "second", TIMEOUT);
+    limitedClient.call(getAddress(newest), "second", TIMEOUT);
 
-    assertThat(List.of(busyAddress, idleAddress, newAddress))
-        .filteredOn(limitedClient::hasIdleConnection)
-        .containsExactly(busyAddress, newAddress);
+    while (idle.getConnectionCount() > 0) {
+      Thread.sleep(1);
+    }
+    assertThat(List.of(busy, newest)).allMatch(server -> server.getConnectionCount() == 1);
     release.countDown();
     assertThat(reply.get()).isEqualTo("block");
   }

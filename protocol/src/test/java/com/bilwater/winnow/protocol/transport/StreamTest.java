@@ -95,6 +95,20 @@ class StreamTest {
   }
 
   @Test
+  void joinsThePartsOfOneCredit() throws Exception {
+    End reader = openStream("read", 0);
+    reader.stream.grantCredit(MemorySegment.ofArray(new byte[100]), 10);
+    End holder = second.accepted.take();
+    holder.events.take();
+
+    assertThat(holder.stream.trySendPart(MemorySegment.ofArray(new byte[60]), () -> {})).isTrue();
+    assertThat(holder.trySendBytes(41, 10)).isFalse();
+    assertThat(holder.trySendBytes(40, 10)).isTrue();
+
+    assertThat(reader.events.take()).isEqualTo(List.of(ByteBuffer.allocate(100), 10L));
+  }
+
+  @Test
   void answersTheTrailerOfTheOpener() throws Exception {
     End writer = openStream("write", 0);
     writer.stream.endStream("finished");

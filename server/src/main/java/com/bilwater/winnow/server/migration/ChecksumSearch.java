@@ -151,7 +151,7 @@ final class ChecksumSearch {
   private boolean checkSelection(
       Map<Long, VersionSelector.Version> selected, Predicate<DigestChecker> digestCheck) {
     try (ReadSession session =
-        storage.openReadSession(request.lease().jobId(), cancellationCheck)) {
+        storage.openReadSession(request.lease().jobId(), cancellationCheck::run)) {
       return digestCheck.test(new DigestChecker(session, buffer, selected));
     } catch (RuntimeException e) {
       // A holder has stopped, or the pages of another catalog have other columns.

@@ -9,10 +9,8 @@ import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
 import com.bilwater.winnow.protocol.message.BlockMessage.DeleteBlocks;
 import com.bilwater.winnow.protocol.message.BlockMessage.GetRawBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
-import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
 import com.bilwater.winnow.protocol.message.BlockMessage.PutRawBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.RawBlock;
-import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayPending;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
@@ -27,9 +25,7 @@ import com.bilwater.winnow.protocol.message.Message.Ack;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.WriteGrant;
-import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.BodyReader;
-import com.bilwater.winnow.protocol.transport.BodyWriter;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.replication.BlockCopier;
@@ -101,9 +97,7 @@ final class BlockRequestHandler {
 
   Reply<Message> handleRequest(BlockMessage request, BodyReader body) throws IOException {
     try {
-      return request instanceof ReadPages read
-          ? readPages(read)
-          : Reply.of(dispatchRequest(request, body));
+      return Reply.of(dispatchRequest(request, body));
     } catch (MissingBlockException e) {
       return Reply.of(
           new Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, String.valueOf(e.getMessage()))));
@@ -164,25 +158,6 @@ final class BlockRequestHandler {
   private Message checkBlock(StoredBlock block, int expectedChecksum) throws IOException {
     verifier.confirmBlock(block, expectedChecksum);
     return new BlockMessage.BlockVerified(verifier.getChecksum(block));
-  }
-
-  private Reply<Message> readPages(ReadPages request) throws IOException {
-    StoredBlock storedBlock =
-        verifier.getMatchingBlock(
-            new BlockKey(request.jobId(), request.blockId()), request.checksum());
-    // Input is copied while cores are idle, so this read can fill the page cache for later rounds.
-    storedBlock.setEvictedAfterScans(false);
-    BlockStore.OpenBlock block = store.openBlock(storedBlock);
-    try {
-      PageRange range = block.trailer().selectPages(request);
-      long byteCount = range.isWithinLimits(request) ? range.byteCount() : 0;
-      Body pages = Body.ofFile(block.file(), block.trailer().getFileOffset(range), byteCount);
-      return new Reply<>(
-          range, new PageBody(pages, () -> verifier.verifyRange(storedBlock, range)));
-    } catch (RuntimeException e) {
-      block.file().close();
-      throw e;
-    }
   }
 
   private StoreOutcome storeBlock(StoreBlock request) throws IOException {
@@ -347,29 +322,6 @@ final class BlockRequestHandler {
   private static void awaitDisk(BlockKey key, Future<?> operation) throws IOException {
     if (!Waits.awaitCompletion(operation, STORE_TIMEOUT)) {
       throw new IOException("Storing %s took over %d s".formatted(key, STORE_TIMEOUT.toSeconds()));
-    }
-  }
-
-  /** A transfer does not tell a read error from a socket error, so a failed one reads the pages. */
-  private record PageBody(Body pages, Runnable verification) implements Body {
-    @Override
-    public long getSizeBytes() {
-      return pages.getSizeBytes();
-    }
-
-    @Override
-    public void writeTo(BodyWriter writer) throws IOException {
-      try {
-        pages.writeTo(writer);
-      } catch (IOException e) {
-        verification.run();
-        throw e;
-      }
-    }
-
-    @Override
-    public void close() throws IOException {
-      pages.close();
     }
   }
 }

@@ -9,10 +9,13 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.BodyReader;
+import com.bilwater.winnow.protocol.transport.FrameHandler;
+import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
-import com.bilwater.winnow.server.storage.read.PageFetcher;
+import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.server.storage.read.ReadSession;
+import com.bilwater.winnow.server.storage.read.ReadStreamHandler;
 import com.bilwater.winnow.server.storage.replication.BlockCopier;
 import com.bilwater.winnow.server.storage.replication.BroadcastCache;
 import com.bilwater.winnow.server.storage.replication.GrantCursor;
@@ -20,6 +23,7 @@ import com.bilwater.winnow.server.storage.replication.OutputReplicator;
 import com.bilwater.winnow.server.storage.replication.PeerHealth;
 import com.bilwater.winnow.server.storage.replication.ReplicaClient;
 import com.bilwater.winnow.server.storage.replication.RpcReplicationEnvironment;
+import com.bilwater.winnow.server.storage.store.AttemptControl;
 import com.bilwater.winnow.server.storage.store.BlockDirectory;
 import com.bilwater.winnow.server.storage.store.BlockStore;
 import com.bilwater.winnow.server.storage.store.BlockSyncer;
@@ -50,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Native buffers are allocated on first use. With one slot they total at most 6 MiB, plus 512
  * KiB for each open output stream and each raw read in progress.
  */
-public final class StorageService implements AutoCloseable {
+public final class StorageService implements FrameHandler<Message>, AutoCloseable {
   private static final int REQUEST_BUFFER_COUNT = 8;
 
   private static final int UPLOAD_BUFFER_COUNT = 15;
@@ -65,6 +69,7 @@ public final class StorageService implements AutoCloseable {
   private final FileScanner scanner;
   private final BroadcastCache broadcastCache;
   private final BlockRequestHandler requestHandler;
+  private final ReadStreamHandler readHandler;
   private final RpcReplicationEnvironment replicationEnvironment;
   private final OutputReplicator replicator;
   private final Set<AttemptBuffers> openBuffers = ConcurrentHashMap.newKeySet();
@@ -101,6 +106,7 @@ public final class StorageService implements AutoCloseable {
             2 * threadCount,
             file -> DurableFiles.syncChannel(file, false, DurableFiles.Purpose.BLOCK));
     verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
+    readHandler = new ReadStreamHandler(store, verifier);
     scanner = new FileScanner(store, verifier, syncer);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
     replicationEnvironment = new RpcReplicationEnvironment(rpcClient, environment);
@@ -115,15 +121,22 @@ public final class StorageService implements AutoCloseable {
     return requestHandler.handleRequest(request, body);
   }
 
+  @Override
+  public StreamHandler<Message> acceptStream(Message request, MessageStream<Message> stream) {
+    return request instanceof BlockMessage.OpenRead read
+        ? readHandler.acceptStream(read, stream)
+        : FrameHandler.super.acceptStream(request, stream);
+  }
+
   /**
    * Starts the reads of an attempt or a download.
    *
-   * @param checkCancellation called on the reading thread for each page and while it waits
+   * @param control checked on the reading thread for each page and while it waits
    */
-  public ReadSession openReadSession(long jobId, Runnable checkCancellation) {
-    ReplicaClient client = createReplicaClient();
-    PageFetcher fetcher = new PageFetcher(store, verifier, client, environment.getAddress());
-    return new ReadSession(jobId, checkCancellation, client, fetcher, broadcastCache, taskBuffers);
+  public ReadSession openReadSession(long jobId, AttemptControl control) {
+    var localBlocks = new ReadSession.LocalBlocks(store, verifier, environment.getAddress());
+    return new ReadSession(
+        jobId, control, createReplicaClient(), localBlocks, broadcastCache, taskBuffers);
   }
 
   /**

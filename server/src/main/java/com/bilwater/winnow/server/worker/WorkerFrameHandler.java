@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -12,8 +13,10 @@ import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
+import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.driverhost.DriverHost;
 import com.bilwater.winnow.server.worker.health.FrameForwarder;
+import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,8 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
   private final FrameForwarder forwarder;
   private final ControlRouter control;
   private final DriverHost drivers;
+  private final MembershipAgent membership;
+  private final StorageService storage;
 
   /** Creates a handler that forwards over {@code directClient}. */
   WorkerFrameHandler(
@@ -32,7 +37,11 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
       LongSupplier catalogId,
       RpcClient<Message> directClient,
       ControlRouter control,
-      DriverHost drivers) {
+      DriverHost drivers,
+      MembershipAgent membership,
+      StorageService storage) {
+    this.membership = membership;
+    this.storage = storage;
     this.control = control;
     this.drivers = drivers;
     this.workerInfo = workerInfo;
@@ -80,6 +89,14 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
   public StreamHandler<Message> acceptStream(Message request, MessageStream<Message> stream) {
     return switch (request) {
       case Message.Forward _ -> forwarder.acceptStream(request, stream);
+      case BlockMessage _ -> {
+        // The ids of a rejected worker's blocks may name other contents in the caller's catalog.
+        if (membership.findRejection().isPresent()) {
+          throw new WinnowException(
+              ErrorCode.CLUSTER_UNAVAILABLE, "The leader has rejected worker " + workerInfo.id());
+        }
+        yield storage.acceptStream(request, stream);
+      }
       case Message.ForCatalog _, Message.ForProcess _ ->
           throw new WinnowException(
               ErrorCode.CLUSTER_UNAVAILABLE,

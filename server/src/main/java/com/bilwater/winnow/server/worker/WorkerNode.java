@@ -326,7 +326,13 @@ public final class WorkerNode implements AutoCloseable {
     server.start(
         this::handleRequest,
         new WorkerFrameHandler(
-            workerInfo, catalogPosition::getCatalogId, transport, control, drivers));
+            workerInfo,
+            catalogPosition::getCatalogId,
+            transport,
+            control,
+            drivers,
+            membership,
+            storage));
     health.start(configuration.dataDirectory(), configuration.memoryBytes(), storage::scanFiles);
     if (!Addresses.isLoopback(workerInfo.address())) {
       health.startLossMeter();
@@ -434,9 +440,7 @@ public final class WorkerNode implements AutoCloseable {
           if (membership.findRejection().isPresent()) {
             throw new IOException("The leader has rejected worker " + workerInfo.id());
           }
-          if (!(message instanceof BlockMessage.ReadPages)) {
-            membership.awaitRegistration();
-          }
+          membership.awaitRegistration();
           yield storage.handleRequest(message, body);
         }
         case AdoptionMessage.TakeOver(JobLease lease) -> {

@@ -9,9 +9,9 @@ import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
 import com.bilwater.winnow.protocol.message.BlockMessage.DeleteBlocks;
 import com.bilwater.winnow.protocol.message.BlockMessage.GetRawBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
+import com.bilwater.winnow.protocol.message.BlockMessage.OpenRead;
 import com.bilwater.winnow.protocol.message.BlockMessage.PutRawBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.RawBlock;
-import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
@@ -51,7 +51,7 @@ class BlockRequestTest extends StorageFixture {
     assertThat(replies).extracting(CompletableFuture::join).containsOnly(STORED);
     assertThat(target.listFiles()).hasSize(1);
     assertThat(target.listFiles().getFirst()).hasSameBinaryContentAs(source.listFiles().getFirst());
-    assertThat(source.getRequests(ReadPages.class)).hasSize(1);
+    assertThat(source.getRequests(OpenRead.class)).hasSize(1);
     assertThat(target.getStorage().getStoredBytes()).isEqualTo(block.byteCount());
   }
 

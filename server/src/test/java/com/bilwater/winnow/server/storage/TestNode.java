@@ -10,9 +10,13 @@ import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
 import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.DelegatingStreamHandler;
+import com.bilwater.winnow.protocol.transport.FrameHandler;
+import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.server.storage.store.StorageEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,11 +39,15 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
   public final Path directory;
   public final Set<String> suspectAddresses = ConcurrentHashMap.newKeySet();
 
+  /** The record limit of each credit that a reader has granted. */
+  public final List<Long> creditedRecordCounts = Collections.synchronizedList(new ArrayList<>());
+
   /** Replaces or delays replies. */
   public volatile ReplyFilter replyFilter = (_, reply) -> reply;
 
   private final List<Message> requests = Collections.synchronizedList(new ArrayList<>());
   private final Map<Long, Integer> epochs = new ConcurrentHashMap<>();
+  private final List<Runnable> delayedCredits = new ArrayList<>();
   private final CountDownLatch resumed = new CountDownLatch(1);
   private final Semaphore receivedRequests = new Semaphore(0);
   private final RpcClient<Message> client;
@@ -67,7 +75,32 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
           }
           return replyFilter.filterReply(
               request, storage.handleRequest((BlockMessage) request, body));
+        },
+        new FrameHandler<>() {
+          @Override
+          public StreamHandler<Message> acceptStream(
+              Message request, MessageStream<Message> stream) {
+            requests.add(request);
+            receivedRequests.release();
+            return delayCredits(storage.acceptStream(request, stream));
+          }
         });
+  }
+
+  private StreamHandler<Message> delayCredits(StreamHandler<Message> handler) {
+    return new DelegatingStreamHandler<>(handler) {
+      @Override
+      public void handleCredit(long byteCount, long recordCount) {
+        creditedRecordCounts.add(recordCount);
+        synchronized (delayedCredits) {
+          if (paused && resumed.getCount() > 0) {
+            delayedCredits.add(() -> handler.handleCredit(byteCount, recordCount));
+          } else {
+            handler.handleCredit(byteCount, recordCount);
+          }
+        }
+      }
+    };
   }
 
   public StorageService getStorage() {
@@ -77,6 +110,10 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
   public void restartStorage(long maxDiskBytes) throws IOException {
     storage.close();
     storage = new StorageService(directory, maxDiskBytes, 1, this, client);
+  }
+
+  public int getConnectionCount() {
+    return server.getConnectionCount();
   }
 
   public void pauseRequests() {
@@ -89,7 +126,11 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
   }
 
   public void resumeRequests() {
-    resumed.countDown();
+    synchronized (delayedCredits) {
+      resumed.countDown();
+      delayedCredits.forEach(Runnable::run);
+      delayedCredits.clear();
+    }
   }
 
   public <T> List<T> getRequests(Class<T> type) {

@@ -1,9 +1,11 @@
 package com.bilwater.winnow.server.storage.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
-import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
 import com.bilwater.winnow.server.storage.store.BlockKey;
 import com.bilwater.winnow.server.storage.store.BlockStore;
+import com.bilwater.winnow.server.storage.store.BlockTrailer;
 import com.bilwater.winnow.server.storage.store.BlockVerifier;
 import com.bilwater.winnow.server.storage.store.CorruptBlockException;
 import com.bilwater.winnow.server.storage.store.FileRangeReader;
@@ -15,51 +17,70 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads verified pages of local blocks, and keeps a file open between the reads of a scan. Not
- * thread-safe.
- */
+/** Reads the pages of a local block, whose file stays open during a scan. Not thread-safe. */
 final class LocalPageReader implements AutoCloseable {
   /** The thousands of readers of a merge make smaller reads, and so hold no descriptors. */
   private static final int MIN_SCAN_BYTES = 128 * 1024;
 
   private final BlockStore store;
   private final BlockVerifier verifier;
+  private final BlockKey key;
+  private final int checksum;
   private @Nullable StoredBlock block;
   private BlockStore.@Nullable OpenBlock openBlock;
 
-  LocalPageReader(BlockStore store, BlockVerifier verifier) {
+  LocalPageReader(BlockStore store, BlockVerifier verifier, BlockKey key, int checksum) {
     this.store = store;
     this.verifier = verifier;
+    this.key = key;
+    this.checksum = checksum;
   }
 
-  /** Reads pages into {@code buffer}, unless the returned range exceeds the request's limits. */
-  PageRange readPages(BlockKey key, ReadPages request, MemorySegment buffer) throws IOException {
-    StoredBlock requestedBlock = verifier.getMatchingBlock(key, request.checksum());
-    if (openBlock == null || !requestedBlock.equals(block)) {
+  /** Opens the file, and returns the result of {@link BlockTrailer#selectPages}. */
+  PageRange selectPages(long firstRecord, long recordCount, long maxBytes, long maxRecords)
+      throws IOException {
+    StoredBlock currentBlock = verifier.getMatchingBlock(key, checksum);
+    if (openBlock == null || !currentBlock.equals(block)) {
       close();
-      block = requestedBlock;
-      openBlock = store.openBlock(requestedBlock);
+      block = currentBlock;
+      openBlock = store.openBlock(currentBlock);
     }
-    PageRange range = openBlock.trailer().selectPages(request);
-    if (range.isWithinLimits(request)) {
-      long offset = openBlock.trailer().getFileOffset(range);
-      FileRangeReader pages = new FileRangeReader(openBlock.file(), offset, range.byteCount());
-      try {
-        PageStreams.verifyPages(key, range.firstRecord(), pages, buffer);
-      } catch (UnreadableBlockException | CorruptBlockException e) {
-        throw store.discardBlock(requestedBlock, e);
-      }
+    return openBlock.trailer().selectPages(firstRecord, recordCount, maxBytes, maxRecords);
+  }
+
+  /** Fills {@code target} from {@code offset} within the selected {@code range}, unverified. */
+  void readBytes(PageRange range, long offset, MemorySegment target) throws IOException {
+    BlockStore.OpenBlock open = requireNonNull(openBlock);
+    long fileOffset = open.trailer().getFileOffset(range) + offset;
+    try {
+      new FileRangeReader(open.file(), fileOffset, target.byteSize())
+          .readFully(target.asByteBuffer());
+    } catch (UnreadableBlockException | CorruptBlockException e) {
+      throw store.discardBlock(requireNonNull(block), e);
     }
-    if (requestedBlock.isEvictedAfterScans()
-        && range.isWithinLimits(request)
-        && range.getEndRecord() == requestedBlock.getInfo().recordCount()) {
-      store.getDirectory().evictBlock(requestedBlock);
+  }
+
+  /** Reads the selected {@code range} to the start of {@code buffer}, as part of a local scan. */
+  void readVerifiedPages(PageRange range, MemorySegment buffer) throws IOException {
+    StoredBlock scanned = requireNonNull(block);
+    MemorySegment pages = buffer.asSlice(0, range.byteCount());
+    readBytes(range, 0, pages);
+    try {
+      PageStreams.verifyPages(key, range.firstRecord(), pages);
+    } catch (CorruptBlockException e) {
+      throw store.discardBlock(scanned, e);
+    }
+    if (scanned.isEvictedAfterScans() && range.getEndRecord() == range.blockRecordCount()) {
+      store.getDirectory().evictBlock(scanned);
     }
     if (range.byteCount() < MIN_SCAN_BYTES) {
       close();
     }
-    return range;
+  }
+
+  /** Keeps later scans from dropping the selected block from the page cache. */
+  void keepCached() {
+    requireNonNull(block).setEvictedAfterScans(false);
   }
 
   @Override

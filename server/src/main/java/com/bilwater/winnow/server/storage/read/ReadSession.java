@@ -1,25 +1,35 @@
 package com.bilwater.winnow.server.storage.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.page.PageDecoder;
-import com.bilwater.winnow.protocol.message.BlockInfo;
-import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
-import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.protocol.message.AttemptWait;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
+import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.server.storage.replication.BroadcastCache;
 import com.bilwater.winnow.server.storage.replication.ReplicaClient;
+import com.bilwater.winnow.server.storage.replication.SliceStream;
+import com.bilwater.winnow.server.storage.store.AttemptControl;
 import com.bilwater.winnow.server.storage.store.BlockKey;
+import com.bilwater.winnow.server.storage.store.BlockStore;
+import com.bilwater.winnow.server.storage.store.BlockVerifier;
 import com.bilwater.winnow.server.storage.store.BufferPool;
 import com.bilwater.winnow.server.storage.store.RawBlocks;
 import com.bilwater.winnow.server.storage.store.Waits;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -28,42 +38,48 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The reads of one attempt or download. However many readers are open, they share a bounded number
- * of concurrent requests.
- */
+/** The reads of one attempt or download. */
 public final class ReadSession implements AutoCloseable {
   private static final int MAX_CONCURRENT_BROADCAST_BLOCKS = 9;
-  private static final int MAX_SMALL_FETCH_RECORDS = 16 * 1024;
-  private static final int MIN_SHARING_PEER_COUNT = 4;
+
+  /** A reader that cannot use this many locations in a row is the one that is cut off. */
+  private static final int MAX_WAITS_PER_RECORD = 2;
 
   private final long jobId;
-  private final Runnable cancellationCheck;
+  private final AttemptControl control;
   private final ReplicaClient client;
-  private final PageFetcher fetcher;
+  private final LocalBlocks localBlocks;
   private final BroadcastCache broadcastCache;
   private final BufferPool buffers;
-  private final Map<PagePrefetcher, Long> extraRecordsByReader = new ConcurrentHashMap<>();
+  private final Map<ChunkReader, Long> extraRecordsByReader = new ConcurrentHashMap<>();
   private final Set<ReplicaFailure> broadcastFailures = ConcurrentHashMap.newKeySet();
-  private final FetchExecutor fetchExecutor = new FetchExecutor();
-  private final Set<String> contactedAddresses = ConcurrentHashMap.newKeySet();
+  private final Map<Run, LocatedRun> relocationsByRun = new ConcurrentHashMap<>();
+  private final Map<RunPosition, Integer> waitCountsByPosition = new ConcurrentHashMap<>();
+  private final AtomicInteger waitCount = new AtomicInteger();
   private final AtomicLong freePrefetchRecords = new AtomicLong();
   private double prefetchShare;
 
+  /** The blocks of the worker at {@code address}, on which the session runs. */
+  public record LocalBlocks(BlockStore store, BlockVerifier verifier, String address) {}
+
+  private record RunPosition(Run run, long offset) {}
+
   public ReadSession(
       long jobId,
-      Runnable cancellationCheck,
+      AttemptControl control,
       ReplicaClient client,
-      PageFetcher fetcher,
+      LocalBlocks localBlocks,
       BroadcastCache broadcastCache,
       BufferPool buffers) {
     this.jobId = jobId;
-    this.cancellationCheck = cancellationCheck;
+    this.control = control;
     this.client = client;
-    this.fetcher = fetcher;
+    this.localBlocks = localBlocks;
     this.broadcastCache = broadcastCache;
     this.buffers = buffers;
   }
@@ -90,10 +106,10 @@ public final class ReadSession implements AutoCloseable {
             (long) (prefetchShare * (double) countCappedRecords(runs)), freePrefetchRecords.get());
     freePrefetchRecords.addAndGet(-extraRecords);
     long maxRecords = Math.min(maxBufferedRecords, Long.MAX_VALUE - extraRecords) + extraRecords;
-    PagePrefetcher prefetcher = new PagePrefetcher(this, runs, buffer, maxRecords);
-    extraRecordsByReader.put(prefetcher, extraRecords);
-    prefetcher.startFetches();
-    return new RunReader(this, prefetcher);
+    ChunkReader reader = new ChunkReader(this, runs, buffer, maxRecords);
+    extraRecordsByReader.put(reader, extraRecords);
+    reader.startReading();
+    return new RunReader(this, reader);
   }
 
   /**
@@ -125,49 +141,33 @@ public final class ReadSession implements AutoCloseable {
 
   /** Fills {@code target} with the bytes from {@code offset} on of a raw block. */
   public void readRawBlock(long blockId, String address, long offset, MemorySegment target) {
-    long end = offset + target.byteSize();
+    BlockSlice slice = new BlockSlice(blockId, offset, target.byteSize(), List.of(address));
     try (BufferPool.Buffer buffer = buffers.acquireBuffer();
-        LocalPageReader localReader = fetcher.createLocalReader()) {
-      MemorySegment pages = buffer.segment();
-      long position = offset;
-      while (position < end) {
+        ChunkReader reader = createSliceReader(slice, buffer)) {
+      for (ChunkReader.Chunk chunk; (chunk = reader.takeChunk()) != null; ) {
         checkCancellation();
-        ReadPages request =
-            new ReadPages(
-                jobId,
-                blockId,
-                position,
-                end - position,
-                pages.byteSize(),
-                Long.MAX_VALUE,
-                BlockInfo.UNKNOWN_CHECKSUM);
-        PageRange range =
-            fetcher.fetchPages(localReader, request, List.of(address), pages, _ -> {});
-        Objects.checkIndex(position, range.getEndRecord());
         RawBlocks.copyPayload(
-            pages.asSlice(0, range.byteCount()), range.firstRecord(), target, offset);
-        position = range.getEndRecord();
+            chunk.pages(), chunk.streamOffset() - chunk.skippedRecords(), target, offset);
       }
     }
   }
 
   /** Returns the column types of the first page of {@code slice}. */
   public List<ColumnType> readColumnTypes(BlockSlice slice) {
+    BlockSlice firstRecord =
+        new BlockSlice(
+            slice.blockId(), slice.firstRecord(), 1, slice.addresses(), slice.checksum());
     try (BufferPool.Buffer buffer = buffers.acquireBuffer();
-        LocalPageReader localReader = fetcher.createLocalReader()) {
-      MemorySegment page = buffer.segment();
-      ReadPages request =
-          new ReadPages(
-              jobId,
-              slice.blockId(),
-              slice.firstRecord(),
-              1,
-              page.byteSize(),
-              Long.MAX_VALUE,
-              slice.checksum());
-      var _ = fetcher.fetchPages(localReader, request, slice.addresses(), page, _ -> {});
-      return PageDecoder.readColumnTypes(page);
+        ChunkReader reader = createSliceReader(firstRecord, buffer)) {
+      return PageDecoder.readColumnTypes(requireNonNull(reader.takeChunk()).pages());
     }
+  }
+
+  /** Returns a reader whose stream offsets are those within the block. */
+  private ChunkReader createSliceReader(BlockSlice slice, BufferPool.Buffer buffer) {
+    Run run = new Run(0, 0, OutputKind.ROUND_STATE, slice.firstRecord(), slice.recordCount(), 0, 0);
+    return new ChunkReader(
+        this, List.of(new LocatedRun(run, List.of(slice))), buffer.segment(), Long.MAX_VALUE);
   }
 
   /** Returns the replicas that could not be read, even if another one served the request. */
@@ -180,58 +180,93 @@ public final class ReadSession implements AutoCloseable {
   /** Closes all readers. Afterwards no thread writes to their buffers. */
   @Override
   public void close() {
-    extraRecordsByReader.keySet().forEach(this::closePrefetcher);
+    extraRecordsByReader.keySet().forEach(this::closeReader);
   }
 
   long getJobId() {
     return jobId;
   }
 
-  PageFetcher getFetcher() {
-    return fetcher;
-  }
-
   void checkCancellation() {
-    cancellationCheck.run();
+    control.checkCancellation();
   }
 
-  void closePrefetcher(PagePrefetcher prefetcher) {
-    prefetcher.close();
+  void closeReader(ChunkReader reader) {
+    reader.close();
     freePrefetchRecords.addAndGet(
-        Objects.requireNonNullElse(extraRecordsByReader.remove(prefetcher), 0L));
+        Objects.requireNonNullElse(extraRecordsByReader.remove(reader), 0L));
   }
 
-  boolean isLocal(BlockSlice slice) {
-    return fetcher.isLocal(new BlockKey(jobId, slice.blockId()));
+  /** Returns a reader of the local replica, or null if there should be none. */
+  @Nullable LocalPageReader openLocalReader(BlockSlice slice) {
+    return isLocal(slice)
+        ? new LocalPageReader(
+            localBlocks.store(), localBlocks.verifier(), getKey(slice), slice.checksum())
+        : null;
   }
 
-  /** Notes that {@code slice} is about to be fetched; returns whether its holder is a new peer. */
-  boolean recordContact(BlockSlice slice) {
-    return !slice.addresses().isEmpty()
-        && !isLocal(slice)
-        && contactedAddresses.add(slice.addresses().getFirst());
-  }
-
-  /** Connects to the holder of a later slice, so that its handshake overlaps earlier fetches. */
-  void connectAhead(BlockSlice slice) {
-    if (recordContact(slice) && !client.isConnected(slice.addresses().getFirst())) {
-      String address = slice.addresses().getFirst();
-      ReadPages emptyRead =
-          new ReadPages(
-              jobId, slice.blockId(), slice.firstRecord(), 1, 0, 0, BlockInfo.UNKNOWN_CHECKSUM);
-      fetchExecutor.executeForPeer(address, () -> client.probePeer(address, emptyRead));
+  void recordLocalFailure(BlockSlice slice, IOException cause) {
+    if (slice.addresses().contains(localBlocks.address())) {
+      client.recordFailure(getKey(slice), localBlocks.address(), cause);
     }
   }
 
-  /** Starts a fetch. Small ones share a connection if other peers provide the concurrency. */
-  void executeFetch(Runnable fetch, ReadPages request, List<String> addresses) {
-    if (Math.min(request.recordCount(), request.maxRecords()) <= MAX_SMALL_FETCH_RECORDS
-        && contactedAddresses.size() >= MIN_SHARING_PEER_COUNT
-        && !addresses.isEmpty()) {
-      fetchExecutor.executeForPeer(addresses.getFirst(), fetch);
-    } else {
-      fetchExecutor.execute(fetch);
+  SliceStream createStream(BlockSlice slice, long expectedBytes, SliceStream.Listener listener) {
+    List<String> addresses = new ArrayList<>(slice.addresses());
+    addresses.remove(localBlocks.address());
+    return new SliceStream(
+        client,
+        getKey(slice),
+        slice.withReplicas(addresses, slice.checksum()),
+        StreamPriority.TASK,
+        expectedBytes,
+        listener);
+  }
+
+  /** Connects to the holder of a later slice, so that its handshake overlaps earlier reads. */
+  void connectAhead(BlockSlice slice, long expectedBytes) {
+    if (!slice.addresses().isEmpty() && !isLocal(slice)) {
+      client.getRpcClient().openConnection(slice.addresses().getFirst(), expectedBytes);
     }
+  }
+
+  /** Returns the newest known location of {@code run}. */
+  LocatedRun getLocation(LocatedRun run) {
+    return relocationsByRun.isEmpty() ? run : relocationsByRun.getOrDefault(run.run(), run);
+  }
+
+  /**
+   * Returns once {@link #getLocation} may be worth another try after {@code failure}, which it
+   * throws if the driver cannot help.
+   *
+   * @param offset the records of the run that precede the unreadable block {@code blockId}
+   */
+  void awaitRelocation(LocatedRun run, long offset, long blockId, WinnowException failure) {
+    if (!getLocation(run).equals(run)) {
+      return;
+    } else if (!control.canAwaitUpdates()
+        || waitCountsByPosition.merge(new RunPosition(run.run(), offset), 1, Integer::sum)
+            > MAX_WAITS_PER_RECORD) {
+      throw failure;
+    }
+    var wait =
+        new AttemptWait.ForRun(
+            run.run(), waitCount.incrementAndGet(), client.takeFailures(blockId));
+    List<LocatedRun> relocated;
+    do {
+      relocated = control.awaitUpdate(wait).relocatedRuns();
+      relocated.forEach(located -> relocationsByRun.put(located.run(), located));
+    } while (relocated.stream().noneMatch(located -> located.run().equals(run.run())));
+    client.forgetUnreachable(getLocation(run).slices());
+  }
+
+  private boolean isLocal(BlockSlice slice) {
+    return slice.addresses().contains(localBlocks.address())
+        || localBlocks.store().findBlock(getKey(slice)) != null;
+  }
+
+  private BlockKey getKey(BlockSlice slice) {
+    return new BlockKey(jobId, slice.blockId());
   }
 
   private static long countCappedRecords(List<LocatedRun> runs) {
@@ -244,7 +279,7 @@ public final class ReadSession implements AutoCloseable {
 
   private void awaitTransfers(Deque<Future<StoreOutcome>> transfers, int maxRemainingCount) {
     while (transfers.size() > maxRemainingCount) {
-      StoreOutcome outcome = Waits.awaitResult(transfers.removeFirst(), cancellationCheck);
+      StoreOutcome outcome = Waits.awaitResult(transfers.removeFirst(), control::checkCancellation);
       broadcastFailures.addAll(outcome.replicaFailures());
     }
   }

@@ -6,19 +6,19 @@ import com.bilwater.winnow.core.page.PageDecoder;
 import com.bilwater.winnow.core.page.PageFormat;
 import java.lang.foreign.MemorySegment;
 
-/** Decodes the pages that a {@link PagePrefetcher} delivers. */
+/** Decodes the pages that a {@link ChunkReader} delivers. */
 final class RunReader implements RecordReader {
   private final ReadSession session;
-  private final PagePrefetcher prefetcher;
+  private final ChunkReader chunks;
   private final PageDecoder decoder = new PageDecoder();
   private MemorySegment unopenedPages = MemorySegment.NULL;
   private long unopenedRecords;
   private long batchOffset;
   private long nextOffset;
 
-  RunReader(ReadSession session, PagePrefetcher prefetcher) {
+  RunReader(ReadSession session, ChunkReader chunks) {
     this.session = session;
-    this.prefetcher = prefetcher;
+    this.chunks = chunks;
   }
 
   @Override
@@ -32,7 +32,7 @@ final class RunReader implements RecordReader {
     nextOffset += batch.getRowCount();
     if (unopenedRecords == 0 && !decoder.hasRemainingRows()) {
       // A merge reads its other runs before this one again, which hides the next fetch.
-      prefetcher.releaseOnlySlot();
+      chunks.releaseOnlyCredit();
     }
     return true;
   }
@@ -44,14 +44,14 @@ final class RunReader implements RecordReader {
 
   @Override
   public void close() {
-    session.closePrefetcher(prefetcher);
+    session.closeReader(chunks);
   }
 
   private boolean openNextPage() {
     session.checkCancellation();
     int firstRow = 0;
     if (unopenedRecords == 0) {
-      PagePrefetcher.Chunk chunk = prefetcher.takeChunk();
+      ChunkReader.Chunk chunk = chunks.takeChunk();
       if (chunk == null) {
         return false;
       }

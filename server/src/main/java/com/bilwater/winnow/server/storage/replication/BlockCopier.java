@@ -3,17 +3,18 @@ package com.bilwater.winnow.server.storage.replication;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.page.PageFormat;
-import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
-import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.JobLease;
-import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.StreamPriority;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.store.BlockKey;
 import com.bilwater.winnow.server.storage.store.BlockStore;
 import com.bilwater.winnow.server.storage.store.BlockWriter;
 import com.bilwater.winnow.server.storage.store.BufferPool;
 import com.bilwater.winnow.server.storage.store.FairExecutor;
-import com.bilwater.winnow.server.storage.store.PageStreams;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +27,8 @@ import java.util.function.Supplier;
  */
 public final class BlockCopier implements AutoCloseable {
   private static final int BUFFER_BYTES = 2 * PageFormat.MAX_PAGE_BYTES;
+  private static final int ESTIMATED_RECORD_BYTES = 8;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final BlockStore store;
   private final Supplier<ReplicaClient> clientFactory;
@@ -64,11 +67,15 @@ public final class BlockCopier implements AutoCloseable {
       writer.close();
       return CompletableFuture.completedFuture(StoreOutcome.REFUSED);
     }
+    StreamPriority priority = cacheOnly ? StreamPriority.TASK : StreamPriority.COMMIT;
+    long expectedBytes =
+        admittedRecords > 0 ? admittedRecords * ESTIMATED_RECORD_BYTES : BUFFER_BYTES;
     Executor executor = (cacheOnly ? cacheThreads : replicaThreads).getExecutor(lease.jobId());
     return writer.getOrStartCopy(
         () ->
             CompletableFuture.supplyAsync(
-                () -> runCopy(writer, checksum, sourceAddresses), executor));
+                () -> runCopy(writer, checksum, sourceAddresses, priority, expectedBytes),
+                executor));
   }
 
   @Override
@@ -77,29 +84,54 @@ public final class BlockCopier implements AutoCloseable {
     cacheThreads.close();
   }
 
-  private StoreOutcome runCopy(BlockWriter writer, int checksum, List<String> sourceAddresses) {
+  private StoreOutcome runCopy(
+      BlockWriter writer,
+      int checksum,
+      List<String> sourceAddresses,
+      StreamPriority priority,
+      long expectedBytes) {
     BlockKey key = writer.getKey();
     ReplicaClient client = clientFactory.get();
+    BlockSlice slice =
+        new BlockSlice(
+            key.blockId(), writer.getNextRecord(), Integer.MAX_VALUE, sourceAddresses, checksum);
     try (writer;
-        BufferPool.Buffer buffer = buffers.acquireBuffer()) {
-      BlockKind kind =
-          client.callReplicas(
-              key,
-              sourceAddresses,
-              () -> key.createReadRequest(writer.getNextRecord(), checksum),
-              Body.EMPTY,
-              response -> {
-                PageRange range = (PageRange) response.getMessage();
-                PageStreams.transferPages(
-                    key, range.firstRecord(), response, buffer.segment(), writer::appendPages);
-                return range.kind();
-              });
-      writer.finishBlock(kind);
+        BufferPool.Buffer buffer = buffers.acquireBuffer();
+        SliceStream stream =
+            new SliceStream(
+                client, key, slice, priority, expectedBytes, new SliceStream.Listener() {})) {
+      long halfBytes = BUFFER_BYTES / 2;
+      stream.grantCredits(
+          List.of(
+              createCredit(buffer.segment().asSlice(0, halfBytes)),
+              createCredit(buffer.segment().asSlice(halfBytes))));
+      SliceStream.Answer answer;
+      do {
+        answer = awaitAnswer(stream);
+        writer.appendPages(answer.range().firstRecord(), answer.getPages());
+        stream.grantCredits(List.of(answer.credit()));
+      } while (!stream.isFinished());
+      writer.finishBlock(answer.range().kind());
     } catch (WinnowException e) {
       if (e.getCode() != ErrorCode.BLOCK_UNAVAILABLE) {
         throw e;
       }
     }
     return new StoreOutcome(store.findBlock(key) != null, client.getFailures());
+  }
+
+  /** The block's records are charged to its writer, so a credit need not limit them. */
+  private static SliceStream.Credit createCredit(MemorySegment buffer) {
+    return new SliceStream.Credit(buffer, Long.MAX_VALUE, 1);
+  }
+
+  private static SliceStream.Answer awaitAnswer(SliceStream stream) {
+    long startNanos = NodeRuntime.getCurrent().getTimeNanos();
+    while (true) {
+      SliceStream.Answer answer = stream.awaitAnswer(startNanos, POLL_INTERVAL);
+      if (answer != null) {
+        return answer;
+      }
+    }
   }
 }

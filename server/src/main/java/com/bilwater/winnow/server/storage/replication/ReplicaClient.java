@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.VerifyBlock;
+import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
@@ -18,13 +19,16 @@ import com.bilwater.winnow.server.storage.store.MissingBlockException;
 import com.bilwater.winnow.server.storage.store.Waits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,60 +83,104 @@ public final class ReplicaClient {
       Supplier<Message> request,
       Body body,
       ResponseReader<T> reader) {
-    List<String> candidates = new ArrayList<>(addresses);
-    IOException lastFailure = null;
-    for (String address : unreachableAddresses) {
-      if (candidates.remove(address)) {
-        lastFailure = new IOException(address + " did not answer an earlier request");
-        recordFailure(key, address, lastFailure);
+    Failover failover = startFailover(key, addresses);
+    while (true) {
+      String address = failover.chooseAddress();
+      try (Response<Message> response =
+          rpcClient.exchange(address, request.get(), body, failover.getTimeout())) {
+        checkReply(key, address, response.getMessage());
+        T result = reader.readResponse(response);
+        recordSuccess(key, address);
+        return result;
+      } catch (IOException e) {
+        Waits.checkInterrupt(e);
+        failover.recordFailure(address, e);
       }
     }
-    for (int pass = 0; pass < TIMEOUTS.size(); pass++) {
-      Duration timeout = TIMEOUTS.get(pass);
-      for (String address : peerHealth.sortByPenalty(candidates)) {
-        if ((pass == 0 && candidates.size() == 1)
-            || (pass >= SUSPECT_PASS_COUNT && peerHealth.isSuspect(address))) {
-          continue;
-        }
-        try {
-          T result = callReplica(key, address, request.get(), body, timeout, reader);
-          recordSuccess(key, address);
-          return result;
-        } catch (IOException e) {
-          Waits.checkInterrupt(e);
-          LOG.debug("Cannot access {} at {}: {}", key, address, e.getMessage());
-          lastFailure = e;
-          recordFailure(key, address, e);
-          if (!(e instanceof TransportException failure
-              && failure.getKind() != TransportException.Kind.CONNECTION_REFUSED)) {
-            candidates.remove(address);
-          }
+  }
+
+  Failover startFailover(BlockKey key, List<String> addresses) {
+    return new Failover(key, addresses);
+  }
+
+  /** The tries of one access to a block. Not thread-safe. */
+  final class Failover {
+    private final BlockKey key;
+    private final List<String> addresses;
+    private final List<String> candidates;
+    private final Deque<String> untriedAddresses = new ArrayDeque<>(2);
+    private int pass = -1;
+    private @Nullable IOException lastFailure;
+
+    private Failover(BlockKey key, List<String> addresses) {
+      this.key = key;
+      this.addresses = addresses;
+      candidates = new ArrayList<>(addresses);
+    }
+
+    /** Returns the next holder to try, or throws {@code BLOCK_UNAVAILABLE}. */
+    String chooseAddress() {
+      while (pass < TIMEOUTS.size()) {
+        String address = untriedAddresses.poll();
+        if (address == null) {
+          pass += pass < 0 && candidates.size() == 1 ? 2 : 1;
+          untriedAddresses.addAll(peerHealth.sortByPenalty(candidates));
+        } else if (unreachableAddresses.contains(address)) {
+          recordFailure(address, new IOException(address + " did not answer an earlier request"));
+        } else if (pass < SUSPECT_PASS_COUNT || !peerHealth.isSuspect(address)) {
+          return address;
         }
       }
+      unreachableAddresses.addAll(candidates);
+      IOException cause = lastFailure == null ? new MissingBlockException(key) : lastFailure;
+      throw new WinnowException(
+          ErrorCode.BLOCK_UNAVAILABLE,
+          "No replica of %s is available at %s: %s".formatted(key, addresses, cause.getMessage()),
+          cause);
     }
-    unreachableAddresses.addAll(candidates);
-    if (lastFailure == null) {
-      lastFailure = new MissingBlockException(key);
+
+    /** Returns the timeout for the holder that was chosen last. */
+    Duration getTimeout() {
+      return TIMEOUTS.get(pass);
     }
-    throw new WinnowException(
-        ErrorCode.BLOCK_UNAVAILABLE,
-        "No replica of %s is available at %s: %s"
-            .formatted(key, addresses, lastFailure.getMessage()),
-        lastFailure);
+
+    void recordFailure(String address, IOException cause) {
+      LOG.debug("Cannot access {} at {}: {}", key, address, cause.getMessage());
+      lastFailure = cause;
+      ReplicaClient.this.recordFailure(key, address, cause);
+      if (!(cause instanceof TransportException failure
+          && failure.getKind() != TransportException.Kind.CONNECTION_REFUSED)) {
+        candidates.remove(address);
+        untriedAddresses.remove(address);
+      }
+    }
+
+    /** Gives the remaining holders all their tries again, after a transfer has made progress. */
+    void restartPasses() {
+      pass = -1;
+      untriedAddresses.clear();
+    }
   }
 
-  public boolean isConnected(String address) {
-    return rpcClient.hasIdleConnection(address);
+  public RpcClient<Message> getRpcClient() {
+    return rpcClient;
   }
 
-  /** Sends a request without effect, which leaves a pooled connection or a penalty for the peer. */
-  public void probePeer(String address, Message request) {
-    try {
-      rpcClient.exchange(address, request, Body.EMPTY, FAILOVER_TIMEOUT).close();
-    } catch (TransportException e) {
-      LOG.debug("Cannot connect ahead to {}: {}", address, e.getMessage());
-      peerHealth.recordFailure(address);
-    }
+  boolean hasPenalty(String address) {
+    return peerHealth.getPenalty(address) > 0;
+  }
+
+  /** Tries the holders of {@code slices} again, because a driver has named them since. */
+  public void forgetUnreachable(List<BlockSlice> slices) {
+    slices.forEach(slice -> slice.addresses().forEach(unreachableAddresses::remove));
+  }
+
+  /** Removes and returns the failures of the replicas of {@code blockId}. */
+  public synchronized List<ReplicaFailure> takeFailures(long blockId) {
+    List<ReplicaFailure> taken =
+        failures.values().stream().filter(failure -> failure.blockId() == blockId).toList();
+    failures.values().removeAll(taken);
+    return taken;
   }
 
   public synchronized void recordFailure(BlockKey key, String address, IOException cause) {
@@ -149,31 +197,27 @@ public final class ReplicaClient {
     return List.copyOf(failures.values());
   }
 
-  private synchronized void recordSuccess(BlockKey key, String address) {
+  synchronized void recordSuccess(BlockKey key, String address) {
     peerHealth.recordSuccess(address);
     if (!failures.isEmpty()) {
       failures.remove(new Replica(key.blockId(), address));
     }
   }
 
-  private <T> T callReplica(
-      BlockKey key,
-      String address,
-      Message request,
-      Body body,
-      Duration timeout,
-      ResponseReader<T> reader)
-      throws IOException {
-    try (Response<Message> response = rpcClient.exchange(address, request, body, timeout)) {
-      checkReply(key, address, response.getMessage());
-      return reader.readResponse(response);
-    } catch (CorruptBlockException e) {
-      // The holder sends files without reading them, so it has to be told.
-      LOG.warn("{}, as received from {}", e.getMessage(), address);
-      VerifyBlock verification =
-          new VerifyBlock(key.jobId(), key.blockId(), BlockInfo.UNKNOWN_CHECKSUM);
+  /**
+   * Has the holder verify its file, which it has sent without checking it. Returns the failure to
+   * record: {@code corruption}, or that the holder has now discarded the replica.
+   */
+  IOException reportCorruption(BlockKey key, String address, CorruptBlockException corruption) {
+    LOG.warn("{}, as received from {}", corruption.getMessage(), address);
+    VerifyBlock verification =
+        new VerifyBlock(key.jobId(), key.blockId(), BlockInfo.UNKNOWN_CHECKSUM);
+    try {
       checkReply(key, address, rpcClient.call(address, verification, NORMAL_TIMEOUT));
-      throw e;
+      return corruption;
+    } catch (IOException e) {
+      Waits.checkInterrupt(e);
+      return e;
     }
   }
 

@@ -17,6 +17,11 @@ public interface AttemptControl {
    */
   void checkCancellation();
 
+  /** Returns whether a driver answers {@link #awaitUpdate}. */
+  default boolean canAwaitUpdates() {
+    return false;
+  }
+
   /**
    * Reports {@code wait} to the driver, releases the core, and returns the driver's next update for
    * the attempt. That update may answer another thread's wait, so the caller checks it, and calls

@@ -9,7 +9,6 @@ import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
 import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
-import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
@@ -124,23 +123,30 @@ public final class BlockTrailer {
     return getOffset(getPageCount());
   }
 
-  /** Returns the pages that answer {@code request}, as {@link PageRange} defines them. */
-  public PageRange selectPages(ReadPages request) {
+  /**
+   * Returns the pages that hold {@code recordCount} records from {@code startRecord} on, or as many
+   * as fit both limits, but at least one.
+   */
+  public PageRange selectPages(long startRecord, long recordCount, long maxBytes, long maxRecords) {
     if (getPageCount() == 0) {
-      return new PageRange(getKind(), 0, 0, 0);
+      return new PageRange(getKind(), 0, 0, 0, 0);
     }
-    int firstPage = findPage(Objects.checkIndex(request.firstRecord(), getRecordCount()));
+    int firstPage = findPage(Objects.checkIndex(startRecord, getRecordCount()));
     long firstRecord = getFirstRecord(firstPage);
     long offset = getOffset(firstPage);
     int endPage = firstPage + 1;
     while (endPage < getPageCount()
-        && getFirstRecord(endPage) - request.firstRecord() < request.recordCount()
-        && getFirstRecord(endPage + 1) - firstRecord <= request.maxRecords()
-        && getOffset(endPage + 1) - offset <= request.maxBytes()) {
+        && getFirstRecord(endPage) - startRecord < recordCount
+        && getFirstRecord(endPage + 1) - firstRecord <= maxRecords
+        && getOffset(endPage + 1) - offset <= maxBytes) {
       endPage++;
     }
     return new PageRange(
-        getKind(), firstRecord, getFirstRecord(endPage) - firstRecord, getOffset(endPage) - offset);
+        getKind(),
+        firstRecord,
+        getFirstRecord(endPage) - firstRecord,
+        getOffset(endPage) - offset,
+        getRecordCount());
   }
 
   /** Returns the file offset of {@code range}. */

@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -178,22 +177,6 @@ public final class BlockVerifier implements AutoCloseable {
       verifyBlock(block);
     } finally {
       checkPermits.release();
-    }
-  }
-
-  /** Discards {@code block} if the pages of {@code range} are unreadable or corrupt. */
-  public void verifyRange(StoredBlock block, BlockMessage.PageRange range) {
-    try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
-      store.readBlock(
-          block,
-          (file, trailer) -> {
-            BodyReader pages =
-                new FileRangeReader(file, trailer.getFileOffset(range), range.byteCount());
-            PageStreams.verifyPages(block.getKey(), range.firstRecord(), pages, buffer.segment());
-            return trailer;
-          });
-    } catch (IOException | WinnowException e) {
-      LOG.debug("Cannot verify {}", block.getKey(), e);
     }
   }
 

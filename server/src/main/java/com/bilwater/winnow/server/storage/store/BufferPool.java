@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** At most a fixed number of equal native buffers, allocated on first use and never freed. */
 public final class BufferPool {
@@ -53,6 +54,15 @@ public final class BufferPool {
     } catch (InterruptedException e) {
       throw Waits.createCancellation(e);
     }
+    return takeBuffer();
+  }
+
+  /** Returns a buffer, or null if all are in use. */
+  public @Nullable Buffer tryAcquireBuffer() {
+    return permits.tryAcquire() ? takeBuffer() : null;
+  }
+
+  private Buffer takeBuffer() {
     MemorySegment segment = freeBuffers.pollFirst();
     return new Buffer(
         this, segment == null ? Arena.global().allocate(bufferBytes, ALIGNMENT_BYTES) : segment);

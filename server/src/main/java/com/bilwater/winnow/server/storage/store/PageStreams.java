@@ -40,10 +40,7 @@ public final class PageStreams {
       long startRecord = record;
       long offset = 0;
       while (!PageFormat.isPartialPage(pages, offset)) {
-        if (!PageFormat.isValidPage(pages, offset, key.getPageSalt(record))) {
-          throw createCorruption(key, record);
-        }
-        record += PageFormat.getRowCount(pages, offset);
+        record = verifyPage(key, record, pages, offset);
         offset += PageFormat.getByteCount(pages, offset);
       }
       consumer.acceptPages(startRecord, pages.asSlice(0, offset));
@@ -52,10 +49,27 @@ public final class PageStreams {
     }
   }
 
-  /** Verifies all of {@code source}. If it fits {@code buffer}, the pages remain there. */
-  public static void verifyPages(
-      BlockKey key, long firstRecord, BodyReader source, MemorySegment buffer) throws IOException {
-    transferPages(key, firstRecord, source, buffer, (_, _) -> {});
+  /** Throws unless {@code pages} are whole pages of the block from {@code firstRecord} on. */
+  public static void verifyPages(BlockKey key, long firstRecord, MemorySegment pages)
+      throws CorruptBlockException {
+    long record = firstRecord;
+    for (long offset = 0;
+        offset < pages.byteSize();
+        offset += PageFormat.getByteCount(pages, offset)) {
+      if (PageFormat.isPartialPage(pages, offset)) {
+        throw createCorruption(key, record);
+      }
+      record = verifyPage(key, record, pages, offset);
+    }
+  }
+
+  /** Returns the record that follows the page at {@code offset}. */
+  private static long verifyPage(BlockKey key, long firstRecord, MemorySegment pages, long offset)
+      throws CorruptBlockException {
+    if (!PageFormat.isValidPage(pages, offset, key.getPageSalt(firstRecord))) {
+      throw createCorruption(key, firstRecord);
+    }
+    return firstRecord + PageFormat.getRowCount(pages, offset);
   }
 
   private static CorruptBlockException createCorruption(BlockKey key, long record) {

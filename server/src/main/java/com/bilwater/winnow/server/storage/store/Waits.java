@@ -6,6 +6,7 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 
 /** Blocking calls that report an interrupt as the reason code {@code CANCELLED}. */
@@ -35,6 +36,15 @@ public final class Waits {
       checkCancellation.run();
     }
     return future.resultNow();
+  }
+
+  /** Returns whether a permit was acquired within {@code timeout}. */
+  public static boolean tryAcquire(Semaphore semaphore, Duration timeout) {
+    try {
+      return NodeRuntime.getCurrent().tryAcquire(semaphore, 1, timeout);
+    } catch (InterruptedException e) {
+      throw createCancellation(e);
+    }
   }
 
   public static void sleepMillis(long millis) {

@@ -225,7 +225,7 @@ final class RelayingClient extends DelegatingRpcClient<Message> {
   }
 
   @Override
-  public boolean hasIdleConnection(String address) {
-    return client.hasIdleConnection(relaysByAddress.getOrDefault(address, address));
+  public void openConnection(String address, long expectedBytes) {
+    client.openConnection(relaysByAddress.getOrDefault(address, address), expectedBytes);
   }
 }

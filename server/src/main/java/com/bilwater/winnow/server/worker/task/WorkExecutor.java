@@ -95,7 +95,8 @@ public final class WorkExecutor implements AttemptExecutor {
     Attempt attempt = context.getAttempt();
     NodeCounter.STARTED_ATTEMPTS.incrementCount(attempt.work().getClass());
     Runnable cancellationCheck = context::checkCancellation;
-    ReadSession session = storage.openReadSession(context.getLease().jobId(), cancellationCheck);
+    ReadSession session =
+        storage.openReadSession(context.getLease().jobId(), context::checkCancellation);
 
     TaskOutputWriter output =
         storage.openOutput(

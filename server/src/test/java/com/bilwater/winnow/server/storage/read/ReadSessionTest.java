@@ -10,13 +10,16 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.protocol.message.AttemptUpdate;
+import com.bilwater.winnow.protocol.message.AttemptWait;
 import com.bilwater.winnow.protocol.message.BlockInfo;
-import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
+import com.bilwater.winnow.protocol.message.BlockMessage.OpenRead;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
 import com.bilwater.winnow.server.storage.StorageFixture;
 import com.bilwater.winnow.server.storage.TestNode;
+import com.bilwater.winnow.server.storage.store.AttemptControl;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -88,8 +91,8 @@ class ReadSessionTest extends StorageFixture {
       for (int offset = 0; offset < 4000; offset += 100) {
         assertNextBatch(reader, batch, offset);
         long requestedEnd =
-            holder.getRequests(ReadPages.class).stream()
-                    .mapToLong(ReadPages::firstRecord)
+            holder.getRequests(OpenRead.class).stream()
+                    .mapToLong(OpenRead::firstRecord)
                     .max()
                     .orElseThrow()
                 + 100;
@@ -117,7 +120,8 @@ class ReadSessionTest extends StorageFixture {
         }
       }
     }
-    assertThat(holder.getRequests(ReadPages.class)).hasSize(2 * 2000);
+    assertThat(holder.getRequests(OpenRead.class)).hasSize(2000);
+    assertThat(holder.creditedRecordCounts).hasSize(2 * 2000);
   }
 
   @Test
@@ -133,7 +137,7 @@ class ReadSessionTest extends StorageFixture {
 
     try (ReadSession session = openSession(startNode())) {
       RecordReader reader = session.openRuns(runs, allocateBuffer(1 << 20), Long.MAX_VALUE);
-      for (int count = 0; count < FetchExecutor.MAX_CONCURRENT_FETCHES; count++) {
+      for (int count = 0; count < runs.size(); count++) {
         holder.awaitPausedRequest();
       }
       holder.resumeRequests();
@@ -157,9 +161,7 @@ class ReadSessionTest extends StorageFixture {
       }
     }
 
-    assertThat(holder.getRequests(ReadPages.class))
-        .extracting(ReadPages::maxRecords)
-        .containsExactly(120L, 320L, 20L);
+    assertThat(holder.creditedRecordCounts).containsExactly(120L, 320L, 20L);
   }
 
   private static LocatedRun markCapped(LocatedRun located) {
@@ -177,18 +179,17 @@ class ReadSessionTest extends StorageFixture {
         List.of(
             locateStream(writeBlocks(first, 100), first),
             locateStream(writeBlocks(second, 100), second));
-    second.pauseRequests();
 
     try (ReadSession session = openSession(startNode())) {
       RecordReader reader = session.openRuns(runs, allocateBuffer(1 << 16), 100);
-      second.awaitPausedRequest();
-      second.resumeRequests();
+      while (second.getConnectionCount() == 0) {
+        Thread.sleep(1);
+      }
+      assertThat(second.creditedRecordCounts).isEmpty();
       assertRecords(reader, runs, 100);
     }
 
-    assertThat(second.getRequests(ReadPages.class))
-        .extracting(ReadPages::maxRecords)
-        .containsExactly(0L, 100L);
+    assertThat(second.creditedRecordCounts).containsExactly(100L);
   }
 
   @Test
@@ -252,7 +253,7 @@ class ReadSessionTest extends StorageFixture {
     reader.suspectAddresses.add(suspect.getAddress());
 
     assertThat(readRun(reader, locateStream(blocks, suspect, healthy))).isEmpty();
-    assertThat(suspect.getRequests(ReadPages.class)).isEmpty();
+    assertThat(suspect.getRequests(OpenRead.class)).isEmpty();
     assertThat(readRun(reader, locateStream(blocks, suspect))).isEmpty();
   }
 
@@ -263,7 +264,7 @@ class ReadSessionTest extends StorageFixture {
     LocatedRun run = locateStream(writeBlocks(holder, 1000), holder);
     MemorySegment buffer = allocateBuffer(1 << 16);
     AtomicInteger checkCount = new AtomicInteger();
-    Runnable checkCancellation =
+    AttemptControl checkCancellation =
         () -> {
           if (checkCount.incrementAndGet() > 2) {
             throw new WinnowException(ErrorCode.CANCELLED, "Injected");
@@ -281,6 +282,131 @@ class ReadSessionTest extends StorageFixture {
     assertThat(readRun(node, run)).isEmpty();
     assertThat(session.getReplicaFailures()).isEmpty();
     assertThat(buffer.mismatch(allocateBuffer(1 << 16))).isEqualTo(-1);
+  }
+
+  @Test
+  void fillsItsWindowWithSlicesOfUnequalSizes() throws Exception {
+    TestNode holder = startNode();
+    maxPageRecords = 100;
+    List<BlockInfo> blocks = writeBlocks(holder, 2000);
+    List<LocatedRun> runs =
+        List.of(
+            locateRun(blocks, 0, 700, holder),
+            locateRun(blocks, 700, 100, holder),
+            locateRun(blocks, 800, 200, holder),
+            locateRun(blocks, 1000, 1000, holder));
+    holder.pauseRequests();
+
+    try (ReadSession session = openSession(startNode())) {
+      RecordReader reader = session.openRuns(runs, allocateBuffer(1 << 20), 1000);
+      for (int count = 0; count < 3; count++) {
+        holder.awaitPausedRequest();
+      }
+      holder.resumeRequests();
+      assertRecords(reader, runs, 100);
+    }
+
+    assertThat(holder.creditedRecordCounts).startsWith(700L, 100L, 200L);
+  }
+
+  @Test
+  void continuesOnAnotherReplicaAtItsOffset() throws IOException {
+    TestNode first = startNode();
+    TestNode second = startNode();
+    maxPageRecords = 100;
+    List<BlockInfo> blocks = writeBlocks(first, 1000);
+    storeBlock(second, blocks.getFirst(), first);
+
+    try (ReadSession session = openSession(startNode())) {
+      RecordReader reader =
+          session.openRuns(
+              List.of(locateStream(blocks, first, second)), allocateBuffer(1 << 16), 100);
+      RecordBatch batch = new RecordBatch(TYPES);
+      for (int offset = 0; offset < 1000; offset += 100) {
+        assertNextBatch(reader, batch, offset);
+        if (offset == 400) {
+          first.close();
+        }
+      }
+    }
+
+    assertThat(second.getRequests(OpenRead.class).getFirst().firstRecord()).isBetween(500L, 600L);
+  }
+
+  @Test
+  void waitsForARecomputedRunAndResumesAtItsOffset() throws IOException {
+    TestNode lost = startNode();
+    TestNode rerun = startNode();
+    maxPageRecords = 100;
+    maxBlockRecords = 300;
+    LocatedRun run = locateRun(writeBlocks(lost, 1000), 50, 900, lost);
+    maxPageRecords = 70;
+    maxBlockRecords = 490;
+    LocatedRun relocated = locateRun(writeBlocks(rerun, 1000), 50, 900, rerun);
+    ScriptedDriver driver = new ScriptedDriver(relocated);
+
+    try (ReadSession session = startNode().getStorage().openReadSession(LEASE.jobId(), driver)) {
+      RecordReader reader = session.openRuns(List.of(run, run), allocateBuffer(1 << 16), 100);
+      RecordBatch batch = new RecordBatch(TYPES);
+      long readCount = 0;
+      while (readCount < 1800) {
+        readCount += assertNextBatch(reader, batch, 50 + readCount % 900);
+        if (readCount == 350) {
+          lost.close();
+        }
+      }
+      assertThat(reader.readBatch(batch)).isFalse();
+    }
+
+    assertThat(driver.waits)
+        .singleElement()
+        .satisfies(
+            wait ->
+                assertThat(wait.failures())
+                    .extracting(ReplicaFailure::address)
+                    .containsExactly(lost.getAddress()));
+    assertThat(rerun.getRequests(OpenRead.class).getFirst().firstRecord())
+        .isPositive()
+        .isNotEqualTo(50L);
+  }
+
+  @Test
+  void failsIfItCannotReadTheLocationsThatItsDriverNames() throws IOException {
+    TestNode lost = startNode();
+    LocatedRun run = locateStream(writeBlocks(lost, 10), lost);
+    lost.close();
+    ScriptedDriver driver = new ScriptedDriver(run);
+
+    try (ReadSession session = startNode().getStorage().openReadSession(LEASE.jobId(), driver)) {
+      RecordReader reader = session.openRuns(List.of(run), allocateBuffer(1 << 16), 100);
+      assertThrowsCode(ErrorCode.BLOCK_UNAVAILABLE, () -> reader.readBatch(new RecordBatch(TYPES)));
+    }
+
+    assertThat(driver.waits).extracting(AttemptWait.ForRun::sequence).containsExactly(1, 2);
+  }
+
+  /** Answers each wait with one location. */
+  private static final class ScriptedDriver implements AttemptControl {
+    final List<AttemptWait.ForRun> waits = new ArrayList<>();
+    private final LocatedRun location;
+
+    ScriptedDriver(LocatedRun location) {
+      this.location = location;
+    }
+
+    @Override
+    public void checkCancellation() {}
+
+    @Override
+    public boolean canAwaitUpdates() {
+      return true;
+    }
+
+    @Override
+    public AttemptUpdate awaitUpdate(AttemptWait wait) {
+      waits.add((AttemptWait.ForRun) wait);
+      return new AttemptUpdate(1, List.of(location));
+    }
   }
 
   @Test

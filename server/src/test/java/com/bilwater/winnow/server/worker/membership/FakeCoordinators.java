@@ -53,11 +53,6 @@ final class FakeCoordinators {
   }
 
   private final class FakeClient implements RpcClient<Message> {
-    @Override
-    public boolean hasIdleConnection(String address) {
-      return false;
-    }
-
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
     @Override

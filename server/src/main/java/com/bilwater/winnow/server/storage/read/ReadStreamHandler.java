@@ -1,0 +1,189 @@
+package com.bilwater.winnow.server.storage.read;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockMessage.OpenRead;
+import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.ElasticExecutor;
+import com.bilwater.winnow.protocol.transport.MessageStream;
+import com.bilwater.winnow.protocol.transport.StreamHandler;
+import com.bilwater.winnow.server.storage.store.BlockKey;
+import com.bilwater.winnow.server.storage.store.BlockStore;
+import com.bilwater.winnow.server.storage.store.BlockVerifier;
+import com.bilwater.winnow.server.storage.store.BufferPool;
+import com.bilwater.winnow.server.storage.store.MissingBlockException;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the read streams of a worker's blocks. Each credit is answered in order, on a disk thread,
+ * with a {@link PageRange} and its pages, which the reader verifies.
+ */
+public final class ReadStreamHandler {
+  private static final int MAX_PLATFORM_THREADS = 32;
+
+  /** With its frame headers, a buffer fits one write of the transport. */
+  private static final int BUFFER_BYTES = 232 << 10;
+
+  private static final int BUFFER_COUNT = 8;
+
+  /** A stream never waits for a buffer, since readers that have stopped may hold them all. */
+  private static final int FALLBACK_BUFFER_BYTES = 16 << 10;
+
+  private final BlockStore store;
+  private final BlockVerifier verifier;
+  private final ElasticExecutor threads = new ElasticExecutor("block-read");
+  private final BufferPool buffers = new BufferPool(BUFFER_BYTES, BUFFER_COUNT);
+
+  public ReadStreamHandler(BlockStore store, BlockVerifier verifier) {
+    this.store = store;
+    this.verifier = verifier;
+  }
+
+  /** Never blocks. */
+  public StreamHandler<Message> acceptStream(OpenRead request, MessageStream<Message> stream) {
+    return new Read(request, stream);
+  }
+
+  private record Credit(long byteCount, long recordCount) {}
+
+  private final class Read implements StreamHandler<Message> {
+    private final OpenRead request;
+    private final MessageStream<Message> stream;
+    private final BlockKey key;
+    private final Semaphore sentParts = new Semaphore(0);
+
+    // The monitor guards these.
+    private final Queue<Credit> credits = new ArrayDeque<>(2);
+    private boolean running;
+    private boolean closed;
+
+    // Only the running thread uses these.
+    private long nextRecord;
+    private boolean accepted;
+
+    Read(OpenRead request, MessageStream<Message> stream) {
+      this.request = request;
+      this.stream = stream;
+      key = new BlockKey(request.jobId(), request.blockId());
+      nextRecord = request.firstRecord();
+    }
+
+    @Override
+    public void handleCredit(long byteCount, long recordCount) {
+      synchronized (this) {
+        credits.add(new Credit(byteCount, recordCount));
+        if (running || closed) {
+          return;
+        }
+        running = true;
+      }
+      threads.executeAction(this::answerCredits, MAX_PLATFORM_THREADS);
+    }
+
+    @Override
+    public void handleEnd(Message trailer) {}
+
+    @Override
+    public synchronized void handleReset(Reason reason) {
+      closed = true;
+    }
+
+    private synchronized @Nullable Credit takeCredit() {
+      Credit credit = closed ? null : credits.poll();
+      running = credit != null;
+      return credit;
+    }
+
+    private void answerCredits() {
+      try (LocalPageReader reader = new LocalPageReader(store, verifier, key, request.checksum())) {
+        for (Credit credit; (credit = takeCredit()) != null; ) {
+          if (!answerCredit(reader, credit)) {
+            return;
+          }
+        }
+      } catch (MissingBlockException e) {
+        stream.resetStream(new Reason(ErrorCode.BLOCK_UNAVAILABLE, String.valueOf(e.getMessage())));
+      } catch (WinnowException e) {
+        stream.resetStream(e.getReason());
+      } catch (IOException | RuntimeException e) {
+        stream.resetStream(new Reason(ErrorCode.INTERNAL_ERROR, e.toString()));
+      }
+    }
+
+    /** Returns whether the stream continues. */
+    private boolean answerCredit(LocalPageReader reader, Credit credit) throws IOException {
+      long endRecord = request.firstRecord() + request.recordCount();
+      PageRange range =
+          reader.selectPages(
+              nextRecord, endRecord - nextRecord, credit.byteCount(), credit.recordCount());
+      // Input is copied while cores are idle, so this read can fill the page cache for later
+      // rounds.
+      reader.keepCached();
+      if (!range.isWithinLimits(credit.byteCount(), credit.recordCount())) {
+        return sendPart(range, MemorySegment.NULL, 0, false);
+      }
+      nextRecord = range.getEndRecord();
+      boolean last = nextRecord >= Math.min(endRecord, range.blockRecordCount());
+      return sendRange(reader, range, last) && !last;
+    }
+
+    private boolean sendRange(LocalPageReader reader, PageRange range, boolean last)
+        throws IOException {
+      try (BufferPool.Buffer pooled = buffers.tryAcquireBuffer()) {
+        MemorySegment buffer =
+            pooled != null
+                ? pooled.segment()
+                : MemorySegment.ofArray(
+                    new byte[(int) Math.min(range.byteCount(), FALLBACK_BUFFER_BYTES)]);
+        long offset = 0;
+        do {
+          MemorySegment part =
+              buffer.asSlice(0, Math.min(buffer.byteSize(), range.byteCount() - offset));
+          reader.readBytes(range, offset, part);
+          PageRange header = offset == 0 ? range : null;
+          offset += part.byteSize();
+          boolean complete = offset == range.byteCount();
+          if (!sendPart(header, part, complete ? range.recordCount() : -1, complete && last)) {
+            return false;
+          }
+        } while (offset < range.byteCount());
+        return true;
+      }
+    }
+
+    /**
+     * Sends {@code bytes} with the frames around them in one write, and waits until the transport
+     * has taken them. Returns false if the stream is closed.
+     *
+     * @param recordCount that of the credit's pages, or -1 if more parts follow
+     */
+    private boolean sendPart(
+        @Nullable PageRange header, MemorySegment bytes, long recordCount, boolean ending) {
+      stream.batchFrames(
+          () -> {
+            if (header != null) {
+              stream.sendHeader(header);
+            }
+            accepted =
+                recordCount < 0
+                    ? stream.trySendPart(bytes, sentParts::release)
+                    : stream.trySendPages(bytes, recordCount, sentParts::release);
+            if (ending) {
+              stream.endStream(new Message.Ack());
+            }
+          });
+      if (accepted) {
+        // The transport closes a connection whose peer has stopped, which also ends this wait.
+        sentParts.acquireUninterruptibly();
+      }
+      return accepted;
+    }
+  }
+}
