@@ -49,7 +49,12 @@ public sealed interface TaskWork {
       InputFile file,
       @Nullable List<StoredChunk> chunks,
       boolean workerPart,
-      @Nullable List<PartCopy> remoteCopies) {}
+      @Nullable List<PartCopy> remoteCopies) {
+    /**
+     * A worker part of up to this size costs less to fetch whole than to give a task of its own.
+     */
+    public static final long MAX_SMALL_PART_BYTES = 1 << 20;
+  }
 
   /** A worker's copy of a part, with the version that it listed. */
   record PartCopy(String address, String version) {}
@@ -64,6 +69,7 @@ public sealed interface TaskWork {
    * @param mainInspection set for a side input, whose columns must match the main input's
    * @param maxColumnBytes the {@link ColumnHeap} estimate that the driver is prepared for
    * @param workspaceBytes the task memory that an earlier summary requested, or 0
+   * @param counted whether to count the records of the first files, up to a remote worker part
    */
   record InspectInput(
       List<SourceFile> files,
@@ -71,17 +77,19 @@ public sealed interface TaskWork {
       InputOptions options,
       @Nullable Inspection mainInspection,
       long maxColumnBytes,
-      long workspaceBytes)
+      long workspaceBytes,
+      boolean counted)
       implements TaskWork {
     public InspectionSummary createSummary(
-        Inspection inspection, boolean hasRecords, boolean headerOptional) {
+        Inspection inspection, boolean hasRecords, boolean headerOptional, FileCount count) {
       long columnBytes = ColumnHeap.estimateBytes(inspection);
       return new InspectionSummary(
           columnBytes,
           columnBytes <= maxColumnBytes ? inspection : null,
           workspaceBytes,
           hasRecords,
-          headerOptional);
+          headerOptional,
+          count);
     }
   }
 
@@ -97,7 +105,13 @@ public sealed interface TaskWork {
       @Nullable Inspection inspection,
       long workspaceBytes,
       boolean hasRecords,
-      boolean headerOptional) {}
+      boolean headerOptional,
+      FileCount count) {}
+
+  /** Files of {@code byteCount} bytes in all have exactly {@code recordCount} records. */
+  record FileCount(long byteCount, long recordCount) {
+    public static final FileCount NONE = new FileCount(0, 0);
+  }
 
   /**
    * How to read an input; {@code layout} is opaque to the driver.

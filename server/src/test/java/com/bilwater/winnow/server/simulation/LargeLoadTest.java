@@ -103,7 +103,7 @@ class LargeLoadTest extends ScriptedScenario {
     job =
         cluster.submitJob(
             new JobShape(1, 1, 1, 1, false, 8),
-            new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, 64, 8),
+            new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, 32, 8),
             1,
             0);
     assertJobSucceeds();

@@ -38,7 +38,7 @@ class StoppedWorkerCapTest extends ScriptedScenario {
 
   @Test
   void successorUsesTheRemainingCapacityOfTheMachine() {
-    startJob(SimulatedInput.Location.SHARED, MIN_FRACTION, 2000);
+    startTightJobOnTheDriversMachine();
     waitForAcceptance();
     findFullestWorker().killProcess();
     loop.advanceTime(1500);
@@ -105,7 +105,7 @@ class StoppedWorkerCapTest extends ScriptedScenario {
 
   @Test
   void successorChargesAWorkerThatStoppedTogetherWithTheDriver() {
-    startJob(SimulatedInput.Location.SHARED, MIN_FRACTION, 2000);
+    startTightJobOnTheDriversMachine();
     waitForAcceptance();
     findFullestWorker().killProcess();
     getDriverHost().killProcess();
@@ -211,6 +211,24 @@ class StoppedWorkerCapTest extends ScriptedScenario {
     delayTasks(_ -> true, taskMillis);
     job =
         cluster.submitJob(SHAPE, new SimulatedInput(cluster, location, 300_000, 1, 8), fraction, 0);
+  }
+
+  /**
+   * The load fills its machine's cap. Admission reserves one machine, so a job at the smallest
+   * fraction cannot also lose that one if it is not the driver's.
+   */
+  private void startTightJobOnTheDriversMachine() {
+    startJob(SimulatedInput.Location.WORKERS, MIN_FRACTION, 2000);
+    waitUntil(
+        "the job has a driver",
+        () -> cluster.catalog.getLastJobId() > 0 && getEntry().driver().host() != null);
+    SimulatedWorker host = getDriverHost();
+    job.input.setHolders(
+        cluster.getWorkers().stream()
+            .filter(worker -> !worker.equals(host))
+            .filter(worker -> worker.disk.machineId.equals(host.disk.machineId))
+            .map(worker -> worker.address)
+            .toList());
   }
 
   private void waitForSuccess() {

@@ -70,7 +70,8 @@ final class WorkEvaluator {
                       .anyMatch(
                           source ->
                               !source.file().location().equals(SimulatedInput.EMPTY_PART_LOCATION)),
-                  false));
+                  false,
+                  inspect.counted() ? countFiles(inspect.files()) : TaskWork.FileCount.NONE));
       case TaskWork.CountRecords count ->
           TaskResult.createSummary(
               TaskWork.RecordCount.class,
@@ -124,6 +125,17 @@ final class WorkEvaluator {
               TaskWork.TableDigest.class,
               new TaskWork.TableDigest(Long.toHexString(readRuns(table.runs())), 0));
     };
+  }
+
+  private TaskWork.FileCount countFiles(List<TaskWork.SourceFile> sources) {
+    List<TaskWork.SourceSplit> splits =
+        sources.stream()
+            .takeWhile(source -> source.remoteCopies() == null)
+            .map(source -> new TaskWork.SourceSplit(source, 0, source.file().sizeBytes()))
+            .toList();
+    return new TaskWork.FileCount(
+        splits.stream().mapToLong(TaskWork.SourceSplit::end).sum(),
+        splits.stream().mapToLong(split -> readSplits(List.of(split)).recordCount()).sum());
   }
 
   private RecordRange readSplits(List<TaskWork.SourceSplit> splits) {

@@ -52,6 +52,9 @@ public final class SourceLoader {
    */
   private static final long MIN_READER_BYTES = 12 << 20;
 
+  /** A few tasks for small parts cost less than the round trips for reading them remotely. */
+  private static final int MIN_SAVED_TASK_COUNT = 32;
+
   private static final int MAX_TASKS_PER_SLOT = 8;
   private static final int HEAP_BYTES_PER_TASK = 3000;
   private static final long COUNTED_VALUES = 3 << 18;
@@ -101,6 +104,7 @@ public final class SourceLoader {
   private int machineCount;
   private long columnBytes;
   private long inspectionWorkspaceBytes;
+  private TaskWork.FileCount inspectedCount = TaskWork.FileCount.NONE;
   private long countedRecords;
   private int maxSlotCount;
   private boolean hasRecords;
@@ -232,6 +236,7 @@ public final class SourceLoader {
       columnBytes = summary.columnBytes();
       inspectionWorkspaceBytes = summary.workspaceBytes();
       hasRecords = summary.hasRecords();
+      inspectedCount = summary.count();
       if (mainLoader == null && context.assignment.inputPolicy().strict()) {
         StrictInput.requireDeclarations(context.assignment.spec(), summary.headerOptional());
       }
@@ -249,13 +254,13 @@ public final class SourceLoader {
       return false;
     }
     stage.tasks.forEach(scheduler::withdrawTask);
+    long stageRecords =
+        stage.tasks.stream()
+            .filter(task -> task.isFinished() && !task.equals(sampleTask))
+            .mapToLong(task -> task.decodeSummary(TaskWork.RecordCount.class).recordCount())
+            .sum();
     countedRecords =
-        plan != null
-            ? plan.countedRecords()
-            : stage.tasks.stream()
-                .filter(task -> task.isFinished() && !task.equals(sampleTask))
-                .mapToLong(task -> task.decodeSummary(TaskWork.RecordCount.class).recordCount())
-                .sum();
+        plan != null ? plan.countedRecords() : Math.max(stageRecords, inspectedCount.recordCount());
     return true;
   }
 
@@ -286,6 +291,7 @@ public final class SourceLoader {
     stage.tasks.forEach(scheduler::withdrawTask);
     comparison = new LoadComparison(context, workers, scheduler, this);
     sources = sources.removeChangeTimes();
+    inspectedCount = TaskWork.FileCount.NONE;
     if (inspection == null) {
       submitInspection();
     } else {
@@ -355,7 +361,9 @@ public final class SourceLoader {
         context.assignment.spec().inputOptions(),
         mainLoader == null ? null : mainLoader.getInspection(),
         columnBytes,
-        inspectionWorkspaceBytes);
+        inspectionWorkspaceBytes,
+        inspection == null
+            && CountPolicy.isCountedByInspection(getSources(), getCappingFraction()));
   }
 
   /**
@@ -423,8 +431,8 @@ public final class SourceLoader {
               null);
       stage.tasks.add(sampleTask);
     }
-    double fraction = context.assignment.maxInputFraction();
-    if (mainLoader == null && fraction < 1 && plan == null) {
+    double fraction = getCappingFraction();
+    if (plan == null && CountPolicy.needsCountStage(getSources(), fraction, inspectedCount)) {
       addCountTasks(
           found, fraction, Math.min(maxSlotCount, workers.getClusterLimits().slotCount()));
     }
@@ -630,15 +638,27 @@ public final class SourceLoader {
   /**
    * Keeps the task count within the driver's heap, first with larger tasks. If consecutive parts
    * are on different workers, tasks then read them over the network, because a task's rows are
-   * consecutive.
+   * consecutive. Many small parts are always read that way, which saves a task and a block each.
    */
   private void splitSources(long taskBytes) {
     long maxTaskCount = getMaxTaskCount();
     long groupBytes = Math.max(taskBytes, 2 * getSources().countBytes() / maxTaskCount);
     groups = getSources().splitFiles(groupBytes);
-    if (groups.size() > maxTaskCount) {
-      groups = getSources().splitFiles(groupBytes, true);
+    if (groups.size() > MIN_SAVED_TASK_COUNT) {
+      List<List<SourceSet.FileRange>> combined =
+          getSources()
+              .splitFiles(
+                  groupBytes, Math.min(groupBytes / 2, TaskWork.SourceFile.MAX_SMALL_PART_BYTES));
+      groups = groups.size() - combined.size() >= MIN_SAVED_TASK_COUNT ? combined : groups;
     }
+    if (groups.size() > maxTaskCount) {
+      groups = getSources().splitFiles(groupBytes, Long.MAX_VALUE);
+    }
+  }
+
+  /** Returns the input fraction, or 1 for a side input, whose records no cap counts. */
+  private double getCappingFraction() {
+    return mainLoader == null ? context.assignment.maxInputFraction() : 1;
   }
 
   OutputKind getOutputKind() {

@@ -87,11 +87,16 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
 
   /** Cuts the input, in order, into groups of about {@code groupBytes} that one worker can read. */
   List<List<FileRange>> splitFiles(long groupBytes) {
-    return splitFiles(groupBytes, false);
+    return splitFiles(groupBytes, -1);
   }
 
-  /** Cuts the input likewise. With {@code holdersIgnored}, a task may read other workers' parts. */
-  List<List<FileRange>> splitFiles(long groupBytes, boolean holdersIgnored) {
+  /**
+   * Cuts the input likewise, but parts of at most {@code maxRemoteBytes} share a group whatever
+   * their holders are. Its task reads them from those workers.
+   */
+  List<List<FileRange>> splitFiles(long groupBytes, long maxRemoteBytes) {
+    boolean allSmall = true;
+    boolean sameHolders = true;
     List<List<FileRange>> groups = new ArrayList<>();
     long freeBytes = 0;
     for (SourcePart part : parts) {
@@ -100,12 +105,16 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
           isCompressed(part.file()) ? 1 : Math.max(1, Math.round((double) size / groupBytes));
       long rangeBytes = Math.ceilDiv(size, rangeCount);
       for (long index = 0; index < rangeCount; index++) {
+        allSmall &= size <= maxRemoteBytes;
+        sameHolders &=
+            groups.isEmpty() || part.holders().equals(groups.getLast().getFirst().part().holders());
         if (groups.isEmpty()
             || freeBytes < rangeBytes / 2
             || groups.getLast().size() == MAX_FILES_PER_TASK
-            || !(holdersIgnored
-                || part.holders().equals(groups.getLast().getFirst().part().holders()))) {
+            || !(allSmall || sameHolders)) {
           groups.add(new ArrayList<>());
+          allSmall = size <= maxRemoteBytes;
+          sameHolders = true;
           freeBytes = groupBytes;
         }
         groups

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * Inspects, samples, counts or loads source files, which are at their location or were uploaded.
  */
 final class InputTask {
+  /** Bounds the time that an inspection counts, also in a highly compressed input. */
+  private static final long MAX_INSPECTED_VALUES = 6 << 20;
+
   private final AttemptContext context;
   private final ByteSourceOpener opener;
   private final RpcClient<Message> client;
@@ -46,6 +49,7 @@ final class InputTask {
   private final Map<InputFile, TaskWork.SourceFile> sourcesByFile = new HashMap<>();
 
   private @Nullable MemorySegment uploadBuffer;
+  private @Nullable RemotePartCache partCache;
 
   /** The end of the split that is being loaded, or 0. */
   private long splitEndByte;
@@ -65,6 +69,10 @@ final class InputTask {
   }
 
   static long getInspectionMemoryBytes(TaskWork.InspectInput work) {
+    return getInspectionReaderBytes(work) + RemotePartCache.getBufferBytes(work.files());
+  }
+
+  private static long getInspectionReaderBytes(TaskWork.InspectInput work) {
     return work.files().stream()
         .mapToLong(
             source ->
@@ -81,6 +89,28 @@ final class InputTask {
 
   static long getReadMemoryBytes(
       TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits) {
+    return getReaderBytes(inspection, splits)
+        + RemotePartCache.getBufferBytes(listWholeFiles(splits));
+  }
+
+  private static List<TaskWork.SourceFile> listWholeFiles(List<TaskWork.SourceSplit> splits) {
+    return splits.stream()
+        .filter(split -> split.start() == 0 && split.end() >= split.source().file().sizeBytes())
+        .map(TaskWork.SourceSplit::source)
+        .toList();
+  }
+
+  /** A worker whose task memory holds only the reader does without the cache. */
+  private void createCache(List<TaskWork.SourceFile> sources, long readerBytes, boolean readsAll) {
+    long bufferBytes = RemotePartCache.getBufferBytes(sources);
+    if (bufferBytes > 0 && memory.getAvailableBytes() >= readerBytes + bufferBytes) {
+      MemorySegment buffer = memory.allocateBytes("remote parts", bufferBytes);
+      partCache = new RemotePartCache(sources, buffer, readsAll, client);
+    }
+  }
+
+  private static long getReaderBytes(
+      TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits) {
     InputLayout layout = decodeLayout(inspection);
     long memoryBytes = 0;
     for (TaskWork.SourceSplit split : splits) {
@@ -94,6 +124,7 @@ final class InputTask {
   }
 
   byte[] inspectInput(TaskWork.InspectInput work) {
+    createCache(work.files(), getInspectionReaderBytes(work), false);
     List<InputFile> files = work.files().stream().map(this::registerFile).toList();
     TaskWork.Inspection mainInspection = work.mainInspection();
     InputLayout layout;
@@ -109,7 +140,12 @@ final class InputTask {
       return RecordCodec.encode(
           TaskWork.InspectionSummary.class,
           new TaskWork.InspectionSummary(
-              work.maxColumnBytes(), null, ParquetReader.WORKSPACE_BYTES, false, false));
+              work.maxColumnBytes(),
+              null,
+              ParquetReader.WORKSPACE_BYTES,
+              false,
+              false,
+              TaskWork.FileCount.NONE));
     }
     long readerBytes =
         work.files().stream()
@@ -121,10 +157,38 @@ final class InputTask {
         work.createSummary(
             InspectionCodec.createInspection(layout, readerBytes),
             layout.hasRecords(),
-            layout.isHeaderOptional()));
+            layout.isHeaderOptional(),
+            work.counted() ? countFiles(layout, work.files()) : TaskWork.FileCount.NONE));
+  }
+
+  private TaskWork.FileCount countFiles(InputLayout layout, List<TaskWork.SourceFile> sources) {
+    long maxRecords = MAX_INSPECTED_VALUES / layout.schema().columns().size();
+    long byteCount = 0;
+    long recordCount = 0;
+    for (TaskWork.SourceFile source : sources) {
+      InputFile file = source.file();
+      // Parquet that is not filtered is counted from its metadata, without a workspace.
+      long workspaceBytes =
+          layout.text() == null && !layout.schema().skipsInvalidRows()
+              ? 0
+              : layout.getNativeMemoryBytes(file);
+      if (source.remoteCopies() != null || memory.getAvailableBytes() < workspaceBytes) {
+        break;
+      }
+      long fileRecordCount =
+          reader.countRecords(layout, file, 0, file.sizeBytes(), maxRecords - recordCount);
+      if (recordCount + fileRecordCount >= maxRecords) {
+        break;
+      }
+      byteCount += file.sizeBytes();
+      recordCount += fileRecordCount;
+    }
+    return new TaskWork.FileCount(byteCount, recordCount);
   }
 
   byte[] countRecords(TaskWork.CountRecords work) {
+    createCache(
+        listWholeFiles(work.splits()), getReaderBytes(work.inspection(), work.splits()), true);
     InputLayout layout = decodeLayout(work.inspection());
     long recordCount = 0;
     for (TaskWork.SourceSplit split : work.splits()) {
@@ -152,6 +216,8 @@ final class InputTask {
   }
 
   byte[] loadInput(TaskWork.LoadInput work, TaskOutputWriter output) {
+    createCache(
+        listWholeFiles(work.splits()), getReaderBytes(work.inspection(), work.splits()), true);
     output.setSkippedRanges(work.skippedRanges());
     InputStatisticsCollector statistics =
         new InputStatisticsCollector(work.inspection().schema(), work.sketch());
@@ -208,7 +274,10 @@ final class InputTask {
     context.checkCancellation();
     TaskWork.SourceFile source = Objects.requireNonNull(sourcesByFile.get(file));
     if (source.remoteCopies() != null) {
-      return new RemotePartSource(file, source.remoteCopies(), splitEndByte, client);
+      ByteSource cached = partCache == null ? null : partCache.openPart(source);
+      return cached != null
+          ? cached
+          : new RemotePartSource(file, source.remoteCopies(), splitEndByte, client);
     }
     List<TaskWork.StoredChunk> chunks = source.chunks();
     if (chunks == null) {

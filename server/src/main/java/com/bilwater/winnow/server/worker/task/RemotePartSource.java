@@ -141,15 +141,8 @@ public final class RemotePartSource implements ByteSource {
         new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "No holder of " + file.location() + " answers");
     for (; !copies.isEmpty(); copies.remove()) {
       close();
-      TaskWork.PartCopy copy = copies.element();
-      InputFile listed = new InputFile(file.location(), file.sizeBytes(), copy.version());
       try {
-        response =
-            client.exchange(
-                copy.address(),
-                new TaskMessage.ReadPart(listed, position, byteCount),
-                Body.EMPTY,
-                TIMEOUT);
+        response = requestRange(client, file, copies.element(), position, byteCount);
         if (response.getMessage() instanceof Message.Failure(Reason reason)) {
           failure = reason;
         } else if (receiveBytes()) {
@@ -161,6 +154,18 @@ public final class RemotePartSource implements ByteSource {
     }
     buffer.limit(0);
     throw new WinnowException(failure);
+  }
+
+  static Response<Message> requestRange(
+      RpcClient<Message> client,
+      InputFile file,
+      TaskWork.PartCopy copy,
+      long position,
+      int byteCount)
+      throws TransportException {
+    InputFile listed = new InputFile(file.location(), file.sizeBytes(), copy.version());
+    return client.exchange(
+        copy.address(), new TaskMessage.ReadPart(listed, position, byteCount), Body.EMPTY, TIMEOUT);
   }
 
   /** Returns false if the reply has ended or failed. */

@@ -43,6 +43,22 @@ class SourceSetTest {
 
   @Test
   void splitFilesCanIgnoreTheHolders() {
-    assertThat(sources.splitFiles(GROUP_BYTES, true)).map(List::size).containsExactly(5);
+    assertThat(sources.splitFiles(GROUP_BYTES, Long.MAX_VALUE)).map(List::size).containsExactly(5);
+  }
+
+  @Test
+  void splitFilesReadsOnlySmallPartsRemotely() {
+    SourcePart large = new SourcePart(new InputFile("part-2", 100, ""), List.of(first));
+    List<SourcePart> parts =
+        List.of(
+            createPart(0, first),
+            createPart(1, second),
+            large,
+            createPart(3, first),
+            createPart(4, third));
+
+    assertThat(new SourceSet(parts, false, null).splitFiles(GROUP_BYTES, 10))
+        .map(List::size)
+        .containsExactly(2, 2, 1);
   }
 }

@@ -21,6 +21,8 @@ import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
 import com.bilwater.winnow.stores.source.SourceInputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -97,6 +100,37 @@ class RemotePartSourceTest {
       assertThatThrownBy(() -> assertRange(source, 0, content.length))
           .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_CHANGED);
     }
+  }
+
+  @Test
+  void cacheFetchesEachSmallPartOnceAndLeavesAChangedOneToTheReader() throws IOException {
+    changeOffsetsByVersion.put("3", 0L);
+    List<TaskWork.SourceFile> parts =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    new TaskWork.SourceFile(
+                        new InputFile("/part-" + index, 300_000 + index, ""),
+                        null,
+                        true,
+                        List.of(new TaskWork.PartCopy(address, "" + index))))
+            .toList();
+    try (Arena arena = Arena.ofShared()) {
+      MemorySegment buffer = arena.allocate(RemotePartCache.getBufferBytes(parts));
+      RemotePartCache cache = new RemotePartCache(parts, buffer, true, client);
+      for (TaskWork.SourceFile part : parts) {
+        ByteSource source = cache.openPart(part);
+        int byteCount = (int) part.file().sizeBytes();
+        assertThat(requests.size()).as("the parts that fit 4 MiB").isIn(13, 20);
+        if (part.equals(parts.get(3))) {
+          assertThat(source).isNull();
+        } else {
+          assertThat(new SourceInputStream(part.file(), source, 0, byteCount).readAllBytes())
+              .isEqualTo(Arrays.copyOf(content, byteCount));
+        }
+      }
+    }
+    assertThat(requests).hasSameSizeAs(parts);
   }
 
   private RemotePartSource openSource(long endByte, String... versions) {

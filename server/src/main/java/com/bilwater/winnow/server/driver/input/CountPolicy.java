@@ -1,0 +1,46 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.TaskWork;
+
+/**
+ * Decides who counts an input's first records. The cap follows a proven lower bound of the record
+ * count, so without one the first blocks would have to fit the cap's floor. The inspection counts a
+ * small input, which saves a stage. See journal/load-stages.md.
+ */
+final class CountPolicy {
+  /** The inspection counts this much for each count task of a cap's size that it replaces. */
+  private static final double BYTES_PER_REPLACED_TASK = 3 << 20;
+
+  /** One core counts this much text in under 0.1 s. */
+  private static final long MAX_LOCAL_BYTES = 32 << 20;
+
+  private static final int MAX_LOCAL_PART_COUNT = 64;
+
+  /** From S3 or an upload, each part and each few MiB take a round trip. */
+  private static final long MAX_REMOTE_BYTES = 4 << 20;
+
+  private CountPolicy() {}
+
+  static boolean isCountedByInspection(SourceSet sources, double fraction) {
+    boolean remote =
+        sources.upload() != null || sources.parts().getFirst().file().location().contains("://");
+    return fraction < 1
+        && sources.parts().size() <= (remote ? 1 : MAX_LOCAL_PART_COUNT)
+        && sources.countBytes() <= BYTES_PER_REPLACED_TASK / fraction
+        && sources.countBytes() <= (remote ? MAX_REMOTE_BYTES : MAX_LOCAL_BYTES);
+  }
+
+  /** Returns whether a full count is expected to give over twice the cap of the inspection's. */
+  static boolean needsCountStage(SourceSet sources, double fraction, TaskWork.FileCount counted) {
+    if (fraction >= 1 || counted.byteCount() == 0) {
+      return fraction < 1;
+    }
+    double expectedCount =
+        (double) counted.recordCount()
+            * (double) sources.countBytes()
+            / (double) counted.byteCount();
+    return RecordCap.computeTotalRecords(fraction, (long) expectedCount)
+        > 2 * RecordCap.computeTotalRecords(fraction, counted.recordCount());
+  }
+}

@@ -1,0 +1,155 @@
+package com.bilwater.winnow.server.worker.task;
+
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.transport.Response;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.stores.source.ByteSource;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches small input parts from other workers concurrently, into one buffer of the task. A task
+ * that opens them in order then waits for one round trip per buffer, instead of several per part.
+ */
+final class RemotePartCache {
+  private static final int MAX_BUFFER_BYTES = 4 << 20;
+  private static final int MAX_CONCURRENT_FETCHES = 32;
+  private static final Duration JOIN_INTERVAL = Duration.ofSeconds(1);
+
+  private final List<TaskWork.SourceFile> parts;
+  private final MemorySegment buffer;
+  private final RpcClient<Message> client;
+
+  /** The parts of the latest fetch. A failed one is empty. */
+  private final Map<InputFile, Optional<MemorySegment>> contentsByFile = new ConcurrentHashMap<>();
+
+  private int fetchCount;
+
+  /**
+   * Creates a cache for those of {@code sources} that are remote and small.
+   *
+   * @param buffer of {@link #getBufferBytes}
+   * @param readsAll false if the task may stop after any part, so that fetches start small
+   */
+  RemotePartCache(
+      List<TaskWork.SourceFile> sources,
+      MemorySegment buffer,
+      boolean readsAll,
+      RpcClient<Message> client) {
+    parts = sources.stream().filter(RemotePartCache::isCacheable).toList();
+    this.buffer = buffer;
+    this.client = client;
+    fetchCount = readsAll ? MAX_CONCURRENT_FETCHES : 2;
+  }
+
+  private static boolean isCacheable(TaskWork.SourceFile source) {
+    return source.remoteCopies() != null
+        && !source.remoteCopies().isEmpty()
+        && source.file().sizeBytes() > 0
+        && source.file().sizeBytes() <= TaskWork.SourceFile.MAX_SMALL_PART_BYTES;
+  }
+
+  static long getBufferBytes(List<TaskWork.SourceFile> sources) {
+    return TaskMemory.alignSize(
+        Math.min(
+            MAX_BUFFER_BYTES,
+            sources.stream()
+                .filter(RemotePartCache::isCacheable)
+                .mapToLong(source -> source.file().sizeBytes())
+                .sum()));
+  }
+
+  /**
+   * Returns the content of {@code source}, which is valid until the next call, or null if the
+   * caller must read it. That read tries every copy, and reports why it fails.
+   */
+  @Nullable ByteSource openPart(TaskWork.SourceFile source) {
+    if (!contentsByFile.containsKey(source.file()) && parts.contains(source)) {
+      fetchParts(parts.subList(parts.indexOf(source), parts.size()));
+    }
+    return contentsByFile
+        .getOrDefault(source.file(), Optional.empty())
+        .map(CachedPart::new)
+        .orElse(null);
+  }
+
+  private void fetchParts(List<TaskWork.SourceFile> nextParts) {
+    contentsByFile.clear();
+    List<Thread> threads = new ArrayList<>();
+    long offset = 0;
+    for (TaskWork.SourceFile part : nextParts) {
+      long byteCount = part.file().sizeBytes();
+      if (threads.size() == fetchCount || offset + byteCount > buffer.byteSize()) {
+        break;
+      }
+      MemorySegment target = buffer.asSlice(offset, byteCount);
+      offset += byteCount;
+      threads.add(
+          NodeRuntime.getCurrent()
+              .startVirtualThread(() -> contentsByFile.put(part.file(), fetchPart(part, target))));
+    }
+    fetchCount = Math.min(4 * fetchCount, MAX_CONCURRENT_FETCHES);
+    joinThreads(threads);
+  }
+
+  private Optional<MemorySegment> fetchPart(TaskWork.SourceFile part, MemorySegment target) {
+    TaskWork.PartCopy copy = Objects.requireNonNull(part.remoteCopies()).getFirst();
+    try (Response<Message> response =
+        RemotePartSource.requestRange(client, part.file(), copy, 0, (int) target.byteSize())) {
+      if (response.getMessage() instanceof Message.Failure) {
+        return Optional.empty();
+      }
+      response.readFully(target.asByteBuffer());
+      return Optional.of(target);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Outlasts an interrupt, because the buffer returns to the pool when the task ends. */
+  private static void joinThreads(List<Thread> threads) {
+    boolean interrupted = false;
+    for (Thread thread : threads) {
+      boolean ended = false;
+      while (!ended) {
+        try {
+          ended = NodeRuntime.getCurrent().joinThread(thread, JOIN_INTERVAL);
+        } catch (InterruptedException _) {
+          interrupted = true;
+        }
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Its holder has checked the version before and after reading it. */
+  private record CachedPart(MemorySegment content) implements ByteSource {
+    @Override
+    public int readBytes(long position, ByteBuffer target) {
+      if (position >= content.byteSize()) {
+        return -1;
+      }
+      int byteCount = (int) Math.min(target.remaining(), content.byteSize() - position);
+      target.put(content.asSlice(position, byteCount).asByteBuffer());
+      return byteCount;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
