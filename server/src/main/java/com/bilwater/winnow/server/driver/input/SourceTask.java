@@ -11,6 +11,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -49,6 +50,9 @@ public final class SourceTask extends Task {
           upload == null ? access : null);
     }
   }
+
+  /** A smaller task ends on its holder before a transfer would pay. */
+  private static final long MIN_REMOTE_LOAD_BYTES = 16 << 20;
 
   private static final int MIN_TYPICAL_ROW_BYTES = 12;
   private static final byte[] NO_SUMMARY = {};
@@ -170,6 +174,11 @@ public final class SourceTask extends Task {
 
   @Override
   protected Map<WorkerState, Long> getLocalBytes() {
+    if (stage.durable && !source.holders().isEmpty()) {
+      Map<WorkerState, Long> bytesByHolder = new LinkedHashMap<>();
+      source.holders().forEach(holder -> bytesByHolder.put(holder, source.byteCount()));
+      return bytesByHolder;
+    }
     Upload upload = source.upload();
     return upload != null && upload.isComplete() && stage.durable
         ? upload.getLocalBytes(source.ranges())
@@ -179,6 +188,15 @@ public final class SourceTask extends Task {
   @Override
   public List<WorkerState> getRequiredWorkers() {
     return source.holders();
+  }
+
+  /** After any failure only the holders try, whose own errors name the cause. */
+  @Override
+  protected boolean canReadRemotely() {
+    return stage.durable
+        && source.byteCount() >= MIN_REMOTE_LOAD_BYTES
+        && getFailedWorkers().isEmpty()
+        && source.holders().stream().anyMatch(WorkerState::isResponsive);
   }
 
   @Override

@@ -4,6 +4,8 @@ import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The run times of a stage's tasks, which identify stragglers and slow workers. */
 final class StageTimes {
@@ -23,6 +25,7 @@ final class StageTimes {
 
   private final WorkerMap<WorkerLoad> loads;
   private final ArrayList<Sample> samples = new ArrayList<>();
+  private final Map<WorkerState, Long> latestRunMillisByWorker = new HashMap<>();
   private int taskCount;
   private int finishedCount;
   private int timedCount;
@@ -43,6 +46,10 @@ final class StageTimes {
       timedCount++;
       totalRunMillis += (double) runMillis;
       totalWorkBytes += (double) workBytes;
+      latestRunMillisByWorker.put(attempt.worker, runMillis);
+    }
+    if (finishedCount == taskCount) {
+      latestRunMillisByWorker.clear();
     }
     if (taskCount < MIN_WIDE_TASK_COUNT) {
       return;
@@ -98,6 +105,15 @@ final class StageTimes {
         ? runMillis > MIN_TAIL_STRAGGLER_MILLIS + TAIL_STRAGGLER_FACTOR * expectedMillis
         : attempt.state == AttemptStatus.State.RUNNING
             && runMillis > MIN_STRAGGLER_MILLIS + STRAGGLER_FACTOR * expectedMillis;
+  }
+
+  /** Returns the expected run time of {@code task} on {@code worker}, or 0 if it is unknown. */
+  double estimateRunMillis(Task task, WorkerState worker) {
+    return timedCount == 0
+        ? 0
+        : Math.max(
+            getExpectedMillis(task.getWorkBytes()),
+            (double) latestRunMillisByWorker.getOrDefault(worker, 0L));
   }
 
   private double getExpectedMillis(long workBytes) {

@@ -150,8 +150,13 @@ public abstract class Task {
   /** Returns the input bytes that each worker holds. */
   protected abstract Map<WorkerState, Long> getLocalBytes();
 
-  /** Returns the only workers that can run the task, or an empty list if any can. */
+  /** Returns the only workers that see the input, or an empty list if any can run the task. */
   public abstract List<WorkerState> getRequiredWorkers();
+
+  /** Returns whether another worker could now read the input from one of the required workers. */
+  protected boolean canReadRemotely() {
+    return false;
+  }
 
   /** Returns whether {@code worker} has shown that it cannot run the task. */
   protected boolean isExcluded(WorkerState worker) {

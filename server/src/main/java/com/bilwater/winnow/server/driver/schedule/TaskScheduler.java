@@ -44,6 +44,7 @@ public final class TaskScheduler {
   private final GrantAllocator allocator;
   private final AttemptTable attempts;
   private final SpeculationPolicy speculation;
+  private final WorkStealing stealing;
   private final ShuffleReplication shuffleReplication;
   private final StageMessenger messenger;
   private final WorkerMap<WorkerLoad> loads = new WorkerMap<>(WorkerLoad::new);
@@ -70,6 +71,7 @@ public final class TaskScheduler {
     shuffleReplication = new ShuffleReplication(context, storage);
     speculation =
         new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
+    stealing = new WorkStealing(context, workers, loads, selector, attempts, speculation);
     adoption = new Adoption(context, storage, this);
     messenger = new StageMessenger(context, workers, storage, adoption, loads, this::applyStatus);
   }
@@ -99,12 +101,12 @@ public final class TaskScheduler {
       // A task that has lost its local worker must not take another task's.
       tasks.sort(Comparator.comparing(selector::isDisplaced));
     }
-    tasks.forEach(waitingTasks::addTask);
+    tasks.forEach(task -> waitingTasks.addTask(task, stealing.listOwners(task)));
   }
 
   /** Queues a submitted task whose offered output could not be adopted. */
   void releaseTask(Task task) {
-    waitingTasks.addTask(task);
+    waitingTasks.addTask(task, stealing.listOwners(task));
   }
 
   /** Finishes {@code task} with the output of an earlier driver's attempt. */
@@ -239,18 +241,34 @@ public final class TaskScheduler {
     for (Task task : List.copyOf(startedTasks)) {
       advanceTask(task, maxStageIndex, now);
     }
+    // Owners take their own tasks before those of others.
+    stealing.startPass();
+    waitingTasks.offerTasks((task, owners, _) -> offerTask(task, owners, maxStageIndex, now));
     waitingTasks.offerTasks(
-        task -> {
-          if (activeTasks.contains(task) && !startedTasks.contains(task)) {
-            advanceTask(task, maxStageIndex, now);
-            if (task.attempts.isEmpty() && task.nextLaunchMillis <= now) {
-              return false;
-            }
-            startedTasks.add(task);
-          }
-          return true;
-        });
+        (task, owners, waitingCount) ->
+            task.stage.index <= maxStageIndex
+                && activeTasks.contains(task)
+                && !startedTasks.contains(task)
+                && now >= task.nextLaunchMillis
+                && stealing.isBehindOwners(task, owners)
+                && stealing.stealTask(task, owners, waitingCount)
+                && startedTasks.add(task));
     messenger.sendUpdates();
+  }
+
+  /** Returns whether {@code task} no longer waits for its first launch. */
+  private boolean offerTask(Task task, List<WorkerState> owners, int maxStageIndex, long now) {
+    if (activeTasks.contains(task) && !startedTasks.contains(task)) {
+      if (stealing.isBehindOwners(task, owners)) {
+        return false;
+      }
+      advanceTask(task, maxStageIndex, now);
+      if (task.attempts.isEmpty() && task.nextLaunchMillis <= now) {
+        return false;
+      }
+      startedTasks.add(task);
+    }
+    return true;
   }
 
   private void advanceTask(Task task, int maxStageIndex, long now) {

@@ -40,6 +40,9 @@ final class WorkerLoad {
   /** Until when it gets no attempt, because it had no heap for one. */
   long busyUntilMillis = Long.MIN_VALUE;
 
+  /** Until when its link is expected to send the input of tasks that other workers took. */
+  long linkFreeMillis = Long.MIN_VALUE;
+
   /** Whether an attempt was launched or cancelled since the last attempt update. */
   boolean updateRequired;
 

@@ -11,6 +11,7 @@ import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.output.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -214,6 +215,14 @@ final class WorkerSelector {
         >= MIN_HELD_INPUT_SHARE * task.getWorkBytes();
   }
 
+  /** Returns the workers that hold most of the input, in an order that all tasks share. */
+  List<WorkerState> listInputHolders(Task task) {
+    return getLocalBytes(task).keySet().stream()
+        .filter(worker -> holdsInput(task, worker))
+        .sorted(Comparator.comparingInt(worker -> worker.index))
+        .toList();
+  }
+
   private boolean hasResources(Task task, WorkerState worker) {
     Task.Resources resources = task.getResources(placement.getCap());
     return resources.fitsWorker(worker.getInfo())
@@ -226,7 +235,7 @@ final class WorkerSelector {
 
   private boolean isEligible(Task task, WorkerState worker) {
     // Parts on a draining worker's own disk can be read nowhere else.
-    return (task.getRequiredWorkers().isEmpty() ? worker.isUsable() : worker.isResponsive())
+    return (task.getRequiredWorkers().contains(worker) ? worker.isResponsive() : worker.isUsable())
         && !task.isExcluded(worker)
         && task.getResources(placement.getCap()).fitsWorker(worker.getInfo());
   }
@@ -245,6 +254,27 @@ final class WorkerSelector {
     return loads.getValue(worker).usedSlotCount
             < MAX_ATTEMPTS_PER_SLOT * worker.getInfo().slotCount()
         && context.getTimeMillis() >= loads.getValue(worker).busyUntilMillis;
+  }
+
+  /** Returns whether only the job's other attempts keep {@code task} from {@code worker}. */
+  boolean isFull(Task task, WorkerState worker) {
+    return loads.getValue(worker).usedSlotCount
+            >= MAX_ATTEMPTS_PER_SLOT * worker.getInfo().slotCount()
+        && isEligible(task, worker)
+        && (!task.getRequiredWorkers().isEmpty() || !isAvoided(worker, task.getWorkBytes()));
+  }
+
+  boolean canStartLocally(Task task, WorkerState holder) {
+    return canLaunch(task, holder) && !isAvoided(holder, task.getWorkBytes());
+  }
+
+  private boolean hasFreeCore(WorkerState worker) {
+    return loads.getValue(worker).usedSlotCount < worker.getInfo().slotCount();
+  }
+
+  /** Returns the best workers on which {@code task} would not queue behind its own job. */
+  List<WorkerState> findWorkersWithFreeCore(Task task) {
+    return findFreeWorkers(task, false).stream().filter(this::hasFreeCore).toList();
   }
 
   boolean canLaunch(Task task, WorkerState worker) {
@@ -362,19 +392,41 @@ final class WorkerSelector {
 
   /** Returns the healthy workers that can start {@code task} and have no work of any job. */
   List<WorkerState> findIdleWorkers(Task task) {
+    List<WorkerState> holders = task.getRequiredWorkers();
+    if (holders.isEmpty()) {
+      return findIdleRemoteReaders(task);
+    }
+    List<WorkerState> idleHolders = selectIdleWorkers(task, holders);
+    // A remote reader cannot be expected to overtake an attempt that is younger than the transfer.
+    return idleHolders.isEmpty()
+            && task.canReadRemotely()
+            && task.attempts.stream()
+                .allMatch(
+                    attempt ->
+                        context.getTimeMillis() - attempt.launchMillis
+                            > attempt.worker.estimateTransferMillis(task.getWorkBytes()))
+        ? findIdleRemoteReaders(task)
+        : idleHolders;
+  }
+
+  /** Like {@link #findIdleWorkers}, whether or not they see the input. */
+  List<WorkerState> findIdleRemoteReaders(Task task) {
     if (idleCandidates == null) {
       idleCandidates = workers.getRing().stream().filter(this::isIdle).toList();
     }
+    return selectIdleWorkers(task, idleCandidates);
+  }
+
+  private List<WorkerState> selectIdleWorkers(Task task, List<WorkerState> candidates) {
     List<WorkerState> idleWorkers = new ArrayList<>();
     long now = context.getTimeMillis();
-    for (WorkerState worker :
-        task.getRequiredWorkers().isEmpty() ? idleCandidates : task.getRequiredWorkers()) {
+    for (WorkerState worker : candidates) {
       if (isIdle(worker)
           && now >= loads.getValue(worker).reservedUntilMillis
           && worker.isHealthy()
           && !isSlow(worker)
           && !placement.isMachineAvoided(worker)
-          && loads.getValue(worker).usedSlotCount < worker.getInfo().slotCount()
+          && hasFreeCore(worker)
           && reachesInput(task, worker)
           && canLaunch(task, worker)) {
         idleWorkers.add(worker);

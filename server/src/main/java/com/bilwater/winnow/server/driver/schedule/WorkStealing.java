@@ -1,0 +1,122 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerMap;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Keeps a long task for the workers that hold its input, unless another worker would finish it
+ * sooner than they would finish their backlog. See journal/work-stealing.md.
+ */
+final class WorkStealing {
+  /** The input of a smaller task moves in about the time of a scheduling decision. */
+  private static final long MIN_TASK_BYTES = 16 << 20;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final WorkerMap<WorkerLoad> loads;
+  private final WorkerSelector selector;
+  private final AttemptTable attempts;
+  private final SpeculationPolicy speculation;
+
+  /** Whether this pass has found that the job uses every core. */
+  private boolean saturated;
+
+  WorkStealing(
+      DriverContext context,
+      WorkerTable workers,
+      WorkerMap<WorkerLoad> loads,
+      WorkerSelector selector,
+      AttemptTable attempts,
+      SpeculationPolicy speculation) {
+    this.context = context;
+    this.workers = workers;
+    this.loads = loads;
+    this.selector = selector;
+    this.attempts = attempts;
+    this.speculation = speculation;
+  }
+
+  void startPass() {
+    saturated = false;
+  }
+
+  /** Returns the workers in whose queue {@code task} waits; none if any free worker may take it. */
+  List<WorkerState> listOwners(Task task) {
+    if (!task.getRequiredWorkers().isEmpty()
+        || task.readsShuffle
+        || task.getWorkBytes() < MIN_TASK_BYTES
+        || task.stage.tasks.size() <= workers.getRing().size()) {
+      return task.getRequiredWorkers();
+    }
+    return selector.listInputHolders(task);
+  }
+
+  /** Returns whether {@code task} can run on {@code owners}, but only after their other tasks. */
+  boolean isBehindOwners(Task task, List<WorkerState> owners) {
+    return !owners.isEmpty()
+        && (task.getRequiredWorkers().isEmpty() || task.canReadRemotely())
+        && owners.stream().anyMatch(owner -> selector.isFull(task, owner))
+        && owners.stream().noneMatch(owner -> selector.canStartLocally(task, owner));
+  }
+
+  /**
+   * Launches {@code task}, the first of {@code waitingCount} that are behind {@code allOwners}, on
+   * another worker if that shortens the stage. Returns whether it did.
+   */
+  boolean stealTask(Task task, List<WorkerState> allOwners, int waitingCount) {
+    if (saturated || !workers.isFullPass()) {
+      return false;
+    }
+    // Reading source text remotely costs more CPU time, so it takes only cores that no job uses.
+    List<WorkerState> candidates =
+        task.getRequiredWorkers().isEmpty()
+            ? selector.findWorkersWithFreeCore(task)
+            : selector.findIdleRemoteReaders(task);
+    if (candidates.isEmpty()) {
+      saturated = true;
+      return false;
+    }
+    List<WorkerState> owners =
+        allOwners.stream().filter(owner -> selector.isFull(task, owner)).toList();
+    long now = context.getTimeMillis();
+    WorkerState source = Collections.min(owners, Comparator.comparingLong(this::getLinkFreeMillis));
+    WorkerState thief = selector.chooseWorker(task, candidates);
+    long transferMillis =
+        source.estimateTransferMillis(
+            task.getWorkBytes() - task.getLocalBytes().getOrDefault(thief, 0L));
+    long endMillis = transferMillis == 0 ? now : getLinkFreeMillis(source) + transferMillis;
+    double ownerCount = owners.size();
+    if (owners.stream()
+            .anyMatch(
+                owner ->
+                    now + estimateWaitMillis(task, owner, waitingCount / ownerCount) < endMillis)
+        || !attempts.launchAttempt(task, List.of(thief))) {
+      return false;
+    }
+    loads.getValue(source).linkFreeMillis = Math.max(endMillis, getLinkFreeMillis(source));
+    task.launched = true;
+    return true;
+  }
+
+  private long getLinkFreeMillis(WorkerState worker) {
+    return Math.max(context.getTimeMillis(), loads.getValue(worker).linkFreeMillis);
+  }
+
+  /** Returns the time until {@code owner} would start the last of {@code waitingCount} tasks. */
+  private double estimateWaitMillis(Task task, WorkerState owner, double waitingCount) {
+    List<TaskAttempt> started = loads.getValue(owner).attempts;
+    double taskMillis = speculation.getTimes(task.stage).estimateRunMillis(task, owner);
+    for (TaskAttempt attempt : started) {
+      taskMillis =
+          Math.max(taskMillis, (double) attempt.estimateRunMillis(context.getTimeMillis()));
+    }
+    double concurrency =
+        (double) owner.getInfo().slotCount() / Math.max(1, started.getLast().slotCount);
+    return taskMillis * ((waitingCount + started.size()) / concurrency - 1);
+  }
+}
