@@ -69,6 +69,11 @@ final class KMeansProgram implements JobProgram {
   }
 
   @Override
+  public boolean canWidenRounds() {
+    return true;
+  }
+
+  @Override
   public Optional<Step> replanRounds(ClusterLimits limits) {
     return Optional.of(replacePlanner(new KMeansPlanner(planner.getSchedule(), limits)));
   }

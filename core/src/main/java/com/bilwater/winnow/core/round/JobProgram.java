@@ -36,6 +36,14 @@ public interface JobProgram {
   }
 
   /**
+   * Returns whether each remaining round scans the input in about the time of the previous one, and
+   * {@link #replanRounds} always succeeds. The engine then plans again for workers that join.
+   */
+  default boolean canWidenRounds() {
+    return false;
+  }
+
+  /**
    * Returns the start of a result table if the {@code ROUND_RECORDS} of the latest planned stage
    * will probably follow it, in task order. The engine then hashes the output of the first tasks
    * while the others run. A wrong expectation costs only that work.

@@ -29,6 +29,11 @@ final class ReplannableSyntheticProgram extends SyntheticProgram {
   }
 
   @Override
+  public boolean canWidenRounds() {
+    return true;
+  }
+
+  @Override
   public Optional<Step> replanRounds(ClusterLimits limits) {
     applyLimits(limits);
     return Optional.of(repeatRound());

@@ -269,7 +269,7 @@ final class JobTransitions {
             change.keepsRounds() ? job.execution().rounds() : List.of())
         .withEvent(
             time,
-            change.cause() == null ? "REPLANNED" : "ROUNDS_REPEATED",
+            change.cause() == null || change.keepsRounds() ? "REPLANNED" : "ROUNDS_REPEATED",
             "%s; task memory: %s bytes; planned rounds: %s"
                 .formatted(
                     Objects.requireNonNullElse(

@@ -23,7 +23,7 @@ public final class WidthPolicy {
    *
    * @param activeJobCount the unfinished jobs of the cluster, which may omit this one
    */
-  static int chooseSlotCount(long inputBytes, int activeJobCount, int clusterSlotCount) {
+  public static int chooseSlotCount(long inputBytes, int activeJobCount, int clusterSlotCount) {
     if (activeJobCount <= 1) {
       return Integer.MAX_VALUE;
     }

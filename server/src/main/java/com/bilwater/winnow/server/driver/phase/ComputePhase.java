@@ -22,6 +22,7 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ final class ComputePhase implements Phase {
 
   private final JobServices job;
   private final ResultPreparation preparation;
+  private final GrowthPolicy growth;
+  private final int plannedRoundCount;
   private final Stage loadStage;
   private final JobProgram program;
   private final long startMillis;
@@ -66,6 +69,8 @@ final class ComputePhase implements Phase {
     this.job = job;
     this.loadStage = loadStage;
     preparation = new ResultPreparation(job);
+    growth = new GrowthPolicy(job.context, job.workers, choice.limits(), statistics.byteCount());
+    plannedRoundCount = plan.rounds().size();
     omittedRows = statistics.omittedRows();
     lastRound = plan.rounds().getLast();
     // Only the plan of a job that an earlier release accepted can exceed its max_rounds.
@@ -149,7 +154,7 @@ final class ComputePhase implements Phase {
   @Override
   public Phase advancePhase() {
     job.storage.placement.setCap(cap);
-    if (job.replanner.replanIfStalled()) {
+    if (job.replanner.replanIfStalled() || replanIfGrown()) {
       return this;
     }
     if (thirdReplicaPending
@@ -172,6 +177,7 @@ final class ComputePhase implements Phase {
       } else {
         step = round.finishReduceStage(program);
         writtenRecords += round.countCappedReplicaRecords();
+        growth.recordScan(round.describeScan());
         job.commits.addCommit(round);
         round = null;
       }
@@ -186,6 +192,15 @@ final class ComputePhase implements Phase {
       job.storage.quotas.setInputDeferrable(false);
     }
     return this;
+  }
+
+  private boolean replanIfGrown() {
+    if (round == null || !program.canWidenRounds()) {
+      return false;
+    }
+    OptionalInt slotCount =
+        growth.findSlotCount(plannedRoundCount - roundCount + 1, round.getElapsedMillis());
+    return slotCount.isPresent() && job.replanner.widenPlan(slotCount.getAsInt());
   }
 
   private Step.Finish addRowCounts(Step.Finish finish) {

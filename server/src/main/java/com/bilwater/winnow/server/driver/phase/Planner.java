@@ -25,6 +25,10 @@ record Planner(
   /** A plan and the limits that it was made for. */
   record Choice(ClusterLimits limits, JobPlan plan) {}
 
+  Planner withPreferredSlotCount(int slotCount) {
+    return new Planner(algorithm, spec, statistics, maxMachineCount, slotCount);
+  }
+
   /** Returns the plan for the first of {@code tiers} that admits the job. */
   Optional<Choice> findPlan(List<ClusterLimits> tiers) {
     return tiers.stream()

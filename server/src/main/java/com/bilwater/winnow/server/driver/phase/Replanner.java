@@ -42,6 +42,7 @@ final class Replanner {
   private @Nullable ClusterLimits limits;
   private Planner.@Nullable Choice recoveredChoice;
   private List<ClusterLimits> checkedTiers = List.of();
+  private List<ClusterLimits> widenedTiers = List.of();
 
   /** The resources of a task that no healthy worker has had since {@link #missingSinceMillis}. */
   private Task.@Nullable Resources missingResources;
@@ -116,6 +117,30 @@ final class Replanner {
     } else if (choice != null && lastKeptStageIndex > 0) {
       // The plan fits the workers, so the blocks of the earlier plan may be what does not.
       changeLimits(choice, /* keepsRounds= */ false);
+    }
+    return context.isEnding();
+  }
+
+  /**
+   * Ends the lease with a plan for {@code slotCount} slots if it is wider and keeps the committed
+   * rounds, and returns whether it did.
+   */
+  boolean widenPlan(int slotCount) {
+    if (planner == null || !commits.isEmpty() || !commits.areManifestsAvailable()) {
+      return false;
+    }
+    List<ClusterLimits> tiers =
+        workers.listDurableMemoryTiers(this::isHealthy).stream()
+            .map(tier -> tier.withMaxSlotCount(slotCount))
+            .toList();
+    if (!tiers.equals(widenedTiers)) {
+      widenedTiers = tiers;
+      int plannedSlotCount = Objects.requireNonNull(limits).slotCount();
+      planner
+          .withPreferredSlotCount(slotCount)
+          .findPlan(tiers)
+          .filter(choice -> choice.limits().slotCount() > plannedSlotCount)
+          .ifPresent(choice -> changeLimits(choice, true, "Workers have joined"));
     }
     return context.isEnding();
   }

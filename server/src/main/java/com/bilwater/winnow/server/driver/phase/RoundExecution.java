@@ -36,6 +36,7 @@ final class RoundExecution implements CommitQueue.Commit {
   private final List<Run> broadcast;
   private final List<Run> retained;
   private final long inputRecords;
+  private final long inputBytes;
   private final Stage mapStage;
   private final Stage reduceStage;
   private final long broadcastBytes;
@@ -54,6 +55,8 @@ final class RoundExecution implements CommitQueue.Commit {
     retained = plan.retained();
     inputRecords =
         plan.mapTasks().stream().mapToLong(task -> Runs.countRecords(task.inputs())).sum();
+    inputBytes =
+        plan.mapTasks().stream().mapToLong(task -> job.lineage.estimateBytes(task.inputs())).sum();
     String label = "round " + (roundIndex + 1) + ": " + name;
     mapStage = new Stage(label + " (map)", Stage.Output.RECOMPUTABLE);
     reduceStage = new Stage(label + " (reduce)", Stage.Output.RECOMPUTABLE);
@@ -66,6 +69,14 @@ final class RoundExecution implements CommitQueue.Commit {
 
   Stage getCurrentStage() {
     return isMapping() ? mapStage : reduceStage;
+  }
+
+  long getElapsedMillis() {
+    return job.context.getTimeMillis() - startMillis;
+  }
+
+  GrowthPolicy.Scan describeScan() {
+    return new GrowthPolicy.Scan(mapStage.tasks.size(), mapStage.getMaxRunMillis(), inputBytes);
   }
 
   boolean isMapping() {
