@@ -34,10 +34,13 @@ public final class ResultVerifier {
     InputShape shape = job.type().equals("kmeans") ? InputShape.POINTS : InputShape.EDGES;
     FileInput input = new FileInput(store, job.input(), shape, job.inputOptions());
     Checker checker = createChecker(store, job, input.getSchema(), resultLocation);
-    Evidence evidence = checker.scanInput(input);
+    BatchInput rows =
+        CombinedInput.applyStatistics(
+            input, () -> new FileInput(store, job.input(), shape, job.inputOptions()), job);
+    Evidence evidence = checker.scanInput(rows);
     skipConsumer.accept(input.checkRows(job));
     Record report = checker.finishCheck(evidence);
-    checker.recheckInput(input, evidence);
+    checker.recheckInput(rows, evidence);
     return report;
   }
 

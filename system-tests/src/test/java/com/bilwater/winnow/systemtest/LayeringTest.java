@@ -40,6 +40,7 @@ class LayeringTest {
           "algorithms.kmeans",
           "algorithms.matching",
           "algorithms.msf",
+          "algorithms.pairs",
           "algorithms.names",
           "protocol.api",
           "protocol.security",

@@ -13,12 +13,25 @@ public final class EdgeReader {
   private static final long UNIT_WEIGHT_KEY = WeightKeys.encodeWeight(1);
 
   private final boolean weighted;
+  private final boolean directed;
   private final RecordBatch records;
   private final EdgeBatch edges;
 
   /** Creates a reader. Records that are not {@code weighted} have two columns and weight 1. */
   public EdgeReader(boolean weighted, int batchCapacity) {
+    this(weighted, false, batchCapacity);
+  }
+
+  /**
+   * Creates a reader of weighted records whose lower id is the source, and higher id the target.
+   */
+  public static EdgeReader createDirectedReader(int batchCapacity) {
+    return new EdgeReader(true, true, batchCapacity);
+  }
+
+  private EdgeReader(boolean weighted, boolean directed, int batchCapacity) {
     this.weighted = weighted;
+    this.directed = directed;
     records = new RecordBatch(getColumnTypes(weighted), batchCapacity);
     edges = new EdgeBatch(batchCapacity);
   }
@@ -39,7 +52,12 @@ public final class EdgeReader {
       return false;
     }
     int count = records.getRowCount();
-    orderEndpoints(records.getLongs(0), records.getLongs(1), count);
+    if (directed) {
+      System.arraycopy(records.getLongs(0), 0, edges.getLowerIds(), 0, count);
+      System.arraycopy(records.getLongs(1), 0, edges.getHigherIds(), 0, count);
+    } else {
+      orderEndpoints(records.getLongs(0), records.getLongs(1), count);
+    }
     if (weighted) {
       encodeWeights(records.getDoubles(2), count);
     } else {

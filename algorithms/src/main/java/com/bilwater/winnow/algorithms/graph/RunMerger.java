@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -64,10 +65,27 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
       boolean weighted,
       Consumer<EdgeBatch> prepareEdges,
       SortedEdgeSink sink) {
+    mergeRuns(
+        context,
+        firstInput,
+        domain,
+        capacity -> new EdgeReader(weighted, capacity),
+        prepareEdges,
+        sink);
+  }
+
+  /** The same, with the readers that {@code edgeReaders} creates for a batch capacity. */
+  public void mergeRuns(
+      TaskContext context,
+      int firstInput,
+      VertexDomain domain,
+      IntFunction<EdgeReader> edgeReaders,
+      Consumer<EdgeBatch> prepareEdges,
+      SortedEdgeSink sink) {
     readRuns(
         context,
         firstInput,
-        weighted,
+        edgeReaders,
         (edges, _) -> prepareEdges.accept(edges),
         readerFactory -> {
           EdgeBuffer window = new EdgeBuffer(context.getMemory(), domain, getWindowCapacity());
@@ -92,7 +110,7 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
     readRuns(
         context,
         firstInput,
-        weighted,
+        capacity -> new EdgeReader(weighted, capacity),
         prepareEdges,
         readerFactory ->
             new ParallelMerge(context, domain, runCount, threadCount, readerFactory)
@@ -103,7 +121,7 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
   private void readRuns(
       TaskContext context,
       int firstInput,
-      boolean weighted,
+      IntFunction<EdgeReader> edgeReaders,
       ObjIntConsumer<EdgeBatch> prepareEdges,
       Consumer<ParallelMerge.ReaderFactory> merge) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
@@ -116,7 +134,7 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
       }
       merge.accept(
           (thread, capacity) -> {
-            EdgeReader edgeReader = new EdgeReader(weighted, capacity);
+            EdgeReader edgeReader = edgeReaders.apply(capacity);
             return run -> {
               EdgeBatch edges = edgeReader.getEdges();
               edges.setSize(0);

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
+import com.bilwater.winnow.algorithms.graph.HashInverse;
 import com.bilwater.winnow.core.hash.Hashing;
 
 /**

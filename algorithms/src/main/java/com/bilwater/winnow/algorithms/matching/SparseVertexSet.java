@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.matching;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import com.bilwater.winnow.algorithms.graph.HashInverse;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.RecordWriter;

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.matching;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import com.bilwater.winnow.algorithms.graph.HashInverse;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.TaskMemory;

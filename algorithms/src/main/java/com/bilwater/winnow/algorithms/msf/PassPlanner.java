@@ -28,12 +28,6 @@ final class PassPlanner {
   private static final long MIN_PARTITION_RECORDS = 4096;
   private static final int MAX_STAGE_COUNT = 65;
 
-  /** The runs of one stage that the driver holds on the smallest workers. */
-  private static final long BASE_RUN_LIMIT = 90_000;
-
-  private static final long MAX_RUN_LIMIT = 1_000_000;
-  private static final long MEMORY_BYTES_PER_RUN = 16 * 1024;
-
   /** A task takes about as much of the driver's memory as this many runs. */
   private static final int RUNS_PER_TASK = 8;
 
@@ -89,8 +83,7 @@ final class PassPlanner {
             cap.bufferedRecords(),
             limits);
     minLoad = LOAD_PER_VERTEX * singleGroup.domain().maxVertexCount();
-    runLimit =
-        Math.clamp(limits.taskMemoryBytes() / MEMORY_BYTES_PER_RUN, BASE_RUN_LIMIT, MAX_RUN_LIMIT);
+    runLimit = limits.getMaxStageRunCount();
     rankedPasses = rankPasses();
   }
 

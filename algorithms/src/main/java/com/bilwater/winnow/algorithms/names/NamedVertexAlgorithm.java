@@ -3,8 +3,6 @@ package com.bilwater.winnow.algorithms.names;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Ipv4Addresses;
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -170,21 +168,12 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
                 : "Vertex names take 1 round")
             + " of max_rounds "
             + spec.maxRounds();
-    if (graphSpec.maxRounds() < 1) {
-      throw new WinnowException(
-          ErrorCode.ROUND_LIMIT_EXCEEDED, explanation + ", which leaves none for " + getType());
-    }
-    try {
-      return graphAlgorithm.planJob(
-          graphSpec, getGraphStatistics(statistics, true), getGraphLimits(limits));
-    } catch (WinnowException refusal) {
-      throw refusal.getCode() == ErrorCode.ROUND_LIMIT_EXCEEDED
-          ? new WinnowException(
-              refusal.getCode(),
-              explanation + ". For the remaining rounds: " + refusal.getMessage(),
-              refusal)
-          : refusal;
-    }
+    return planRemainingRounds(
+        graphSpec.maxRounds(),
+        explanation,
+        _ ->
+            graphAlgorithm.planJob(
+                graphSpec, getGraphStatistics(statistics, true), getGraphLimits(limits)));
   }
 
   @Override

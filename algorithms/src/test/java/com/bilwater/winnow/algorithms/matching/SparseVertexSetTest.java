@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.bilwater.winnow.algorithms.graph.HashInverse;
 import com.bilwater.winnow.algorithms.testing.CheckedTaskMemory;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
 import com.bilwater.winnow.core.hash.Hashing;

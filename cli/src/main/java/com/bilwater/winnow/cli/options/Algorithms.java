@@ -4,6 +4,7 @@ import com.bilwater.winnow.algorithms.kmeans.KMeansAlgorithm;
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.algorithms.names.NamedVertexAlgorithm;
+import com.bilwater.winnow.algorithms.pairs.PairWeightAlgorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import java.util.List;
 
@@ -14,8 +15,8 @@ public final class Algorithms {
   public static AlgorithmRegistry createRegistry() {
     return new AlgorithmRegistry(
         List.of(
-            new NamedVertexAlgorithm(new MsfAlgorithm()),
-            new NamedVertexAlgorithm(new MatchingAlgorithm()),
+            new NamedVertexAlgorithm(new PairWeightAlgorithm(new MsfAlgorithm())),
+            new NamedVertexAlgorithm(new PairWeightAlgorithm(new MatchingAlgorithm())),
             new KMeansAlgorithm()));
   }
 }

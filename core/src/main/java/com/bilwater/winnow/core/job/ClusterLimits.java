@@ -138,4 +138,9 @@ public record ClusterLimits(
         reservedMachineCount,
         count);
   }
+
+  /** Returns the runs of one stage that a driver can hold. Its heap grows with the task memory. */
+  public long getMaxStageRunCount() {
+    return Math.clamp(taskMemoryBytes / (16 * 1024), 90_000, 1_000_000);
+  }
 }

@@ -170,6 +170,11 @@ public final class JobSpecBuilder {
     return this;
   }
 
+  public JobSpecBuilder removeParameter(String key) {
+    parameters.remove(key);
+    return this;
+  }
+
   /** Returns the job. The cluster validates it on submission. */
   public JobSpec build() {
     return new JobSpec(

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.core.round;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobPlan;
@@ -8,6 +10,7 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An algorithm that passes every call to another, for subclasses that change a few of them. */
@@ -86,5 +89,27 @@ public abstract class DelegatingAlgorithm implements Algorithm {
   @Override
   public byte[] runTask(byte[] arguments, TaskContext context) {
     return delegate.runTask(arguments, context);
+  }
+
+  /**
+   * Returns the delegate's plan for the {@code roundCount} rounds that this algorithm leaves to it.
+   * A refusal for its rounds starts with {@code explanation}.
+   */
+  protected final JobPlan planRemainingRounds(
+      int roundCount, String explanation, IntFunction<JobPlan> planner) {
+    if (roundCount < 1) {
+      throw new WinnowException(
+          ErrorCode.ROUND_LIMIT_EXCEEDED, explanation + ", which leaves none for " + getType());
+    }
+    try {
+      return planner.apply(roundCount);
+    } catch (WinnowException refusal) {
+      throw refusal.getCode() == ErrorCode.ROUND_LIMIT_EXCEEDED
+          ? new WinnowException(
+              refusal.getCode(),
+              explanation + ". For the remaining rounds: " + refusal.getMessage(),
+              refusal)
+          : refusal;
+    }
   }
 }
