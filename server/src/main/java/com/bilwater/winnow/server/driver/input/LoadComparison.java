@@ -198,7 +198,7 @@ final class LoadComparison {
                 SourceSet.countBytes(ranges), ranges, List.of(sharedReader), null, null);
     Objects.requireNonNull(stage)
         .tasks
-        .add(new SourceTask(stage, source, workFactory, summaryConsumer));
+        .add(new SourceTask(stage, source, loader.getInspection(), workFactory, summaryConsumer));
   }
 
   /** Returns a load that stores no record. */
