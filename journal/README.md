@@ -88,6 +88,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 |---|---|
 | [matching-rounds](matching-rounds.md) | Windows, scans and the serial greedy task |
 | [matching-weight-windows](matching-weight-windows.md) | Exact greedy matching by weight, within the rounds of the random order |
+| [pair-weights](pair-weights.md) | One round that combines the probes of each pair |
 | [matching-maximize-pairs](matching-maximize-pairs.md) | One more round for fewer unmatched vertices |
 
 ## String vertex ids
