@@ -10,6 +10,7 @@ import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import java.io.Writer;
@@ -62,6 +63,12 @@ class SortedLoadTest {
       @Override
       public boolean acceptsSortedInput() {
         return acceptsSortedInput;
+      }
+
+      /** The delegate reads only unweighted edges. */
+      @Override
+      public byte[] runTask(byte[] arguments, TaskContext context) {
+        return new byte[0];
       }
 
       @Override
