@@ -37,6 +37,21 @@ class BatchListingTest extends ScriptedScenario {
     assertThat(findWorkers(TaskWork.ListInput.class)).isEmpty();
   }
 
+  /** Heartbeats ask about a job's end only for the workers on which its lease was used. */
+  @Test
+  void listingLeavesNothingToCollectOnUnusedWorkers() {
+    SimulatedInput input = createInput(2);
+    delayTasks(SyntheticTask::isReduceTask, 1000);
+    job = cluster.submitJob(SHAPE, input, 1, 0);
+    waitForAcceptance();
+
+    assertThat(
+            cluster.getWorkers().stream()
+                .filter(worker -> !worker.fences.getActiveJobIds().isEmpty()))
+        .hasSizeLessThan(WORKER_COUNT / 4);
+    assertJobsSucceed();
+  }
+
   @Test
   void listsWithoutAListerThatAcknowledgesButSendsNothing() {
     cluster.network.delayRule =

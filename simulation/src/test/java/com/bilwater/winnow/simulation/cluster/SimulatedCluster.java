@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,13 @@ final class SimulatedCluster {
   /** Returns when all workers have registered. */
   SimulatedCluster(Simulation simulation, int workerCount, Map<String, String> inputsByName)
       throws Exception {
+    this(simulation, workerCount, _ -> inputsByName);
+  }
+
+  /** Gives each worker the input files that {@code inputsByIndex} returns for its index. */
+  SimulatedCluster(
+      Simulation simulation, int workerCount, IntFunction<Map<String, String>> inputsByIndex)
+      throws Exception {
     NodeRuntime runtime = NodeRuntime.getCurrent();
     Path credentialsDirectory = runtime.getFileSystem().getPath("/credentials");
     coordinator =
@@ -51,16 +59,19 @@ final class SimulatedCluster {
             simulation.addMachine("coordinator"),
             ClusterCredentials.generate(credentialsDirectory));
     Map<String, String> textsByLocation = new TreeMap<>();
-    inputsByName.forEach((name, text) -> textsByLocation.put(INPUT_DIRECTORY + "/" + name, text));
+
     try (Stream<Path> files = Files.list(credentialsDirectory)) {
       for (Path file : files.toList()) {
         textsByLocation.put(file.toString(), Files.readString(file));
       }
     }
     for (int index = 0; index < workerCount; index++) {
+      Map<String, String> files = new TreeMap<>(textsByLocation);
+      inputsByIndex
+          .apply(index)
+          .forEach((name, text) -> files.put(INPUT_DIRECTORY + "/" + name, text));
       workers.add(
-          new WorkerHost(
-              simulation.addMachine("worker" + index), coordinator.getAddress(), textsByLocation));
+          new WorkerHost(simulation.addMachine("worker" + index), coordinator.getAddress(), files));
     }
     while (!workers.stream().allMatch(WorkerHost::isReady)) {
       runtime.sleep(POLL_INTERVAL);

@@ -196,20 +196,29 @@ final class StageMessenger {
    */
   private boolean isPollDue(WorkerState worker, long now) {
     WorkerLoad load = loads.getValue(worker);
+    long lastReportMillis = channels.getValue(worker).lastReportMillis;
+    // Under overload many workers are late, and further polls of those that answer would add to it.
+    if (worker.getHealth() == WorkerHealth.LATE
+        && lastReportMillis > worker.getLastHealthyMillis()
+        && !context.hasRecentDiskFailure()) {
+      return now - Math.max(load.lastPollMillis, lastReportMillis) >= getIntervalMillis();
+    }
     if (!(worker.isHealthy() || worker.isDegraded()) || context.hasRecentDiskFailure()) {
       return now - load.lastPollMillis
           >= Math.clamp(
               POLL_MILLIS_PER_WORKER * activeWorkerCount, MIN_POLL_MILLIS, MAX_INTERVAL_MILLIS);
     }
     return load.attempts.isEmpty()
-        ? now - Math.max(load.lastPollMillis, channels.getValue(worker).lastReportMillis)
-            >= getIntervalMillis()
+        ? now - Math.max(load.lastPollMillis, lastReportMillis) >= getIntervalMillis()
         : now - load.lastPollMillis >= KEEPALIVE_MILLIS;
   }
 
+  /** Grows with the job's width, and with the workers' latency. */
   private int getIntervalMillis() {
     return Math.clamp(
-        INTERVAL_MILLIS_PER_WORKER * activeWorkerCount, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+        Math.max(INTERVAL_MILLIS_PER_WORKER * activeWorkerCount, 2 * workers.getOverdueMillis()),
+        MIN_INTERVAL_MILLIS,
+        MAX_INTERVAL_MILLIS);
   }
 
   /** Ends the attempts that an earlier process of {@code worker} was given. */

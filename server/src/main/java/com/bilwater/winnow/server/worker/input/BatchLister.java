@@ -18,8 +18,11 @@ import java.util.function.Consumer;
  * It keeps no listing, so every answer is newer than its query. Thread-safe, and never blocks.
  */
 public final class BatchLister {
-  /** The drivers of a batch start together, and the first waits this long for the others. */
-  private static final long COLLECTION_MILLIS = 10;
+  /** A pass starts once no query has arrived for this long. */
+  private static final long MIN_QUIET_MILLIS = 10;
+
+  /** The drivers of a batch start one after another, the more slowly the busier their hosts are. */
+  private static final long MAX_COLLECTION_MILLIS = 250;
 
   /** Queries that arrive during a pass wait until most workers have answered, or for this long. */
   private static final long MAX_PASS_MILLIS = 500;
@@ -33,6 +36,8 @@ public final class BatchLister {
   private final Consumer<Consumer<ClusterView>> viewSource;
   private final List<ListingMessage.Query> queries = new ArrayList<>();
   private boolean passScheduled;
+  private long firstQueryMillis;
+  private long lastQueryMillis;
   private long passStartMillis;
   private int passCount;
 
@@ -55,6 +60,8 @@ public final class BatchLister {
               ErrorCode.CLUSTER_UNAVAILABLE,
               "The lister already has %d queries".formatted(MAX_QUERY_COUNT)));
     }
+    lastQueryMillis = environment.getTimeMillis();
+    firstQueryMillis = queries.isEmpty() ? lastQueryMillis : firstQueryMillis;
     queries.add(query);
     schedulePass();
     return new Message.Ack();
@@ -80,7 +87,20 @@ public final class BatchLister {
   private void schedulePass() {
     if (!passScheduled && awaitedCount == 0 && !queries.isEmpty()) {
       passScheduled = true;
-      environment.scheduleAction(COLLECTION_MILLIS, () -> viewSource.accept(this::startPass));
+      environment.scheduleAction(0, this::awaitQuiet);
+    }
+  }
+
+  /** The longer queries have kept arriving, the longer a pause must be to end the collection. */
+  private synchronized void awaitQuiet() {
+    long quietMillis = Math.max(MIN_QUIET_MILLIS, lastQueryMillis - firstQueryMillis);
+    long delayMillis =
+        Math.min(lastQueryMillis + quietMillis, firstQueryMillis + MAX_COLLECTION_MILLIS)
+            - environment.getTimeMillis();
+    if (delayMillis > 0) {
+      environment.scheduleAction(delayMillis, this::awaitQuiet);
+    } else {
+      viewSource.accept(this::startPass);
     }
   }
 
