@@ -20,10 +20,10 @@ class LargeClusterTest extends ScriptedScenario {
   }
 
   @Test
-  void loadsOneCapOfTheInputPerTask() {
+  void loadsWhatOneMachineStoresPerTask() {
     assertThat(getStartedAttempts())
         .filteredOn(attempt -> attempt.work() instanceof TaskWork.LoadInput)
-        .hasSize(10);
+        .hasSize(15);
   }
 
   @Test

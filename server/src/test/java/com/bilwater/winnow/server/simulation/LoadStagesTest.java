@@ -2,6 +2,9 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.simulation.SimulatedInput.Location;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,25 @@ class LoadStagesTest extends ScriptedScenario {
   void loadsManySmallWorkerPartsWithFewTasks() {
     runJob(Location.WORKERS, 1_000_000, 200);
 
-    assertThat(findWorkers(TaskWork.LoadInput.class).count()).isBetween(10L, 20L);
+    assertThat(findWorkers(TaskWork.LoadInput.class).count()).isBetween(20L, 30L);
+  }
+
+  @Test
+  void loadTasksStoreTheirRecordsOnTheirOwnMachines() {
+    runJob(Location.SHARED, 1_000_000, 1);
+
+    assertThat(
+            sentMessages.stream()
+                .map(SentMessage::message)
+                .takeWhile(message -> !startsRound(message)))
+        .isNotEmpty()
+        .filteredOn(BlockMessage.OpenWrite.class::isInstance)
+        .as("remote blocks of the writers that the copies of others have filled")
+        .hasSizeLessThanOrEqualTo(3);
+  }
+
+  private static boolean startsRound(Message message) {
+    return message instanceof TaskMessage.RunStage stage
+        && stage.started().stream().anyMatch(attempt -> attempt.work() instanceof TaskWork.Compute);
   }
 }

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputObservations;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.NetworkModel;
+import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.job.StrictInput;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.page.WeightSorter;
@@ -39,6 +40,10 @@ public final class SourceLoader {
   private static final int MAX_INSPECTED_FILES = 256;
   private static final long MIN_TASK_BYTES = WidthPolicy.MIN_BYTES_PER_SLOT;
   private static final long MIN_CAPPED_TASK_BYTES = 128 << 10;
+
+  /** Leaves a margin for splits with shorter rows. */
+  private static final double MAX_FILLED_SHARE = 0.8;
+
   private static final long MAX_TASK_BYTES = 64 << 20;
 
   /**
@@ -402,10 +407,8 @@ public final class SourceLoader {
     long maxTaskBytes = hasStringIds ? MAX_STRING_ID_TASK_BYTES : MAX_TASK_BYTES;
     long tasksPerSlot =
         Math.clamp(Math.ceilDiv(byteCount, maxTaskBytes * slotCount), 1, MAX_TASKS_PER_SLOT);
-    splitSources(
-        Math.max(
-            hasStringIds ? MIN_TASK_BYTES : getMinTaskBytes(byteCount),
-            Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
+    long taskBytes = Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount));
+    splitSources(hasStringIds ? taskBytes : Math.min(taskBytes, getMaxLocalTaskBytes()));
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
   }
 
@@ -483,17 +486,20 @@ public final class SourceLoader {
   }
 
   /**
-   * A task writes what exceeds its machine's cap to other machines, one small block after another.
-   * Where that needs handshakes, a task therefore reads about one cap of the input.
+   * A task writes what exceeds its machine's share of the cap to other machines, with several round
+   * trips per block. Where machines are plentiful, it therefore reads no more than it can store,
+   * whatever the job's width is. That does not help the holder of a large worker part.
    */
-  private long getMinTaskBytes(long byteCount) {
-    return workers.getUpMachineCount() > NetworkModel.CONNECTED_PEER_COUNT
-            && context.assignment.maxInputFraction() < 1
-        ? Math.clamp(
-            (long) (context.assignment.maxInputFraction() * byteCount),
-            MIN_CAPPED_TASK_BYTES,
-            MIN_TASK_BYTES)
-        : MIN_TASK_BYTES;
+  private long getMaxLocalTaskBytes() {
+    SourcePart largestPart = getSources().getLargestPart();
+    if (workers.getUpMachineCount() <= NetworkModel.CONNECTED_PEER_COUNT
+        || (!largestPart.holders().isEmpty()
+            && largestPart.file().sizeBytes() > TaskWork.SourceFile.MAX_SMALL_PART_BYTES)) {
+      return Long.MAX_VALUE;
+    }
+    // The shares are proportional to the input, so they hold for bytes as for records.
+    RecordCap cap = RecordCap.create(getCappingFraction(), getSources().countBytes(), machineCount);
+    return Math.max(MIN_CAPPED_TASK_BYTES, (long) (MAX_FILLED_SHARE * cap.storedRecords()));
   }
 
   /** Returns a size that a task's input could fill. */

@@ -493,7 +493,8 @@ final class WorkerSelector {
         bestCost = cost;
       }
     }
-    if (wideFanIn) {
+    // The copies of a first round's input may not exist yet, so its fan-in can still grow.
+    if (localBytes.size() > 1 && workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT) {
       connectedWorkers.put(new TaskPosition(task), best);
     }
     return best;
