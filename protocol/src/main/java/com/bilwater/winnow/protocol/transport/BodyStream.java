@@ -50,6 +50,7 @@ final class BodyStream implements StreamHandler<byte[]>, BodyReader, BodyWriter 
   private final Queue<ByteBuffer> grantedChunks = new ArrayDeque<>();
   private @Nullable ByteBuffer inputChunk;
   private @Nullable ByteBuffer outputChunk;
+  private boolean windowGranted;
   private long unreadBytes;
   private long unreceivedBytes;
   private long unwrittenBytes;
@@ -133,8 +134,11 @@ final class BodyStream implements StreamHandler<byte[]>, BodyReader, BodyWriter 
         grantChunk(inputChunk);
       }
       inputChunk = null;
-    } else if (grantedChunks.isEmpty()) {
-      int chunkCount = (int) Math.min(WINDOW_CHUNK_COUNT, Math.ceilDiv(unreadBytes, CHUNK_BYTES));
+    } else if (!windowGranted) {
+      windowGranted = true;
+      int chunkCount =
+          (int) Math.min(WINDOW_CHUNK_COUNT, Math.ceilDiv(unreadBytes, CHUNK_BYTES))
+              - grantedChunks.size();
       int chunkBytes = reserveChunks(unreadBytes, chunkCount);
       stream.batchFrames(
           () -> {
@@ -269,6 +273,15 @@ final class BodyStream implements StreamHandler<byte[]>, BodyReader, BodyWriter 
   private static TransportException createInterruption() {
     Thread.currentThread().interrupt();
     return ConnectionTable.createCancellation();
+  }
+
+  /** Lets a small reply arrive with its message. */
+  @Override
+  public void handleOpen(MessageStream<byte[]> opened) {
+    if (resources.bodyWindows.tryReserve(CHUNK_BYTES)) {
+      reservedBytes += CHUNK_BYTES;
+      grantChunk(ByteBuffer.allocate(CHUNK_BYTES));
+    }
   }
 
   @Override
