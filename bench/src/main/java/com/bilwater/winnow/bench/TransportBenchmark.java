@@ -38,7 +38,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class TransportBenchmark {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int CREDIT_BYTES = Integer.getInteger("creditBytes", 1 << 20);
-  private static final int PART_BYTES = 232 << 10;
+  private static final int PART_BYTES = 256 << 10;
   private static final int FILE_CREDIT_COUNT = (64 << 20) / CREDIT_BYTES;
   private static final int CONNECTION_COUNT = 2000;
 

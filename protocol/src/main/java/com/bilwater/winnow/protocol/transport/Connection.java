@@ -357,7 +357,7 @@ final class Connection {
     flushFrames();
   }
 
-  private void flushFrames() {
+  void flushFrames() {
     FrameWriter output = writer;
     if (output != null && !closed) {
       output.flushFrames();

@@ -9,7 +9,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * process has as many of these as threads have used at once.
  */
 final class IoBuffers implements AutoCloseable {
-  static final int WIRE_BYTES = 256 << 10;
+  /** Holds the largest page, with the frames around it, as TLS records. */
+  static final int WIRE_BYTES = 292 << 10;
 
   private static final Deque<IoBuffers> POOL = new ConcurrentLinkedDeque<>();
 

@@ -215,7 +215,12 @@ final class WireStream implements MessageStream<byte[]> {
       outputs.add(new Output(pages.asByteBuffer(), onSent, nextFrames));
       connection.getQueue().addStream(this);
     }
-    flushOutput();
+    if (last) {
+      flushOutput();
+    } else {
+      // The parts of one credit count as one message.
+      connection.flushFrames();
+    }
     return true;
   }
 

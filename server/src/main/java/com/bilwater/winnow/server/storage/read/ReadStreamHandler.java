@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.storage.read;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockMessage.OpenRead;
 import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
 import com.bilwater.winnow.protocol.message.Message;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadStreamHandler {
   private static final int MAX_PLATFORM_THREADS = 32;
 
-  /** With its frame headers, a buffer fits one write of the transport. */
-  private static final int BUFFER_BYTES = 232 << 10;
-
   private static final int BUFFER_COUNT = 8;
 
   /** A stream never waits for a buffer, since readers that have stopped may hold them all. */
@@ -39,7 +37,7 @@ public final class ReadStreamHandler {
   private final BlockStore store;
   private final BlockVerifier verifier;
   private final ElasticExecutor threads = new ElasticExecutor("block-read");
-  private final BufferPool buffers = new BufferPool(BUFFER_BYTES, BUFFER_COUNT);
+  private final BufferPool buffers = new BufferPool(PageFormat.MAX_PAGE_BYTES, BUFFER_COUNT);
 
   public ReadStreamHandler(BlockStore store, BlockVerifier verifier) {
     this.store = store;
