@@ -54,8 +54,8 @@ final class ChunkReader implements AutoCloseable {
    */
   record Chunk(MemorySegment pages, int skippedRecords, long recordCount, long streamOffset) {}
 
-  /** A slice of run {@code runIndex}; an edge slice may begin or end within a page. */
-  private record RunSlice(BlockSlice slice, int runIndex, long streamOffset, boolean edge) {}
+  /** A slice of run {@code runIndex}. */
+  private record RunSlice(BlockSlice slice, int runIndex, long streamOffset, boolean endsRun) {}
 
   private final ScopedLock lock = new ScopedLock();
   private final ReadSession session;
@@ -146,13 +146,9 @@ final class ChunkReader implements AutoCloseable {
         BlockSlice slice = run.slices().get(index);
         long skipped = Math.min(skippedRecords, slice.recordCount());
         if (skipped < slice.recordCount()) {
-          // The input is split at any record, but a shuffle's runs begin and end with a page.
-          boolean last = runIndex == runs.size() - 1 && index == run.slices().size() - 1;
-          boolean edge =
-              !run.run().kind().isShuffle()
-                  && (last || (slices.isEmpty() && slice.firstRecord() > 0));
+          boolean endsRun = index == run.slices().size() - 1;
           slices.add(
-              new RunSlice(slice.skipRecords(skipped), runIndex, streamOffset + skipped, edge));
+              new RunSlice(slice.skipRecords(skipped), runIndex, streamOffset + skipped, endsRun));
         }
         skippedRecords -= skipped;
         streamOffset += slice.recordCount();
@@ -189,6 +185,9 @@ final class ChunkReader implements AutoCloseable {
 
   /** Gives the first slice a credit if it has none, and the rest of the window to the earliest. */
   private void grantCredits() {
+    if (session.isMerging()) {
+      window.requireTwoCredits();
+    }
     boolean roomLeft = true;
     for (Cursor cursor : cursors) {
       cursor.pollEvents();
@@ -284,11 +283,11 @@ final class ChunkReader implements AutoCloseable {
     }
 
     private @Nullable Credit allocateCredit(long recordCount, long maxBytes, boolean first) {
+      long overhang = estimateOverhang(first && nextRecord == slice.firstRecord());
       boolean urgent = first && this == cursors.peekFirst();
       Credit credit =
-          source.edge()
-              ? window.tryAllocate(
-                  recordCount + window.estimateOverhang(), maxBytes, requiredPage, urgent)
+          overhang > 0
+              ? window.tryAllocate(recordCount + overhang, maxBytes, requiredPage, urgent)
               : null;
       if (credit == null) {
         credit = window.tryAllocate(recordCount, maxBytes, requiredPage, urgent);
@@ -297,6 +296,17 @@ final class ChunkReader implements AutoCloseable {
         requiredPage = null;
       }
       return credit;
+    }
+
+    /** The input is split at any record, but a shuffle's runs begin and end with a page. */
+    private long estimateOverhang(boolean firstCredit) {
+      return runs.get(source.runIndex()).run().kind().isShuffle()
+          ? 0
+          : window.estimateOverhang(
+              firstCredit ? slice.firstRecord() : 0,
+              source.endsRun() ? getEndRecord() : 0,
+              source == slices.getLast()
+                  || (source == slices.getFirst() && slice.firstRecord() > 0));
     }
 
     /** Returns the next chunk, or null if the caller should grant credits and ask again. */

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads of one attempt or download. */
 public final class ReadSession implements AutoCloseable {
+  private static final int MIN_MERGED_READER_COUNT = 4;
   private static final int MAX_CONCURRENT_BROADCAST_BLOCKS = 9;
 
   /** A reader that cannot use this many locations in a row is the one that is cut off. */
@@ -185,6 +186,11 @@ public final class ReadSession implements AutoCloseable {
 
   long getJobId() {
     return jobId;
+  }
+
+  /** Returns whether so many readers are open that one thread probably alternates between them. */
+  boolean isMerging() {
+    return extraRecordsByReader.size() >= MIN_MERGED_READER_COUNT;
   }
 
   void checkCancellation() {

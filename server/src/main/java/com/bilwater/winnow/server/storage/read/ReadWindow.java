@@ -37,6 +37,7 @@ final class ReadWindow {
   /** The granted ranges of the buffer. */
   private final NavigableMap<Long, Long> sizesByOffset = new TreeMap<>();
 
+  private boolean twoCreditsRequired;
   private long grantedRecords;
   private double recordBytes = ESTIMATED_RECORD_BYTES;
 
@@ -59,8 +60,19 @@ final class ReadWindow {
     return sizesByOffset.size();
   }
 
+  /**
+   * Keeps two credits in transit if the window has two pages. The readers of a merge drain at
+   * different times, so with one credit each the merge would wait for every one of them in turn.
+   */
+  void requireTwoCredits() {
+    twoCreditsRequired = true;
+  }
+
   /** Returns whether a large slice gets the whole window as one credit. */
   private boolean isUndivided() {
+    if (twoCreditsRequired && pageRecords > 0) {
+      return maxRecords / 2 < pageRecords || buffer.byteSize() / 2 < pageBytes;
+    }
     long minCreditBytes =
         pageBytes == 0 ? PageFormat.MAX_PAGE_BYTES : Math.max(EFFICIENT_BYTES, pageBytes);
     return maxRecords / 2 < Math.max(EFFICIENT_RECORDS, pageRecords)
@@ -74,11 +86,19 @@ final class ReadWindow {
         computeBytes(Math.min(Math.min(recordCount, maxRecords), Integer.MAX_VALUE), recordBytes));
   }
 
-  /** Returns about how many records a page at the edge of a slice has outside it. */
-  long estimateOverhang() {
-    return pageRecords > 0
-        ? pageRecords
-        : Math.min(maxRecords / MIN_PART_DIVISOR, EFFICIENT_RECORDS);
+  /**
+   * Returns about how many records the pages of a slice have outside it.
+   *
+   * @param endRecord where the slice ends, or 0 if that is the end of a page
+   * @param guessed whether to assume an overhang while the size of pages is unknown
+   */
+  long estimateOverhang(long firstRecord, long endRecord, boolean guessed) {
+    if (pageRecords > 0) {
+      return firstRecord % pageRecords + Math.floorMod(-endRecord, pageRecords);
+    }
+    return guessed && firstRecord + endRecord > 0
+        ? Math.min(maxRecords / MIN_PART_DIVISOR, EFFICIENT_RECORDS)
+        : 0;
   }
 
   /** Learns from the verified {@code pages} of {@code range}. */
@@ -119,7 +139,8 @@ final class ReadWindow {
         requiredPage != null
             ? requiredPage.byteCount()
             : Math.min(pageBytes, computeBytes(minRecords, recordBytes));
-    int divisor = isUndivided() ? 1 : 2;
+    boolean undivided = isUndivided();
+    int divisor = undivided ? 1 : 2;
     long byteLimit = Math.max(minBytes, Math.min(maxBytes, buffer.byteSize() / divisor));
     long fullRecords =
         Math.max(minRecords, Math.min(maxRecords / divisor, countRecords(byteLimit)));
@@ -145,7 +166,9 @@ final class ReadWindow {
       records = Math.max(minRecords, records - records % pageRecords);
     }
     long byteCount = Math.min(bytes, gap.byteCount());
-    long recordLimit = Math.min(freeRecords, records * recordFactor);
+    // Until a page has arrived, the bytes may hold many more records than estimated.
+    long allowedRecords = pageRecords == 0 && undivided ? Math.min(recordCount, maxRecords) : 0;
+    long recordLimit = Math.min(freeRecords, Math.max(allowedRecords, records * recordFactor));
     sizesByOffset.put(gap.offset(), byteCount);
     grantedRecords += recordLimit;
     return new Credit(buffer.asSlice(gap.offset(), byteCount), recordLimit, records);
