@@ -37,7 +37,7 @@ class RoundTripSimulationTest {
           EDGE_COUNT / EDGES_PER_VERTEX, PART_COUNT, EDGE_COUNT / PART_COUNT);
 
   @ParameterizedTest
-  @CsvSource({"msf, 1000", "matching, 1000"})
+  @CsvSource({"msf, 45", "matching, 120"})
   void jobWaitsForFewRoundTrips(String type, int maxRoundTrips) {
     List<JobStatus> fast = runJobs(type, SHORT_DELAY);
     List<JobStatus> slow = runJobs(type, LONG_DELAY);
