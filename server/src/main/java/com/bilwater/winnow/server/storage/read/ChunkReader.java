@@ -305,8 +305,8 @@ final class ChunkReader implements AutoCloseable {
           : window.estimateOverhang(
               firstCredit ? slice.firstRecord() : 0,
               source.endsRun() ? getEndRecord() : 0,
-              source == slices.getLast()
-                  || (source == slices.getFirst() && slice.firstRecord() > 0));
+              source.equals(slices.getLast())
+                  || (source.equals(slices.getFirst()) && slice.firstRecord() > 0));
     }
 
     /** Returns the next chunk, or null if the caller should grant credits and ask again. */
