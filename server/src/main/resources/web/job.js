@@ -1,5 +1,6 @@
 // One job: its rounds, result, centers and events.
 import { createBar, createElement, createFigures, createHeading, createName, createNote, createTable, escapeBidiControls, formatBytes, formatCount, formatExactValue, formatSeconds } from "./elements.js";
+import { createRerunTable, createStepTable, fetchExplanation } from "./explanation.js";
 import { createJobLabels, describeProgress } from "./jobs.js";
 import { createCenterPlot } from "./plot.js";
 
@@ -68,7 +69,7 @@ function renderResult({ tables, digest, ...figures }) {
 }
 
 export async function renderJob(api, jobId) {
-  const [job, { events }] = await Promise.all([api.fetchJson(`/v1/jobs/${jobId}`), api.fetchJson(`/v1/jobs/${jobId}/events`)]);
+  const [job, { events }, explanation] = await Promise.all([api.fetchJson(`/v1/jobs/${jobId}`), api.fetchJson(`/v1/jobs/${jobId}/events`), fetchExplanation(api, jobId)]);
   const notice = job.reason ? `${job.reason.code}: ${job.reason.message}` : job.progress && describeProgress(job.progress);
   document.title = `${escapeBidiControls(job.name)} (job ${job.id}) - Winnow`;
   return [
@@ -89,6 +90,9 @@ export async function renderJob(api, jobId) {
     ...(job.input?.notes ?? []).map((note) => createElement("p", {}, `Note: ${note}`)),
     createHeading("Rounds"),
     createRoundTable(job),
+    createHeading("Critical path"),
+    createStepTable(explanation),
+    createRerunTable(explanation),
     ...(job.result ? renderResult(job.result) : []),
     getCenterPlot(api, job),
     createHeading("Events"),

@@ -1,5 +1,6 @@
 // The list of jobs with their timeline.
 import { createBar, createElement, createFigures, createHeading, createName, createNote, createStateLabel, createTable, formatCount, formatSeconds } from "./elements.js";
+import { describeDecidingJob, fetchExplanation } from "./explanation.js";
 
 const MAX_JOB_COUNT = 500;
 
@@ -38,7 +39,22 @@ function createJobTable(jobs, startMillis, endMillis) {
   ], jobs, "No jobs to show.");
 }
 
-function renderBatch(batch, jobs) {
+/** The explanations of the jobs that ended a batch, which never change. */
+const explanationsByJob = new Map();
+
+async function explainBatch(api, batch, jobs) {
+  const job = batch.active_count === 0 && jobs.find((candidate) => Math.round(getEndMillis(candidate)) === batch.end_millis);
+  if (!job) {
+    return "";
+  }
+  const key = `${job.id} ${job.submitted_at_millis}`;
+  if (!explanationsByJob.has(key)) {
+    explanationsByJob.set(key, await fetchExplanation(api, job.id));
+  }
+  return describeDecidingJob(explanationsByJob.get(key));
+}
+
+async function renderBatch(api, batch, jobs) {
   const finish = batch.estimated_finish_millis === null ? null : new Date(batch.estimated_finish_millis).toLocaleTimeString();
   const estimate = batch.waiting_count > 0 || batch.unsubmitted_count > 0
     ? { ...includeIfNonzero("Waiting for input", batch.waiting_count), ...(finish && { "Not expected before": finish }) }
@@ -55,6 +71,7 @@ function renderBatch(batch, jobs) {
       "Time": formatSeconds((batch.end_millis - batch.start_millis) / 1000),
       ...estimate,
     }),
+    await explainBatch(api, batch, jobs),
     createJobTable(jobs, batch.start_millis, batch.end_millis));
 }
 
@@ -70,8 +87,8 @@ export async function renderJobs(api, matchesFilter) {
   const listedJobs = jobs.filter((job) => matchesFilter(job.id, job.name, job.type, isResultUnavailable(job) ? "result unavailable" : job.state, job.request_id, job.late ? "late" : ""));
   const jobsByBatch = Map.groupBy(listedJobs, (job) => job.batch_id);
   const hasNoJobs = (batch) => batch.job_count === batch.unsubmitted_count + batch.removed_count;
-  const sections = batches.filter((batch) => jobsByBatch.has(batch.id) || (hasNoJobs(batch) && matchesFilter(batch.id)))
-    .map((batch) => [batch.start_millis, renderBatch(batch, jobsByBatch.get(batch.id) ?? [])]);
+  const sections = await Promise.all(batches.filter((batch) => jobsByBatch.has(batch.id) || (hasNoJobs(batch) && matchesFilter(batch.id)))
+    .map(async (batch) => [batch.start_millis, await renderBatch(api, batch, jobsByBatch.get(batch.id) ?? [])]));
   if (jobsByBatch.has(null)) {
     sections.push([jobsByBatch.get(null).at(-1).submitted_at_millis, renderSingleJobs(jobsByBatch.get(null))]);
   }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.console.LocalPathConverter;
 import com.bilwater.winnow.cli.job.CancelCommand;
+import com.bilwater.winnow.cli.job.ExplainCommand;
 import com.bilwater.winnow.cli.job.InspectCommand;
 import com.bilwater.winnow.cli.job.JobCommands;
 import com.bilwater.winnow.cli.job.ListCommand;
@@ -45,6 +46,7 @@ public final class Main {
           JobCommands.Wait.class,
           JobCommands.Result.class,
           JobCommands.Events.class,
+          ExplainCommand.class,
           CancelCommand.class,
           JobCommands.Delete.class,
           ListCommand.class,

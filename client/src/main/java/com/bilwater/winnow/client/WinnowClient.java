@@ -23,6 +23,7 @@ import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobEventList;
+import com.bilwater.winnow.protocol.api.JobExplanation;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.QuarantinePurge;
@@ -362,6 +363,12 @@ public final class WinnowClient {
     return coordinators
         .requestJson(new Request("GET", getJobPath(jobId) + "/events"), JobEventList.class)
         .events();
+  }
+
+  /** Returns the steps in which a job has spent its time, and the causes of its reruns. */
+  public JobExplanation explainJob(String jobId) throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("GET", getJobPath(jobId) + "/explanation"), JobExplanation.class);
   }
 
   /** Applies {@code action} (drain, undrain or remove) and returns the selected workers. */

@@ -98,6 +98,25 @@ public record BatchStatus(
         removedCount);
   }
 
+  /** Returns these totals with at least {@code minProgress}. */
+  public BatchStatus raiseProgress(double minProgress) {
+    return new BatchStatus(
+        id,
+        startMillis,
+        endMillis,
+        estimatedFinishMillis,
+        Math.max(progress, minProgress),
+        jobCount,
+        activeCount,
+        succeededCount,
+        failedCount,
+        lateCount,
+        waitingCount,
+        lostCount,
+        unsubmittedCount,
+        removedCount);
+  }
+
   private static int countJobs(Collection<JobStatus> jobs, Predicate<JobStatus> condition) {
     return (int) jobs.stream().filter(condition).count();
   }

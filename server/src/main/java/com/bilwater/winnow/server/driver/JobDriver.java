@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
@@ -114,7 +115,7 @@ public final class JobDriver {
                 : job.context.getWaitSubject(),
             uploadReported,
             job.storage.replicator.countUnderReplicatedBlocks(),
-            job.context.getCounters(),
+            job.context.getProgressCounters(),
             job.context.getInputBytes(),
             areReferencesKnown() ? job.storage.reporter.getReport() : null,
             findShortage()));
@@ -161,6 +162,7 @@ public final class JobDriver {
         listedSources = load.getSources();
       }
     } while (!next.equals(phase));
+    recordStep(next);
     if (isUploadRequired() != uploadReported) {
       // The client waits for this change.
       reportProgress();
@@ -195,6 +197,16 @@ public final class JobDriver {
       }
     }
     job.storage.blocks.sendDeletions();
+  }
+
+  private void recordStep(Phase current) {
+    Activity activity = current.getActivity();
+    job.context.timeline.enterStep(
+        activity == Activity.REPLICATING
+            ? "replicating and committing"
+            : current.getCurrentStage().name,
+        activity,
+        job.context.getTimeMillis());
   }
 
   private @Nullable Phase createFirstPhase() {

@@ -17,6 +17,8 @@ import com.bilwater.winnow.systemtest.s3.MockS3Server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -142,6 +144,22 @@ class WebPageIT {
     browser.driver().get(pageUrl + "#jobs/" + lateJob.id());
     browser.waitForText("h1", "LATE");
     assertThat(browser.getText(".notice")).endsWith("export/_SUCCESS");
+  }
+
+  @Test
+  void namesTheSameDecidingJobAsTheExplainCommand() throws Exception {
+    JobStatus lastJob =
+        Collections.max(
+            client.listJobs("second"), Comparator.comparingLong(JobStatus::getEndMillis));
+    runner.runWinnow(0, "explain --request-id second --cluster cluster --trace trace.json");
+
+    assertThat(Files.readString(directory.resolve("trace.json")))
+        .contains(lastJob.name(), "round 1");
+    assertThat(browser.getText("main"))
+        .contains("Decided by " + lastJob.name() + ", whose longest step was ");
+    browser.driver().get(pageUrl + "#jobs/" + lastJob.id());
+    browser.waitForText("main", "Critical path");
+    assertThat(browser.getText("main")).containsPattern("loading [0-9.]+ s worker");
   }
 
   @Test

@@ -42,6 +42,7 @@ public final class CoordinatorApi {
           "elements.js",
           "jobs.js",
           "job.js",
+          "explanation.js",
           "plot.js",
           "fleet.js");
 
@@ -80,6 +81,7 @@ public final class CoordinatorApi {
     addLeaderRoute("POST", "/v1/jobs/{job}/cancel", guardAgainstLoss(jobs::cancelJob));
     addLeaderRoute("POST", "/v1/jobs/{job}/detach", guardAgainstLoss(jobs::detachJob));
     addLeaderRoute("GET", "/v1/jobs/{job}/events", jobs::listEvents);
+    addLeaderRoute("GET", "/v1/jobs/{job}/explanation", jobs::explainJob);
     addLeaderRoute("GET", "/v1/jobs/{job}/uploads", jobs::listUploads);
 
     BatchRoutes batches = new BatchRoutes(service);

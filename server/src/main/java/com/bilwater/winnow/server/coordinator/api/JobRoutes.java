@@ -170,6 +170,17 @@ final class JobRoutes {
     JsonBodies.sendValue(call, new JobEventList(readJob(call).events()));
   }
 
+  void explainJob(HttpCall call) throws IOException {
+    long jobId = getJobId(call);
+    JsonBodies.sendValue(
+        call,
+        service.readLinearizable(
+            leader -> {
+              JobEntry job = leader.getCatalog().getJob(jobId);
+              return job.explainTime(leader.getJobStatus(job).getEndMillis());
+            }));
+  }
+
   void listUploads(HttpCall call) throws IOException {
     JsonBodies.sendValue(call, new UploadList(fetchPendingChunks(readJob(call))));
   }

@@ -5,6 +5,8 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobExplanation;
+import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -14,6 +16,7 @@ import com.bilwater.winnow.protocol.message.InputPolicy;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.JobTimeline;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.ObjectUpload;
@@ -227,7 +230,7 @@ public record JobEntry(
         submission.maxInputFraction(),
         execution.upload(),
         execution.manifests(),
-        execution.counters(),
+        execution.counters().withTimeline(getTimelineUntilDriver()),
         execution.listingsByLocation(),
         export == null ? null : describeResult(export.result()),
         driver.stoppedWorkers(),
@@ -238,6 +241,46 @@ public record JobEntry(
             : new JobAssignment.InputSize(
                 acceptance.input().byteCount(), acceptance.input().recordCount()),
         catalogVersion);
+  }
+
+  /** Returns the committed steps, and then the time until the current driver was assigned. */
+  private JobTimeline.Contents getTimelineUntilDriver() {
+    long assignedMillis =
+        events.stream()
+            .filter(event -> event.type().equals("DRIVER_ASSIGNED"))
+            .mapToLong(JobEvent::timeMillis)
+            .max()
+            .orElse(0);
+    boolean first = driver.epoch() <= 1;
+    return JobTimeline.decodeTimeline(execution.counters().timeline())
+        .extendTo(
+            assignedMillis - submission.time().wallMillis(),
+            first ? "waiting for the input or a driver" : "until driver " + driver.epoch(),
+            first ? Activity.QUEUEING : Activity.RECOVERING);
+  }
+
+  /** Returns the critical path, which ends at {@code nowMillis} unless the job has ended. */
+  public JobExplanation explainTime(long nowMillis) {
+    long submittedMillis = submission.time().wallMillis();
+    JobTimeline timeline = execution.counters().timeline();
+    JobTimeline.Contents contents =
+        outcome == null
+            ? getTimelineUntilDriver()
+                .extendTo(
+                    nowMillis - submittedMillis,
+                    "since the last commit",
+                    execution.acceptance() == null ? Activity.LOADING : Activity.COMPUTING)
+            : JobTimeline.decodeTimeline(timeline)
+                .extendTo(
+                    outcome.time().wallMillis() - submittedMillis,
+                    timeline == null ? "not recorded" : "ending",
+                    Activity.PUBLISHING);
+    return new JobExplanation(
+        Long.toString(id),
+        submission.spec().name(),
+        submittedMillis,
+        contents.steps(),
+        contents.reruns());
   }
 
   JobEntry withoutRequestId(LogTime time) {

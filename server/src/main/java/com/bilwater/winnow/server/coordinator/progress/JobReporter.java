@@ -14,6 +14,7 @@ import com.bilwater.winnow.server.coordinator.jobs.DriverSupervisor;
 import com.bilwater.winnow.server.coordinator.jobs.InputMonitor;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,11 @@ public final class JobReporter {
   private final InputMonitor inputs;
   private final FinishEstimator estimator;
   private final BatchExtrapolator extrapolator;
+
+  /**
+   * The progress last reported for each active batch. It falls only if the batch gets a new job.
+   */
+  private final Map<String, Double> progressByLastJobId = new HashMap<>();
 
   public JobReporter(Catalog catalog, DriverSupervisor supervisor, InputMonitor inputs) {
     this.catalog = catalog;
@@ -98,14 +104,21 @@ public final class JobReporter {
       }
     }
     List<BatchStatus> batches = new ArrayList<>();
+    Map<String, Double> earlierProgress = Map.copyOf(progressByLastJobId);
+    progressByLastJobId.clear();
     jobsByBatchId.forEach(
         (batchId, jobs) -> {
           BatchEntry entry = catalog.getBatches().findEntry(batchId);
-          batches.add(
+          BatchStatus batch =
               entry == null
                   ? BatchStatus.summarizeJobs(batchId, jobs)
                   : BatchStatus.summarizeJobs(
-                      batchId, jobs, entry.unsubmittedNames().size(), entry.removedNames().size()));
+                      batchId, jobs, entry.unsubmittedNames().size(), entry.removedNames().size());
+          String lastJobId = jobs.getLast().id();
+          batches.add(batch.raiseProgress(earlierProgress.getOrDefault(lastJobId, 0.0)));
+          if (batch.activeCount() > 0) {
+            progressByLastJobId.put(lastJobId, batches.getLast().progress());
+          }
         });
     for (BatchEntry entry : catalog.getBatches().getEntries()) {
       if (!jobsByBatchId.containsKey(entry.id()) && !entry.unsubmittedNames().isEmpty()) {

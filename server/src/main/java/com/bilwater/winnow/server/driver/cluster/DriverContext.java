@@ -44,6 +44,7 @@ public final class DriverContext {
   public final DriverEnvironment environment;
   public final DriverSettings settings;
   public final SplittableRandom random;
+  public final TimelineRecorder timeline;
 
   /** The listings that this driver and its predecessors have logged, by location. */
   public final Map<String, ListingDigest> loggedListings;
@@ -96,6 +97,7 @@ public final class DriverContext {
     algorithmVersion = assignment.algorithmVersion();
     originMillis = environment.getTimeMillis();
     random = new SplittableRandom(Hashing.deriveKey(lease.jobId(), lease.epoch()));
+    timeline = new TimelineRecorder(assignment.counters().timeline());
     taskCount = assignment.counters().taskCount();
     rerunTaskCount = assignment.counters().rerunTaskCount();
     speculativeTaskCount = assignment.counters().speculativeTaskCount();
@@ -126,8 +128,13 @@ public final class DriverContext {
     peakHeldRecords = Math.max(peakHeldRecords, machine.getHeldRecords());
   }
 
+  /** Returns the counters for a log entry. */
   public JobCounters getCounters() {
-    return new JobCounters(taskCount, rerunTaskCount, speculativeTaskCount, peakHeldRecords);
+    return getProgressCounters().withTimeline(timeline.createTimeline(getTimeMillis()));
+  }
+
+  public JobCounters getProgressCounters() {
+    return new JobCounters(taskCount, rerunTaskCount, speculativeTaskCount, peakHeldRecords, null);
   }
 
   public void logEvent(String event) {
@@ -164,7 +171,8 @@ public final class DriverContext {
   }
 
   /** Records that {@code worker} has lost, failed or delayed work that is repeated. */
-  public void recordRerunCause(WorkerState worker) {
+  public void recordRerunCause(String stageName, WorkerState worker, String cause) {
+    timeline.recordRerun(stageName, worker, cause);
     if (rerunWorkerIds.size() < MAX_RERUN_WORKER_IDS) {
       rerunWorkerIds.add(worker.getInfo().id());
     }

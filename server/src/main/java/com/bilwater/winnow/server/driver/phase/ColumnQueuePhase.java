@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
 import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
 import com.bilwater.winnow.server.driver.commit.DiskRelease;
 import com.bilwater.winnow.server.driver.schedule.Stage;
@@ -62,6 +63,11 @@ final class ColumnQueuePhase implements Phase {
   @Override
   public boolean hasReplicaTargets() {
     return false;
+  }
+
+  @Override
+  public Activity getActivity() {
+    return Activity.QUEUEING;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.MigrationMessage;
 import com.bilwater.winnow.protocol.message.PackedReplicas;
@@ -67,6 +68,11 @@ public final class ExportMigrationPhase implements Phase {
   @Override
   public boolean hasReplicaTargets() {
     return false;
+  }
+
+  @Override
+  public Activity getActivity() {
+    return Activity.PUBLISHING;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ExportLease;
 import com.bilwater.winnow.protocol.message.ResultManifest;
@@ -75,6 +76,11 @@ public final class ExportPhase implements Phase {
   @Override
   public boolean hasReplicaTargets() {
     return false;
+  }
+
+  @Override
+  public Activity getActivity() {
+    return Activity.PUBLISHING;
   }
 
   @Override

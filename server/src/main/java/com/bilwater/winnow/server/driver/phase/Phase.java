@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 
 /** One phase of a job: recovery or loading, then the rounds, then publication. */
@@ -13,5 +14,14 @@ public interface Phase {
   /** Returns false while committed blocks still have the default target of one replica. */
   default boolean hasReplicaTargets() {
     return true;
+  }
+
+  /** Returns what the job is waiting for, for its critical path. */
+  default Activity getActivity() {
+    Stage stage = getCurrentStage();
+    if (stage.hasWrittenAllBlocks()) {
+      return Activity.REPLICATING;
+    }
+    return stage.writesBlocks && !stage.durable ? Activity.COMPUTING : Activity.LOADING;
   }
 }

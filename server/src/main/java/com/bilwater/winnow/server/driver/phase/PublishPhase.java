@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
@@ -25,6 +26,7 @@ final class PublishPhase implements Phase {
   private final List<Run> resultRuns = new ArrayList<>();
   private Stage currentStage = DigestTask.createStage();
   private boolean otherOutputsRetired;
+  private boolean hashing = true;
 
   /** False once the publication and the pending commits have exceeded the size of one entry. */
   private boolean batchable = true;
@@ -50,7 +52,8 @@ final class PublishPhase implements Phase {
       job.lineage.retireOutputs(
           job.lineage.getStages().size() - 1, () -> job.lineage.getBlocks(resultRuns));
     }
-    if (!advanceDigests()) {
+    hashing = !advanceDigests();
+    if (hashing) {
       return this;
     }
     // Reruns may have replaced some blocks.
@@ -131,6 +134,11 @@ final class PublishPhase implements Phase {
     }
     job.context.logEvent("publishes its result");
     job.commits.commitPublication(publication);
+  }
+
+  @Override
+  public Activity getActivity() {
+    return hashing ? Activity.PUBLISHING : Activity.REPLICATING;
   }
 
   @Override

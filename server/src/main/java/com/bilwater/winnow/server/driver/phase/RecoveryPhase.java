@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.ColumnHeap;
@@ -315,6 +316,11 @@ public final class RecoveryPhase implements Phase {
   @Override
   public boolean hasReplicaTargets() {
     return false;
+  }
+
+  @Override
+  public Activity getActivity() {
+    return Activity.RECOVERING;
   }
 
   @Override

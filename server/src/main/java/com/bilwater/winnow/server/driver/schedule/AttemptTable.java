@@ -159,7 +159,7 @@ final class AttemptTable {
     for (int index = task.attempts.size() - 1; index >= 0; index--) {
       TaskAttempt attempt = task.attempts.get(index);
       if (attempt.worker.isLost()) {
-        context.recordRerunCause(attempt.worker);
+        context.recordRerunCause(task.stage.name, attempt.worker, "its worker was lost");
         cancelAttempt(attempt);
       } else if (responsive == null && attempt.worker.isResponsive() && !attempt.optional) {
         responsive = attempt;

@@ -243,6 +243,11 @@ public final class Lineage {
     }
     stage.nextReplicationScanMillis =
         context.getTimeMillis() + blockCount / SCANNED_BLOCKS_PER_MILLI;
+    if (stage.unreplicatedBlock != null) {
+      stage.unreplicatedBlock.listConfirmedWorkers().stream()
+          .findFirst()
+          .ifPresent(context.timeline::recordAwaitedHolder);
+    }
     return stage.unreplicatedBlock == null;
   }
 }

@@ -147,7 +147,7 @@ final class SpeculationPolicy {
       task.attempts.getFirst().optional = true;
       context.countRerun(true);
       if (writer.isDegraded()) {
-        context.recordRerunCause(writer);
+        context.recordRerunCause(task.stage.name, writer, "its input is on a degraded worker");
       }
     }
   }
@@ -173,7 +173,7 @@ final class SpeculationPolicy {
             suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {
       context.countRerun(true);
       if (!task.critical && !attempt.inputsReplaced) {
-        context.recordRerunCause(attempt.worker);
+        context.recordRerunCause(task.stage.name, attempt.worker, "its attempt was slow");
       }
       task.critical = false;
     }

@@ -53,6 +53,8 @@ public final class Stage {
   /** The longest run time among the first successful attempts. */
   private long maxRunMillis;
 
+  private int successCount;
+
   /** The number of leading tasks that are known to have an output. */
   private int finishedPrefixLength;
 
@@ -115,6 +117,13 @@ public final class Stage {
     roundRecordCount += Block.countRecords(blocks);
     roundByteCount += Block.countBytes(blocks);
     maxRunMillis = Math.max(maxRunMillis, runMillis);
+    successCount++;
+  }
+
+  /** Returns whether the stage writes blocks, and has had an output for every task. */
+  public boolean hasWrittenAllBlocks() {
+    return writesBlocks
+        && (index != UNFINISHED_INDEX || (successCount > 0 && successCount >= tasks.size()));
   }
 
   public int countFinishedTasks() {

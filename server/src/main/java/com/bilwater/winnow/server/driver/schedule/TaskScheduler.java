@@ -171,7 +171,10 @@ public final class TaskScheduler {
     if (activeTasks.add(task)) {
       startedTasks.add(task);
       Optional.ofNullable(workers.findByIndex(task.localityGroup))
-          .ifPresent(context::recordRerunCause);
+          .ifPresent(
+              worker ->
+                  context.recordRerunCause(
+                      task.stage.name, worker, "its output became unavailable"));
       speculation.recordRerun();
       context.logEvent(task.getLabel() + " is rerun because its output is unavailable");
       context.requestAdvance();
@@ -462,6 +465,11 @@ public final class TaskScheduler {
     task.setStreams(output, info -> attempt.output.getBlock(info.blockId()));
     if (first) {
       task.stage.recordSuccess(task, runMillis);
+      context.timeline.recordTask(
+          task.stage.name,
+          attempt.worker,
+          runMillis,
+          context.getTimeMillis() - attempt.launchMillis - runMillis);
     }
     completeTask(task);
   }
@@ -490,7 +498,9 @@ public final class TaskScheduler {
         context.settings.waitTimeoutMillis(),
         context.getDiskStallMillis());
     if (task.failure == null && reason.code() != ErrorCode.BLOCK_UNAVAILABLE) {
-      context.recordRerunCause(attempt.worker);
+      context.recordRerunCause(task.stage.name, attempt.worker, "it failed with " + reason.code());
+    } else if (task.failure == null) {
+      context.timeline.recordRerun(task.stage.name, attempt.worker, "its input was unavailable");
     }
     if (task.failure != null) {
       if (task.output != null) {

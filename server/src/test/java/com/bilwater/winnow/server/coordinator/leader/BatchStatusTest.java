@@ -85,6 +85,22 @@ class BatchStatusTest {
   }
 
   @Test
+  void keepsItsProgressWhileTheEndCannotBeEstimated() {
+    runJob("night", "x");
+    assertThat(submitJob("night", null, "y")).isNull();
+    cluster.advanceTime(1_000);
+    cluster.sendAcknowledged(
+        CoordinatorFixtures.createAcceptance(cluster.getLease(cluster.catalog.getLastJobId())));
+    double progress = getBatch("night").progress();
+    killWorkers();
+
+    assertThat(progress).isPositive();
+    assertThat(getBatch("night"))
+        .returns(null, BatchStatus::estimatedFinishMillis)
+        .returns(progress, BatchStatus::progress);
+  }
+
+  @Test
   void countsUnsubmittedJobsOfEveryRunAcrossAFailover() throws IOException {
     startRun("night", "first", "x", "y");
     assertThat(getBatch("night")).returns(2, BatchStatus::unsubmittedCount);

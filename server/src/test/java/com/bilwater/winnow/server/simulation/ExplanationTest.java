@@ -1,0 +1,82 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.bilwater.winnow.protocol.api.JobExplanation;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.Collections;
+import java.util.Comparator;
+import org.junit.jupiter.api.Test;
+
+class ExplanationTest extends ScriptedScenario {
+  private static final long DELAY_MILLIS = 3000;
+
+  private void startJob() {
+    startCluster(6, 1, LARGE_DISK_BYTES);
+    delayTasks(task -> task.roundIndex() == 1 && task.isReduceTask(), DELAY_MILLIS);
+    submitJob(new JobShape(3, 6, 1, 50, false, 8), 1_000_000, 1);
+  }
+
+  private JobExplanation finishJob() {
+    assertJobSucceeds();
+    JobExplanation explanation = getEntry().explainTime(0);
+    JobStatus status = cluster.coordinator.leader.getJobStatus(getEntry());
+    assertThat(explanation.steps().stream().mapToDouble(JobExplanation.Step::seconds).sum())
+        .isCloseTo(status.loadSeconds() + status.computeSeconds(), within(0.001));
+    return explanation;
+  }
+
+  private String waitForDelayedWorker() {
+    waitUntil(
+        "the delayed task runs",
+        () -> !getStartedAttempts(task -> task.roundIndex() == 1 && task.isReduceTask()).isEmpty());
+    return findWorkers(TaskWork.Compute.class).toList().getLast();
+  }
+
+  @Test
+  void namesTheLongestStepAndItsWorker() {
+    startJob();
+    String workerId = waitForDelayedWorker();
+
+    JobExplanation explanation = finishJob();
+
+    JobExplanation.Step longest =
+        Collections.max(
+            explanation.steps(), Comparator.comparingDouble(JobExplanation.Step::seconds));
+    assertThat(longest.name()).startsWith("round 2").endsWith("(reduce)");
+    assertThat(longest.lastTaskSeconds()).isGreaterThan(0.9 * longest.seconds());
+    assertThat(longest.worker()).isEqualTo(workerId);
+    assertThat(explanation.steps())
+        .extracting(JobExplanation.Step::activity)
+        .containsSubsequence(
+            JobExplanation.Activity.LOADING,
+            JobExplanation.Activity.COMPUTING,
+            JobExplanation.Activity.PUBLISHING);
+  }
+
+  @Test
+  void keepsTheCommittedStepsOfAnEarlierDriver() {
+    startJob();
+    waitForAcceptance();
+    waitUntil("a round is committed", () -> getEntry().execution().rounds().size() == 1);
+    faults.destroyWorker(getDriverHost());
+
+    assertThat(finishJob().steps())
+        .extracting(JobExplanation.Step::name)
+        .containsSubsequence("loading", "until driver 2");
+  }
+
+  @Test
+  void namesTheWorkerWhoseLossCausedARerun() {
+    startJob();
+    String victimId = waitForDelayedWorker();
+    SimulatedWorker victim = cluster.getWorker(victimId);
+    assertThat(victim).isNotSameAs(getDriverHost());
+    faults.destroyWorker(victim);
+
+    assertThat(finishJob().reruns())
+        .anyMatch(rerun -> rerun.worker().equals(victimId) && rerun.step().startsWith("round 2"));
+  }
+}
