@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param progress a counter that grows whenever the attempt reads, writes or checks cancellation
  * @param output that of a SUCCEEDED attempt, until its driver has seen it
  * @param replicaFailures replicas that it could not read, even if another one served it
+ * @param waits what threads of a RUNNING attempt need an {@link AttemptUpdate} for
  */
 public record AttemptStatus(
     long attemptId,
@@ -20,7 +21,8 @@ public record AttemptStatus(
     long progress,
     @Nullable TaskOutput output,
     @Nullable Reason failure,
-    List<ReplicaFailure> replicaFailures) {
+    List<ReplicaFailure> replicaFailures,
+    List<AttemptWait> waits) {
   /** The failure of an attempt that its worker did not queue, and that the task does not count. */
   public static final Reason WORKER_BUSY =
       new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "The worker has no heap for the attempt's columns");
@@ -32,6 +34,18 @@ public record AttemptStatus(
     RUNNING,
     SUCCEEDED,
     FAILED
+  }
+
+  /** Creates the status of an attempt that waits for nothing. */
+  public AttemptStatus(
+      long attemptId,
+      State state,
+      long runMillis,
+      long progress,
+      @Nullable TaskOutput output,
+      @Nullable Reason failure,
+      List<ReplicaFailure> replicaFailures) {
+    this(attemptId, state, runMillis, progress, output, failure, replicaFailures, List.of());
   }
 
   public boolean hasEnded() {

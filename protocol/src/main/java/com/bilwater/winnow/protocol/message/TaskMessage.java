@@ -21,6 +21,7 @@ public sealed interface TaskMessage extends Message {
    * @param workerIncarnation another incarnation rejects the request, because it does not know what
    *     the attempts have written
    * @param dequeuedIds the attempts to cancel only if they are still queued
+   * @param updates the answers to {@link AttemptStatus#waits}
    */
   record RunStage(
       JobLease lease,
@@ -30,8 +31,31 @@ public sealed interface TaskMessage extends Message {
       List<Long> cancelledIds,
       List<Long> dequeuedIds,
       List<Long> queriedIds,
-      ReportRequest report)
+      ReportRequest report,
+      List<AttemptUpdate> updates)
       implements TaskMessage {
+    /** Creates a message that answers no wait. */
+    public RunStage(
+        JobLease lease,
+        long workerIncarnation,
+        String driverAddress,
+        List<Attempt> started,
+        List<Long> cancelledIds,
+        List<Long> dequeuedIds,
+        List<Long> queriedIds,
+        ReportRequest report) {
+      this(
+          lease,
+          workerIncarnation,
+          driverAddress,
+          started,
+          cancelledIds,
+          dequeuedIds,
+          queriedIds,
+          report,
+          List.of());
+    }
+
     /** Returns every attempt that this message names. */
     public Set<Long> listAttemptIds() {
       Set<Long> ids = new LinkedHashSet<>(cancelledIds);

@@ -83,6 +83,13 @@ public sealed class RunTask extends Task permits DigestTask {
     return getInputBlocks().stream().allMatch(Block::hasReliableHolder);
   }
 
+  /** Returns where {@code run} can be read, or null after it has requested its recovery. */
+  TaskWork.@Nullable LocatedRun locateAvailableRun(Run run) {
+    return lineage.ensureAvailable(List.of(run))
+        ? lineage.locateRuns(List.of(run)).getFirst()
+        : null;
+  }
+
   Set<Block> getInputBlocks() {
     Set<Block> blocks = lineage.getBlocks(inputs.unpackRuns());
     blocks.addAll(lineage.getBlocks(broadcast));

@@ -23,9 +23,8 @@ public interface AttemptControl {
   }
 
   /**
-   * Reports {@code wait} to the driver, releases the core, and returns the driver's next update for
-   * the attempt. That update may answer another thread's wait, so the caller checks it, and calls
-   * again if necessary.
+   * Reports {@code wait} to the driver, and returns the driver's next update for the attempt. That
+   * update may answer another thread's wait, so the caller checks it, and calls again if necessary.
    *
    * @throws WinnowException if the attempt is cancelled or evicted meanwhile, or has no driver
    */

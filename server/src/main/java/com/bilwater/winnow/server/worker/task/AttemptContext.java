@@ -4,26 +4,42 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.AttemptUpdate;
+import com.bilwater.winnow.protocol.message.AttemptWait;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.server.storage.store.AttemptControl;
+import com.bilwater.winnow.server.storage.store.Waits;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** One attempt while it is queued or running: its request, its progress and its cancellation. */
-public final class AttemptContext {
+public final class AttemptContext implements AttemptControl {
   static final Reason CANCELLATION = new Reason(ErrorCode.CANCELLED, "The attempt was cancelled");
 
   private final JobLease lease;
   private final String driverAddress;
   private final Attempt attempt;
   private final BooleanSupplier otherJobQueued;
+  private final Runnable waitListener;
+  private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicLong progress = new AtomicLong();
   private volatile boolean cancelled;
   private volatile List<ReplicaFailure> replicaFailures = List.of();
 
+  private record Waiter(AttemptWait subject, CompletableFuture<AttemptUpdate> update) {}
+
   AttemptContext(
-      JobLease lease, String driverAddress, Attempt attempt, BooleanSupplier otherJobQueued) {
+      JobLease lease,
+      String driverAddress,
+      Attempt attempt,
+      BooleanSupplier otherJobQueued,
+      Runnable waitListener) {
+    this.waitListener = waitListener;
     this.otherJobQueued = otherJobQueued;
     this.lease = lease;
     this.driverAddress = driverAddress;
@@ -43,8 +59,37 @@ public final class AttemptContext {
   }
 
   /** Counts progress, and throws if the attempt was cancelled. */
-  void checkCancellation() {
+  @Override
+  public void checkCancellation() {
     countProgress();
+    requireNotCancelled();
+  }
+
+  @Override
+  public AttemptUpdate awaitUpdate(AttemptWait wait) {
+    Waiter waiter = new Waiter(wait, new CompletableFuture<>());
+    waiters.add(waiter);
+    try {
+      waitListener.run();
+      return Waits.awaitResult(waiter.update(), this::requireNotCancelled);
+    } finally {
+      waiters.remove(waiter);
+    }
+  }
+
+  /** Passes {@code update} to every thread that waits now. */
+  void applyUpdate(AttemptUpdate update) {
+    for (Waiter waiter : List.copyOf(waiters)) {
+      waiters.remove(waiter);
+      waiter.update().complete(update);
+    }
+  }
+
+  List<AttemptWait> listWaits() {
+    return waiters.stream().map(Waiter::subject).toList();
+  }
+
+  private void requireNotCancelled() {
     if (cancelled) {
       throw new WinnowException(CANCELLATION);
     }

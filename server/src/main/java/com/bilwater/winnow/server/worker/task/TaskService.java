@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.AttemptUpdate;
 import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -134,7 +135,14 @@ public final class TaskService implements AutoCloseable {
                 request.lease(),
                 request.driverAddress(),
                 attempt,
-                () -> isOtherJobQueued(request.lease().jobId())));
+                () -> isOtherJobQueued(request.lease().jobId()),
+                () -> changeListener.accept(request.lease(), attempt.attemptId())));
+      }
+      for (AttemptUpdate update : request.updates()) {
+        TrackedAttempt tracked = attempts.get(update.attemptId());
+        if (tracked != null) {
+          tracked.applyUpdate(update);
+        }
       }
       findAttempts(request.lease(), request.listAttemptIds())
           .forEach(TrackedAttempt::recordRequest);
@@ -301,6 +309,12 @@ public final class TaskService implements AutoCloseable {
       dequeueAttempt();
     }
 
+    synchronized void applyUpdate(AttemptUpdate update) {
+      if (context != null) {
+        context.applyUpdate(update);
+      }
+    }
+
     synchronized void rejectUnlessKnown() {
       if (state == AttemptStatus.State.UNKNOWN) {
         recordOutcome(null, AttemptContext.CANCELLATION);
@@ -404,7 +418,8 @@ public final class TaskService implements AutoCloseable {
           context == null ? 0 : context.getProgress(),
           output,
           failure,
-          context == null ? List.of() : context.getReplicaFailures());
+          context == null ? List.of() : context.getReplicaFailures(),
+          context == null ? List.of() : context.listWaits());
     }
   }
 

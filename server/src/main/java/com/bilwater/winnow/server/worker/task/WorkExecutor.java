@@ -95,8 +95,7 @@ public final class WorkExecutor implements AttemptExecutor {
     Attempt attempt = context.getAttempt();
     NodeCounter.STARTED_ATTEMPTS.incrementCount(attempt.work().getClass());
     Runnable cancellationCheck = context::checkCancellation;
-    ReadSession session =
-        storage.openReadSession(context.getLease().jobId(), context::checkCancellation);
+    ReadSession session = storage.openReadSession(context.getLease().jobId(), context);
 
     TaskOutputWriter output =
         storage.openOutput(
