@@ -16,7 +16,13 @@
   <dependencies>
     <dependency>
       <groupId>com.bilwater.winnow</groupId>
-      <artifactId>winnow-core</artifactId>
+      <artifactId>winnow-formats</artifactId>
+    </dependency>
+    <!-- The Thrift serializer of Parquet logs through it. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

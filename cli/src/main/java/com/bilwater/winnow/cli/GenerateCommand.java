@@ -1,7 +1,10 @@
 package com.bilwater.winnow.cli;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.generator.Dataset;
 import com.bilwater.winnow.generator.DatasetWriter;
+import com.bilwater.winnow.generator.FileFormat;
 import com.bilwater.winnow.generator.GraphDataset;
 import com.bilwater.winnow.generator.GraphSpec;
 import com.bilwater.winnow.generator.NightJob;
@@ -18,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,13 +30,18 @@ import picocli.CommandLine.Spec;
 /** Writes seeded synthetic inputs. */
 @Command(
     name = "generate",
-    description = "Write seeded graphs, points or a whole night as CSV.",
+    description = "Write seeded graphs, points or a whole night as CSV or Parquet.",
     subcommands = {
       GenerateCommand.GraphCommand.class,
       GenerateCommand.PointsCommand.class,
       GenerateCommand.NightCommand.class
     })
 public final class GenerateCommand {
+  enum OutputFormat {
+    CSV,
+    PARQUET
+  }
+
   /** The options of every kind of input. */
   static final class OutputOptions {
     @Spec(Spec.Target.MIXEE)
@@ -72,6 +81,42 @@ public final class GenerateCommand {
         description = "The number of machines that write each part.")
     int copyCount = 1;
 
+    @Option(
+        names = "--output-format",
+        paramLabel = "FORMAT",
+        showDefaultValue = Visibility.NEVER,
+        description = "csv or parquet. The default is parquet for a PATH that ends in .parquet.")
+    @Nullable OutputFormat format;
+
+    @Option(
+        names = "--compression",
+        paramLabel = "CODEC",
+        showDefaultValue = Visibility.NEVER,
+        description = "The codec of Parquet: snappy (the default), zstd or none.")
+    FileFormat.@Nullable Codec codec;
+
+    @Option(
+        names = "--row-group-rows",
+        paramLabel = "N",
+        description = "The most rows of a Parquet row group.")
+    int rowGroupRowCount = FileFormat.DEFAULT_ROW_GROUP_ROW_COUNT;
+
+    FileFormat getFormat() {
+      if (format == null
+          ? getOutput().toString().endsWith(".parquet")
+          : format == OutputFormat.PARQUET) {
+        return new FileFormat(
+            Objects.requireNonNullElse(codec, FileFormat.Codec.SNAPPY), rowGroupRowCount);
+      }
+      if (codec != null || rowGroupRowCount != FileFormat.DEFAULT_ROW_GROUP_ROW_COUNT) {
+        throw new WinnowException(
+            ErrorCode.INVALID_PARAMETER,
+            "--compression and --row-group-rows apply to Parquet, but the format is csv; add"
+                + " --output-format parquet");
+      }
+      return FileFormat.CSV;
+    }
+
     Path getOutput() {
       return Objects.requireNonNull(output);
     }
@@ -82,7 +127,8 @@ public final class GenerateCommand {
 
     int writeDataset(Dataset dataset) throws IOException {
       long byteCount =
-          new DatasetWriter(getSelection()).writeDataset(dataset, getOutput(), partCount);
+          new DatasetWriter(getSelection(), getFormat())
+              .writeDataset(dataset, getOutput(), partCount);
       reportProgress(getOutput().toString(), dataset, byteCount);
       return 0;
     }
@@ -263,6 +309,7 @@ public final class GenerateCommand {
               options.getOutput(),
               options.partCount,
               options.getSelection(),
+              options.getFormat(),
               (job, byteCount) -> options.reportProgress(job.name(), job.dataset(), byteCount));
       Objects.requireNonNull(options.command).commandLine().getOut().println(manifest);
       return 0;

@@ -2,14 +2,16 @@ package com.bilwater.winnow.generator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.stream.Collectors;
 
 /** Formats rows of a dataset as CSV text without allocating per row. */
-final class CsvEncoder {
+final class CsvEncoder implements FileEncoder {
   /** Holds the longest host name or number, and a delimiter. */
   static final int MAX_FIELD_BYTES = 32;
 
+  private static final int CHUNK_VALUE_COUNT = 32 * 1024;
   private static final byte[] SITE_PREFIX = "edge-site-".getBytes(UTF_8);
   private static final byte[] HOST_PREFIX = "edge-".getBytes(UTF_8);
   private static final byte[] HOST_SUFFIX = ".cdn.example.net".getBytes(UTF_8);
@@ -18,17 +20,29 @@ final class CsvEncoder {
     new byte[0], "NaN".getBytes(UTF_8), "timeout".getBytes(UTF_8)
   };
 
-  private CsvEncoder() {}
+  private final Dataset dataset;
 
-  static ByteBuffer encodeHeader(Dataset dataset) {
-    return UTF_8.encode(
-        dataset.getFields().stream()
-            .map(Dataset.Field::name)
-            .collect(Collectors.joining(",", "", "\n")));
+  CsvEncoder(Dataset dataset) {
+    this.dataset = dataset;
   }
 
-  /** Encodes rows {@code fromRow} to {@code toRow}, exclusive, from the last digit to the first. */
-  static ByteBuffer encodeRows(Dataset dataset, long fromRow, long toRow) {
+  @Override
+  public int getChunkRowCount() {
+    return CHUNK_VALUE_COUNT / dataset.getFields().size();
+  }
+
+  @Override
+  public void writeHeader(OutputStream output) throws IOException {
+    output.write(
+        dataset.getFields().stream()
+            .map(Dataset.Field::name)
+            .collect(Collectors.joining(",", "", "\n"))
+            .getBytes(UTF_8));
+  }
+
+  /** Encodes from the last digit to the first. */
+  @Override
+  public Chunk encodeChunk(long fromRow, long toRow) {
     Dataset.Field[] fields = dataset.getFields().toArray(Dataset.Field[]::new);
     byte[] text = new byte[Math.toIntExact((toRow - fromRow) * fields.length * MAX_FIELD_BYTES)];
     long[] values = new long[fields.length];
@@ -43,7 +57,8 @@ final class CsvEncoder {
                 : prependValue(text, position, fields[column], values[column]);
       }
     }
-    return ByteBuffer.wrap(text, position, text.length - position);
+    int start = position;
+    return output -> output.write(text, start, text.length - start);
   }
 
   /**

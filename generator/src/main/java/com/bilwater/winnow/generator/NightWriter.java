@@ -27,14 +27,15 @@ public final class NightWriter {
       Path outputDirectory,
       int maxPartCount,
       PartSelection selection,
+      FileFormat format,
       ObjLongConsumer<NightJob> listener)
       throws IOException {
     Path manifest = Files.createDirectories(outputDirectory).resolve(MANIFEST_NAME);
     Files.deleteIfExists(manifest);
-    DatasetWriter writer = new DatasetWriter(selection);
+    DatasetWriter writer = new DatasetWriter(selection, format);
     List<String> entries = new ArrayList<>();
     for (NightJob job : jobs) {
-      String input = job.name() + (maxPartCount == 0 ? ".csv" : "");
+      String input = job.name() + (maxPartCount == 0 ? format.getExtension() : "");
       int partCount =
           (int)
               Math.min(

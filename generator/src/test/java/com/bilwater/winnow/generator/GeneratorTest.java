@@ -234,7 +234,8 @@ class GeneratorTest {
         new NightSpec(1, 1e-5, NightSpec.Preset.STANDARD, NightSpec.IdMix.DENSE).createJobs();
     String manifest =
         Files.readString(
-            NightWriter.writeNight(jobs, directory, 0, PartSelection.ALL, (_, _) -> {}));
+            NightWriter.writeNight(
+                jobs, directory, 0, PartSelection.ALL, FileFormat.CSV, (_, _) -> {}));
     for (NightJob job : jobs) {
       assertTrue(manifest.contains("\"input\": \"" + job.name() + ".csv\""), job.name());
       assertEquals(
