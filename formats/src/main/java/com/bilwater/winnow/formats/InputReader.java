@@ -27,11 +27,13 @@ import com.bilwater.winnow.formats.text.TextDialect;
 import com.bilwater.winnow.formats.text.TextFile;
 import com.bilwater.winnow.formats.text.TextLayout;
 import com.bilwater.winnow.formats.text.TextSplitReader;
+import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.ByteSourceOpener;
 import com.bilwater.winnow.stores.source.FileSignature;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.OpenFile;
+import com.bilwater.winnow.stores.source.RemoteSource;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -155,8 +157,10 @@ public final class InputReader {
       InputLayout layout, List<InputFile> files, long workspaceBytes, RecordWriter writer) {
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
       for (InputFile file : files) {
-        accessFile(
+        accessSplit(
+            layout,
             file,
+            new ByteRange(0, file.sizeBytes()),
             openFile ->
                 readRange(layout, openFile, 0, file.sizeBytes(), memory, workspaceBytes, writer));
       }
@@ -172,8 +176,10 @@ public final class InputReader {
       InputLayout layout, InputFile file, long startByte, long endByte, RecordWriter writer) {
     long limit = Math.min(endByte, file.sizeBytes());
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
-      return accessFile(
+      return accessSplit(
+          layout,
           file,
+          new ByteRange(startByte, limit),
           openFile ->
               readRange(
                   layout,
@@ -190,13 +196,13 @@ public final class InputReader {
   public long countRecords(
       InputLayout layout, InputFile file, long startByte, long endByte, long maxCount) {
     if (layout.text() == null && file.sizeBytes() > 0 && !layout.schema().skipsInvalidRows()) {
-      return accessFile(
+      return accessSplit(
+          layout,
           file,
-          openFile -> {
-            checkContainer(openFile, layout.getFormat());
-            return Math.clamp(
-                new ParquetReader(openFile).countRecords(startByte, endByte), 0, maxCount);
-          });
+          new ByteRange(startByte, endByte),
+          openFile ->
+              Math.clamp(
+                  new ParquetReader(openFile).countRecords(startByte, endByte), 0, maxCount));
     }
     LongAdder count = new LongAdder();
     try {
@@ -451,16 +457,64 @@ public final class InputReader {
     }
   }
 
-  /**
-   * Runs {@code action} on the open file. A change of the file outranks any error that it causes.
-   */
+  /** Runs {@code action} on a file of unknown format. */
   private <T> T accessFile(InputFile file, Function<OpenFile, T> action) {
+    return accessSource(
+        file,
+        source -> {
+          ParquetReader.announceMetadata(file, source);
+          return action.apply(readSignature(file, source));
+        });
+  }
+
+  /** Runs {@code action}, which reads {@code split}, and saves it requests. */
+  private <T> T accessSplit(
+      InputLayout layout, InputFile file, ByteRange split, Function<OpenFile, T> action) {
+    return accessSource(
+        file,
+        source -> {
+          if (layout.text() != null) {
+            announceText(layout, split, source);
+            return action.apply(readSignature(file, source));
+          }
+          try {
+            return action.apply(new OpenFile(file, source, FileSignature.PARQUET));
+          } catch (WinnowException e) {
+            if (e.getCode() == ErrorCode.INPUT_MALFORMED) {
+              checkContainer(readSignature(file, source), InputFormat.PARQUET);
+            }
+            throw e;
+          }
+        });
+  }
+
+  /** Announces the header, and the split with a margin for its last line. */
+  private static void announceText(InputLayout layout, ByteRange split, ByteSource source) {
+    long endByte = split.endByte() + ByteSource.MAX_GAP_BYTES;
+    if (!(source instanceof RemoteSource)
+        || (split.startByte() > 0
+            && !(layout.signature() == FileSignature.PLAIN
+                && Objects.requireNonNull(layout.text()).isSplittable()))) {
+      return;
+    }
+    source.announceRanges(
+        split.startByte() == 0
+            ? List.of(new ByteRange(0, endByte))
+            : List.of(
+                new ByteRange(0, ByteSource.MAX_GAP_BYTES),
+                new ByteRange(split.startByte() - 1, endByte)));
+  }
+
+  private static OpenFile readSignature(InputFile file, ByteSource source) {
+    return new OpenFile(file, source, FileSignature.readSignature(file, source));
+  }
+
+  /** A change of the file outranks any error that it causes. */
+  private <T> T accessSource(InputFile file, Function<ByteSource, T> action) {
     try (ByteSource source = opener.openFile(file)) {
-      ParquetReader.announceMetadata(file, source);
       T result;
       try {
-        result =
-            action.apply(new OpenFile(file, source, FileSignature.readSignature(file, source)));
+        result = action.apply(source);
       } catch (WinnowException e) {
         source.checkUnchanged();
         throw e;

@@ -35,7 +35,8 @@ final class ReaderMemory implements AutoCloseable {
               Math.min(
                   preferredBytes, taskMemory.getAvailableBytes() & -TaskMemory.ALIGNMENT_BYTES));
     } else {
-      arena = Arena.ofConfined();
+      // Prefetching threads write to it.
+      arena = Arena.ofShared();
       segment = arena.allocate(preferredBytes, Long.BYTES);
     }
     return segment;

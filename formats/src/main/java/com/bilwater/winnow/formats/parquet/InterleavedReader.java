@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** Advances a few columns together, each with its own share of the workspace, to fill batches. */
@@ -47,7 +48,8 @@ final class InterleavedReader implements RowGroupReader {
       List<SelectedChunk> chunks, long rowCount, long readAheadEndByte, MemorySegment workspace) {
     List<ColumnReader> readers = new ArrayList<>();
     Map<Integer, VectorReader> vectorsByColumn = new TreeMap<>();
-    List<MemorySegment> slices = chunks.isEmpty() ? List.of() : divideWorkspace(chunks, workspace);
+    List<MemorySegment> slices =
+        chunks.isEmpty() ? List.of() : divideWorkspace(chunks, rowCount, workspace);
     file.source().announceRanges(chunks.stream().map(SelectedChunk::range).toList());
     try {
       for (int index = 0; index < chunks.size(); index++) {
@@ -87,35 +89,40 @@ final class InterleavedReader implements RowGroupReader {
     }
   }
 
+  /** Returns a workspace with which no page of {@code chunks} is streamed or refused. */
+  static long getSufficientBytes(List<SelectedChunk> chunks, long rowCount) {
+    return chunks.stream().mapToLong(chunk -> chunk.getSufficientBytes(rowCount)).sum();
+  }
+
   /**
-   * Gives each selected column room for a large dictionary, and an equal share of the remainder.
+   * Gives each selected column room for its whole chunk or else for a large dictionary, and an
+   * equal share of the remainder.
    */
-  private List<MemorySegment> divideWorkspace(List<SelectedChunk> chunks, MemorySegment workspace) {
+  private List<MemorySegment> divideWorkspace(
+      List<SelectedChunk> chunks, long rowCount, MemorySegment workspace) {
     int columnCount = chunks.size();
     long smallChunkBytes = workspace.byteSize() / columnCount / 4;
-    long[] dictionarySizes =
-        chunks.stream()
-            .mapToLong(
-                chunk ->
-                    chunk.uncompressedBytes() < smallChunkBytes
-                        ? 0
-                        : ColumnReader.readDictionarySize(file, chunk))
-            .toArray();
-    long dictionaryBytes = LongStream.of(dictionarySizes).sum();
-    if (dictionaryBytes > workspace.byteSize()) {
+    ToLongFunction<SelectedChunk> minSize =
+        getSufficientBytes(chunks, rowCount) <= workspace.byteSize()
+            ? chunk -> chunk.getSufficientBytes(rowCount)
+            : chunk ->
+                chunk.uncompressedBytes() < smallChunkBytes
+                    ? 0
+                    : ColumnReader.readDictionarySize(file, chunk);
+    long[] minSizes = chunks.stream().mapToLong(minSize).toArray();
+    long minBytes = LongStream.of(minSizes).sum();
+    if (minBytes > workspace.byteSize()) {
       throw InputErrors.createLimitExceeded(
           file.getLocation(),
           "the dictionaries of a row group need %d bytes, but the limit is %d; write smaller row groups"
-              .formatted(dictionaryBytes, workspace.byteSize()));
+              .formatted(minBytes, workspace.byteSize()));
     }
     List<MemorySegment> slices = new ArrayList<>();
     long offset = 0;
-    for (long dictionarySize : dictionarySizes) {
+    for (long size : minSizes) {
       slices.add(
           workspace.asSlice(
-              offset,
-              (dictionarySize + (workspace.byteSize() - dictionaryBytes) / columnCount)
-                  & -Long.BYTES));
+              offset, (size + (workspace.byteSize() - minBytes) / columnCount) & -Long.BYTES));
       offset += slices.getLast().byteSize();
     }
     return slices;

@@ -4,8 +4,8 @@ import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.SourceField.Structure;
+import com.bilwater.winnow.stores.source.BufferSource;
 import com.bilwater.winnow.stores.source.ByteRange;
-import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.MetadataPermit;
 import com.bilwater.winnow.stores.source.OpenFile;
@@ -235,19 +235,7 @@ final class ParquetFooter {
       buffer.put(chunk, 0, byteCount);
     }
     permit.ensureAcquired();
-    return new SourceInputStream(file.file(), new BufferSource(buffer), 0, buffer.position());
-  }
-
-  private record BufferSource(ByteBuffer buffer) implements ByteSource {
-    @Override
-    public int readBytes(long position, ByteBuffer target) {
-      int byteCount = target.remaining();
-      target.put(buffer.slice((int) position, byteCount));
-      return byteCount;
-    }
-
-    @Override
-    public void close() {}
+    return new SourceInputStream(file.file(), new BufferSource(buffer.flip()), 0, buffer.limit());
   }
 
   /**

@@ -12,6 +12,7 @@ import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.FileSignature;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.MetadataPermit;
 import com.bilwater.winnow.stores.source.OpenFile;
@@ -159,55 +160,95 @@ public final class ParquetReader {
     return recordCount.sum();
   }
 
-  /** Writes the row groups that start in [startByte, endByte), and returns their record count. */
+  /**
+   * Writes the row groups that start in [startByte, endByte), and returns their record count. The
+   * split at byte 0 checks the file's signature.
+   */
   public long readSplit(
       ColumnSelection selection,
       long startByte,
       long endByte,
       Supplier<MemorySegment> workspace,
       RecordWriter writer) {
-    try {
-      ParquetFooter footer;
-      ColumnSelection part;
-      try (MetadataPermit permit = new MetadataPermit()) {
-        footer = new ParquetFooter(file, permit);
-        FieldDescriptions descriptions = new FieldDescriptions(footer, workspace);
-        if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
-          return 0;
-        }
-        List<SourceField> fields =
-            descriptions.listFields(selection.expandsVectors() ? _ -> 1 : null);
-        part = selection.matchPart(file.getLocation(), fields);
-        checkColumns(footer, fields, part);
-      }
-      checkEndpointTypes(footer, part);
-      List<ParquetColumn> columns =
-          part.getStoredFields().stream().map(footer.getColumns()::get).toList();
-      RowGroupReader reader =
-          (columns.size() > MAX_INTERLEAVED_COLUMN_COUNT
-                      || columns.stream().anyMatch(ParquetColumn::isList))
-                  && !SelectedChunk.hasVectors(footer.getColumns(), part)
-              ? new WindowReader(file, part.schema(), writer)
-              : new InterleavedReader(file, part, writer);
-      long recordCount =
-          visitRowGroups(
-              footer,
-              startByte,
-              endByte,
-              group -> {
-                List<SelectedChunk> chunks =
-                    SelectedChunk.selectChunks(file, footer.getColumns(), part, group);
-                reader.readRowGroup(
-                    chunks,
-                    group.rowCount(),
-                    isMostlySelected(group, chunks) ? endByte : 0,
-                    workspace.get());
-              });
-      reader.flushBatch();
-      return recordCount;
+    try (SplitSource source =
+        new SplitSource(file, startByte == 0 && endByte >= file.getSizeBytes(), workspace)) {
+      return new ParquetReader(new OpenFile(file.file(), source, file.signature()))
+          .readRowGroups(selection, new ByteRange(startByte, endByte), source, writer);
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }
+  }
+
+  private long readRowGroups(
+      ColumnSelection selection, ByteRange split, SplitSource source, RecordWriter writer) {
+    ParquetFooter footer;
+    ColumnSelection part;
+    try (MetadataPermit permit = new MetadataPermit()) {
+      footer = new ParquetFooter(file, permit);
+      FieldDescriptions descriptions = new FieldDescriptions(footer, source::getDecodingMemory);
+      if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
+        permit.releasePermit();
+        checkSignature(split);
+        return 0;
+      }
+      List<SourceField> fields =
+          descriptions.listFields(selection.expandsVectors() ? _ -> 1 : null);
+      part = selection.matchPart(file.getLocation(), fields);
+      checkColumns(footer, fields, part);
+    }
+    checkEndpointTypes(footer, part);
+    List<ParquetColumn> columns =
+        part.getStoredFields().stream().map(footer.getColumns()::get).toList();
+    boolean interleaved =
+        (columns.size() <= MAX_INTERLEAVED_COLUMN_COUNT
+                && columns.stream().noneMatch(ParquetColumn::isList))
+            || SelectedChunk.hasVectors(footer.getColumns(), part);
+    source.applyPlan(() -> planFetch(footer, part, split, interleaved));
+    checkSignature(split);
+    RowGroupReader reader =
+        interleaved
+            ? new InterleavedReader(file, part, writer)
+            : new WindowReader(file, part.schema(), writer);
+    long recordCount =
+        visitRowGroups(
+            footer,
+            split.startByte(),
+            split.endByte(),
+            group -> {
+              List<SelectedChunk> chunks =
+                  SelectedChunk.selectChunks(file, footer.getColumns(), part, group);
+              reader.readRowGroup(
+                  chunks,
+                  group.rowCount(),
+                  isMostlySelected(group, chunks) ? split.endByte() : 0,
+                  source.getDecodingMemory());
+            });
+    reader.flushBatch();
+    return recordCount;
+  }
+
+  private FetchPlan planFetch(
+      ParquetFooter footer, ColumnSelection part, ByteRange split, boolean interleaved) {
+    FetchPlan plan = new FetchPlan(interleaved);
+    if (split.startByte() == 0) {
+      plan.addRange(new ByteRange(0, Integer.BYTES));
+    }
+    visitRowGroups(
+        footer,
+        split.startByte(),
+        split.endByte(),
+        group ->
+            plan.addRowGroup(
+                SelectedChunk.selectChunks(file, footer.getColumns(), part, group),
+                group.rowCount()));
+    return plan;
+  }
+
+  private void checkSignature(ByteRange split) {
+    ParquetException.checkFormat(
+        split.startByte() > 0
+            || FileSignature.readSignature(file.file(), file.source()) == FileSignature.PARQUET,
+        "it does not start with PAR1");
   }
 
   /** Returns whether reading through the other columns wastes at most a tenth of the bytes. */

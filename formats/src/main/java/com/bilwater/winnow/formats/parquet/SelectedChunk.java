@@ -31,6 +31,11 @@ record SelectedChunk(
     int batchColumn,
     long variableValueCount,
     boolean hasLegacyRules) {
+  /** Keeps sums of corrupt sizes from overflowing. */
+  private static final long MAX_COUNTED_BYTES = 1L << 40;
+
+  private static final int STREAM_BUFFER_BYTES = 64 << 10;
+
   /** Returns the chunks of the stored columns of {@code selection}, in file order. */
   static List<SelectedChunk> selectChunks(
       OpenFile file,
@@ -90,6 +95,24 @@ record SelectedChunk(
         startByte > 0 && byteCount >= 0 && byteCount <= file.getSizeBytes() - startByte,
         "a column chunk exceeds the file");
     return new ByteRange(startByte, startByte + byteCount);
+  }
+
+  /**
+   * Returns a workspace with which a {@link ColumnReader} streams no page. It holds the dictionary
+   * with its offsets, a page before and after decompression, and two bit masks.
+   */
+  long getSufficientBytes(long rowCount) {
+    long valueCount =
+        Math.clamp(Math.max(variableValueCount, rowCount * valuesPerRow), 0, MAX_COUNTED_BYTES);
+    long pageBytes = Math.clamp(uncompressedBytes, 0, MAX_COUNTED_BYTES);
+    long offsetBytes =
+        column.getValueBytes() == 0 ? Math.min(pageBytes, Integer.BYTES * valueCount) : 0;
+    return (pageBytes
+            + offsetBytes
+            + range.getByteCount()
+            + 2 * valueCount / Byte.SIZE
+            + STREAM_BUFFER_BYTES)
+        & -Long.BYTES;
   }
 
   private void checkValueCount(OpenFile file, long rowCount, long valueCount) {

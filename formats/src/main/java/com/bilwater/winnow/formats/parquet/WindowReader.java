@@ -108,6 +108,17 @@ final class WindowReader implements RowGroupReader {
     split = new ColumnReader.SplitState(file);
   }
 
+  /** Returns a workspace with which no page of {@code chunks} is streamed or refused. */
+  static long getSufficientBytes(List<SelectedChunk> chunks, long rowCount) {
+    // The row ids get a quarter, and the pages of the other columns two quarters of the remainder.
+    return 4
+        * (MIN_PAGE_MEMORY_BYTES
+            + chunks.stream()
+                .mapToLong(chunk -> chunk.getSufficientBytes(rowCount))
+                .max()
+                .orElse(0));
+  }
+
   @Override
   public void readRowGroup(
       List<SelectedChunk> chunks, long rowCount, long readAheadEndByte, MemorySegment workspace) {

@@ -3,9 +3,12 @@ package com.bilwater.winnow.stores.s3;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.stores.source.BufferSource;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.RemoteSource;
+import com.bilwater.winnow.stores.source.SourceInputStream;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -31,18 +34,24 @@ import org.apache.commons.io.IOUtils;
  * concurrently; their bodies wait in the sockets. Otherwise each further range of a sequential
  * reader is 8 times larger, up to 32 MiB, so a header costs one small request and a split a few.
  */
-final class S3ByteSource implements ByteSource {
+final class S3ByteSource implements RemoteSource {
   private static final int MIN_RANGE_BYTES = 16 * 1024;
   private static final int MAX_RANGE_BYTES = 32 << 20;
   private static final int RANGE_GROWTH_FACTOR = 8;
   private static final int MAX_OPEN_RANGE_COUNT = 64;
+  private static final int MAX_BUFFER_BYTES = 64 * 1024;
   private static final int MAX_AHEAD_RANGE_COUNT = 48;
 
   private final InputFile file;
   private final S3Client client;
   private final String key;
   private final Runnable timeoutListener;
-  private final byte[] buffer;
+
+  /** For targets without an array. */
+  private byte[] buffer = new byte[0];
+
+  /** A short read at byte 0, which for the file's signature precedes the same read for its rows. */
+  private ByteBuffer firstBytes = ByteBuffer.allocate(0);
 
   /** The responses that have been read from, least recently used first. */
   private final Deque<OpenRange> startedRanges = new ArrayDeque<>();
@@ -99,11 +108,20 @@ final class S3ByteSource implements ByteSource {
     this.file = file;
     this.client = client;
     this.key = key;
-    buffer = new byte[Math.clamp(file.sizeBytes(), 1, 64 * 1024)];
+  }
+
+  @Override
+  public ByteSource openConcurrentSource() {
+    return new S3ByteSource(file, client, key, timeoutListener);
   }
 
   @Override
   public void announceRanges(List<ByteRange> ranges) {
+    if (aheadRanges.stream()
+        .anyMatch(open -> open.position == 0 && open.endByte == file.sizeBytes())) {
+      // The whole file has been requested, and its response is unread.
+      return;
+    }
     closeRanges(aheadRanges);
     unrequestedRanges.clear();
     for (ByteRange range : ranges) {
@@ -142,7 +160,16 @@ final class S3ByteSource implements ByteSource {
       return -1;
     }
     try {
-      return readWithRetries(position, target);
+      if (position == 0
+          && firstBytes.limit() == 0
+          && target.remaining() <= SourceInputStream.LOOKAHEAD_BYTES) {
+        ByteBuffer bytes = ByteBuffer.allocate(target.remaining());
+        readWithRetries(0, bytes);
+        firstBytes = bytes.flip();
+      }
+      return position < firstBytes.limit()
+          ? new BufferSource(firstBytes).readBytes(position, target)
+          : readWithRetries(position, target);
     } catch (SocketTimeoutException e) {
       timeoutListener.run();
       throw e;
@@ -210,7 +237,7 @@ final class S3ByteSource implements ByteSource {
   private int readRange(OpenRange range, long position, ByteBuffer target) throws IOException {
     InputStream body = range.awaitBody();
     body.skipNBytes(position - range.position);
-    int byteCount = body.read(buffer, 0, Math.min(buffer.length, target.remaining()));
+    int byteCount = readBody(body, target);
     if (byteCount < 0) {
       throw new EOFException(
           "the response ends at byte %d, before byte %d".formatted(position, range.endByte));
@@ -219,7 +246,20 @@ final class S3ByteSource implements ByteSource {
     if (range.position == range.endByte) {
       range.closeBody();
     }
-    target.put(buffer, 0, byteCount);
+    return byteCount;
+  }
+
+  private int readBody(InputStream body, ByteBuffer target) throws IOException {
+    if (target.hasArray()) {
+      int byteCount =
+          body.read(target.array(), target.arrayOffset() + target.position(), target.remaining());
+      target.position(target.position() + Math.max(0, byteCount));
+      return byteCount;
+    }
+    int maxByteCount = Math.min(MAX_BUFFER_BYTES, target.remaining());
+    buffer = buffer.length < maxByteCount ? new byte[MAX_BUFFER_BYTES] : buffer;
+    int byteCount = body.read(buffer, 0, maxByteCount);
+    target.put(buffer, 0, Math.max(0, byteCount));
     return byteCount;
   }
 

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.stores.source;
 
 import com.bilwater.winnow.core.input.InputFile;
-import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.HexFormat;
 import java.util.Map;
 
@@ -32,12 +32,11 @@ public enum FileSignature {
           "compressed with LZ4" + RECOMPRESS);
 
   /** Reads the signature of {@code file}, and refuses the containers that cannot be read. */
-  public static FileSignature readSignature(InputFile file, ByteSource source) throws IOException {
-    String prefix =
-        HexFormat.of()
-            .formatHex(
-                new SourceInputStream(file, source, 0, file.sizeBytes())
-                    .readNBytes(SIGNATURE_BYTES));
+  public static FileSignature readSignature(InputFile file, ByteSource source) {
+    byte[] bytes = new byte[(int) Math.min(SIGNATURE_BYTES, file.sizeBytes())];
+    new SourceInputStream(file, source, 0, file.sizeBytes())
+        .fillSegment(MemorySegment.ofArray(bytes));
+    String prefix = HexFormat.of().formatHex(bytes);
     for (Map.Entry<String, String> unsupported : UNSUPPORTED_SIGNATURES.entrySet()) {
       if (prefix.startsWith(unsupported.getKey())) {
         throw InputErrors.createMalformed(file.location(), "the file is " + unsupported.getValue());

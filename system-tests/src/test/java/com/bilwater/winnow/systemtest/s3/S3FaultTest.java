@@ -195,8 +195,7 @@ class S3FaultTest {
     assertThat(reader.readSplit(layout, files.getFirst(), 0, parquet.size(), _ -> {}))
         .isEqualTo(10_000);
 
-    // The signature, the footer and all 8 row groups.
-    assertThat(requestCount).hasValue(3);
+    assertThat(requestCount).hasValue(1);
     assertThat(requestedBytes).hasValueLessThan(parquet.size() * 102L / 100);
   }
 

@@ -23,6 +23,7 @@ import com.bilwater.winnow.server.storage.read.ReadSession;
 import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.ByteSourceOpener;
+import com.bilwater.winnow.stores.source.ReadAheadOpener;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
@@ -39,7 +40,7 @@ final class InputTask {
   private static final long MAX_INSPECTED_VALUES = 6 << 20;
 
   private final AttemptContext context;
-  private final ByteSourceOpener opener;
+  private final ReadAheadOpener opener;
   private final RpcClient<Message> client;
   private final ReadSession session;
   private final MemoryReservation memory;
@@ -62,7 +63,7 @@ final class InputTask {
       MemoryReservation memory) {
     this.client = client;
     this.context = context;
-    this.opener = opener;
+    this.opener = new ReadAheadOpener(opener);
     this.session = session;
     this.memory = memory;
     reader = new InputReader(this::openFile, memory);
@@ -216,6 +217,14 @@ final class InputTask {
   }
 
   byte[] loadInput(TaskWork.LoadInput work, TaskOutputWriter output) {
+    opener.announceFiles(
+        listWholeFiles(work.splits()).stream().map(TaskWork.SourceFile::file).toList());
+    try (opener) {
+      return loadSplits(work, output);
+    }
+  }
+
+  private byte[] loadSplits(TaskWork.LoadInput work, TaskOutputWriter output) {
     createCache(
         listWholeFiles(work.splits()), getReaderBytes(work.inspection(), work.splits()), true);
     output.setSkippedRanges(work.skippedRanges());
