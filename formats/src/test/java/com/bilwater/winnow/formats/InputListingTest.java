@@ -253,9 +253,9 @@ class InputListingTest {
 
   @Test
   void acceptsExactlyTheMaxFileCount() {
-    assertThat(listGeneratedFiles(100_000)).hasSize(100_000);
+    assertThat(listGeneratedFiles(250_000)).hasSize(250_000);
     MemoryInput.assertRefused(
-        () -> listGeneratedFiles(100_001), ErrorCode.INPUT_LIMIT_EXCEEDED, "100000 files");
+        () -> listGeneratedFiles(250_001), ErrorCode.INPUT_LIMIT_EXCEEDED, "250000 files");
   }
 
   private static List<InputFile> listGeneratedFiles(int fileCount) {

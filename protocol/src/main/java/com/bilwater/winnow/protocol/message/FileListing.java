@@ -1,6 +1,8 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import java.io.ByteArrayInputStream;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record FileListing(byte[] compressedBytes, @Nullable MarkerIdentity marker) {
+  /** The most that a listing may take of one node message, compressed or as an upload offer. */
+  public static final int MAX_MESSAGE_BYTES = 6 << 20;
+
   record Content(List<InputFile> files) {}
 
   public static FileListing compressFiles(List<InputFile> files, @Nullable MarkerIdentity marker) {
@@ -28,6 +33,13 @@ public record FileListing(byte[] compressedBytes, @Nullable MarkerIdentity marke
       output.write(RecordCodec.encode(Content.class, new Content(files)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    if (bytes.size() > MAX_MESSAGE_BYTES) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "The names and metadata of the %d input files, from %s on, compress to %d bytes, but the limit is %d; combine them into larger parts"
+              .formatted(
+                  files.size(), files.getFirst().location(), bytes.size(), MAX_MESSAGE_BYTES));
     }
     return new FileListing(bytes.toByteArray(), marker);
   }

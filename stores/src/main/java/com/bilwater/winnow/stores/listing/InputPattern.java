@@ -30,15 +30,15 @@ import org.jspecify.annotations.Nullable;
  * that starts with {@code _} or {@code .}.
  */
 public final class InputPattern {
-  public static final int MAX_FILE_COUNT = 100_000;
+  public static final int MAX_FILE_COUNT = 250_000;
 
   private static final long MIN_LISTING_BYTES = 1 << 20;
 
   /** A worker can hold a listing of this size for each of its drivers. Larger ones queue. */
   public static final long SMALL_LISTING_BYTES = 64 << 10;
 
-  /** A listing must fit one node message. */
-  private static final long MAX_LISTING_BYTES = 6 << 20;
+  /** Holds {@link #MAX_FILE_COUNT} S3 objects with names of 150 bytes. */
+  private static final long MAX_LISTING_BYTES = 48 << 20;
 
   /** A worker holds a listing as objects and in several encoded copies, beside its other work. */
   private static final int HEAP_BYTES_PER_LISTING_BYTE = 24;
@@ -182,6 +182,15 @@ public final class InputPattern {
       state = name.isEmpty() ? state : state.enterDirectory(name);
       start = end + 1;
     }
+  }
+
+  /** Returns whether a file below {@code directory}, which ends in a slash, can be selected. */
+  public boolean canSelectBelow(String directory) {
+    GlobState state = baseState;
+    for (String name : directory.substring(baseDirectory.length()).split("/", -1)) {
+      state = name.isEmpty() ? state : state.enterDirectory(name);
+    }
+    return state.hasSegments();
   }
 
   /** Notes what the entry {@code name} shows about {@code directory}, which ends in a slash. */

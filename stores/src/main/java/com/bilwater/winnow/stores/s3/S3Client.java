@@ -33,9 +33,11 @@ final class S3Client {
   private static final Set<Integer> TRANSIENT_STATUSES = Set.of(408, 500, 502, 504);
   private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503, 509);
 
+  private static final Set<String> EXPIRY_ERROR_CODES =
+      Set.of("ExpiredToken", "TokenRefreshRequired");
+
   /** Rejected credentials that have status 400 instead of 403. */
-  private static final Set<String> TOKEN_ERROR_CODES =
-      Set.of("ExpiredToken", "InvalidToken", "TokenRefreshRequired");
+  private static final String INVALID_TOKEN_CODE = "InvalidToken";
 
   /** Some compatible servers throttle with status 400. */
   private static final Set<String> THROTTLING_ERROR_CODES =
@@ -60,9 +62,13 @@ final class S3Client {
     T run() throws IOException;
   }
 
-  private static final class ThrottledException extends IOException {
-    ThrottledException(String message) {
+  /** A rejection that may last longer than the retries, and then has its own code. */
+  private static final class TemporaryRejection extends IOException {
+    private final ErrorCode code;
+
+    TemporaryRejection(ErrorCode code, String message) {
       super(message);
+      this.code = code;
     }
   }
 
@@ -77,8 +83,8 @@ final class S3Client {
   /**
    * Repeats {@code attempt} with exponential backoff and jitter.
    *
-   * @throws WinnowException {@code INPUT_THROTTLED} if the last attempt was throttled. The driver
-   *     then retries the task, which meanwhile holds no memory.
+   * @throws WinnowException {@code INPUT_THROTTLED} or {@code CREDENTIALS_EXPIRED} if that failed
+   *     the last attempt. The driver then retries the task, which meanwhile holds no memory.
    */
   <T> T runWithRetries(Attempt<T> attempt) throws IOException {
     long startNanos = System.nanoTime();
@@ -90,11 +96,9 @@ final class S3Client {
         if (attemptCount == settings.maxAttemptCount()
             || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()
             || e.getCause() instanceof CertificateException) {
-          if (e instanceof ThrottledException) {
+          if (e instanceof TemporaryRejection rejection) {
             throw new WinnowException(
-                ErrorCode.INPUT_THROTTLED,
-                "%s%s: %s".formatted(S3Location.SCHEME, bucket, e.getMessage()),
-                e);
+                rejection.code, "%s%s: %s".formatted(S3Location.SCHEME, bucket, e.getMessage()), e);
           }
           throw e;
         }
@@ -137,7 +141,10 @@ final class S3Client {
             });
     try {
       if (!expectedStatuses.contains(response.statusCode())) {
-        checkStatus(new S3Location(bucket, request.key()).formatLocation(), response);
+        checkStatus(
+            new S3Location(bucket, request.key()).formatLocation(),
+            response,
+            request.method().equals("HEAD") && !credentials.sessionToken().isEmpty());
       }
     } catch (WinnowException e) {
       if (e.getCode() == ErrorCode.INPUT_NOT_ALLOWED
@@ -169,9 +176,13 @@ final class S3Client {
     return request.sendTo(bucketRegion);
   }
 
-  /** Describes a failed response by its error code only, because its body may echo credentials. */
-  private static void checkStatus(String location, ResponseInputStream response)
-      throws IOException {
+  /**
+   * Describes a failed response by its error code only, because its body may echo credentials.
+   *
+   * @param headWithToken whether status 400 is all that an expired session token would cause
+   */
+  private static void checkStatus(
+      String location, ResponseInputStream response, boolean headWithToken) throws IOException {
     int status = response.statusCode();
     if (status / 100 == 2) {
       return;
@@ -183,7 +194,13 @@ final class S3Client {
     }
     String problem = "S3 answered with status %d (%s)".formatted(status, errorCode);
     if (THROTTLING_STATUSES.contains(status) || THROTTLING_ERROR_CODES.contains(errorCode)) {
-      throw new ThrottledException(problem);
+      throw new TemporaryRejection(ErrorCode.INPUT_THROTTLED, problem);
+    }
+    if (EXPIRY_ERROR_CODES.contains(errorCode)
+        || (headWithToken && status == HttpURLConnection.HTTP_BAD_REQUEST)) {
+      throw new TemporaryRejection(
+          ErrorCode.CREDENTIALS_EXPIRED,
+          problem + "; renew the session token in the credentials file or the environment");
     }
     if (TRANSIENT_STATUSES.contains(status) || TRANSIENT_ERROR_CODES.contains(errorCode)) {
       throw new IOException(problem);
@@ -194,7 +211,7 @@ final class S3Client {
               ErrorCode.INPUT_NOT_FOUND;
           case HttpURLConnection.HTTP_FORBIDDEN -> ErrorCode.INPUT_NOT_ALLOWED;
           default ->
-              TOKEN_ERROR_CODES.contains(errorCode)
+              errorCode.equals(INVALID_TOKEN_CODE)
                   ? ErrorCode.INPUT_NOT_ALLOWED
                   : ErrorCode.INPUT_UNREADABLE;
         },

@@ -10,37 +10,29 @@ import com.bilwater.winnow.stores.listing.InputTree;
 import com.bilwater.winnow.stores.listing.MarkerFile;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import com.bilwater.winnow.stores.listing.TableFormats;
+import com.bilwater.winnow.stores.s3.S3Listing.ListedObject;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
 import com.bilwater.winnow.stores.source.SourceInputStream;
-import com.github.davidmoten.aws.lw.client.ResponseInputStream;
-import com.github.davidmoten.aws.lw.client.xml.XmlElement;
-import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** The objects at {@code s3://BUCKET/KEY} locations under the input roots. */
 public final class S3InputStore implements InputStore {
-  private static final int MAX_PAGE_COUNT = 2000;
-  private static final int KEYS_PER_PAGE = 500;
+  private static final int MAX_EMPTY_PAGE_COUNT = 2000;
   private static final int MAX_CACHED_PAGE_COUNT = 8;
-  private static final int MAX_PAGE_BYTES = 2 << 20;
 
   private final List<String> roots;
   private final Map<String, String> environment;
@@ -130,7 +122,7 @@ public final class S3InputStore implements InputStore {
     private final String glob;
 
     /** By directory, the first page of its entries, which usually answers all lookups there. */
-    private final Map<String, Listing> firstPages = new HashMap<>();
+    private final Map<String, S3Listing> firstPages = new HashMap<>();
 
     Tree(S3Client client, String location) {
       this(client, findBaseDirectory(client, location), location);
@@ -144,17 +136,8 @@ public final class S3InputStore implements InputStore {
 
     @Override
     public boolean scanEntries(InputPattern pattern) {
-
       String prefix = base + GLOB_CHARACTER.split(glob, 2)[0];
-      AtomicInteger pageCount = new AtomicInteger();
-      listPages(client, prefix, KEYS_PER_PAGE, "")
-          .forEach(
-              page -> {
-                pageCount.incrementAndGet();
-                page.objects()
-                    .forEach(object -> pattern.addObject(object.file(), object.modificationTime()));
-              });
-      return pageCount.get() == 1 && prefix.equals(base);
+      return new S3Scanner(client, pattern, prefix).scanObjects() && prefix.equals(base);
     }
 
     @Override
@@ -199,10 +182,10 @@ public final class S3InputStore implements InputStore {
       if (firstPages.size() == MAX_CACHED_PAGE_COUNT) {
         firstPages.clear();
       }
-      Listing page = firstPages.computeIfAbsent(directory, this::listEntries);
+      S3Listing page = firstPages.computeIfAbsent(directory, this::listEntries);
       String start = directory + prefix;
       if (!prefix.isEmpty()
-          && !page.continuationToken().isEmpty()
+          && !page.isLast()
           && page.streamLocations()
               .noneMatch(entry -> entry.compareTo(start) > 0 && !entry.startsWith(start))) {
         page = listEntries(start);
@@ -218,9 +201,9 @@ public final class S3InputStore implements InputStore {
     /**
      * Returns the first page with entries that start with {@code prefix}, up to their next slash.
      */
-    private Listing listEntries(String prefix) {
+    private S3Listing listEntries(String prefix) {
       return ignoreDenial(() -> findFirstPage(client, prefix, MAX_NAME_COUNT, "/"))
-          .orElse(new Listing(List.of(), List.of(), ""));
+          .orElse(new S3Listing(List.of(), List.of(), ""));
     }
 
     @Override
@@ -268,15 +251,26 @@ public final class S3InputStore implements InputStore {
   }
 
   /** Returns the first page that is not empty. */
-  private static Optional<Listing> findFirstPage(
+  private static Optional<S3Listing> findFirstPage(
       S3Client client, String prefix, int keysPerPage, String delimiter) {
     S3Location name = S3Location.parseLocation(prefix);
     if (name.key().getBytes(StandardCharsets.UTF_8).length > S3Location.MAX_KEY_BYTES) {
       return Optional.empty();
     }
-    return listPages(client, prefix, keysPerPage, delimiter)
-        .filter(page -> page.streamLocations().findAny().isPresent())
-        .findFirst();
+    S3Listing.Query query = new S3Listing.Query(prefix, keysPerPage, delimiter, "", "");
+    for (int pageCount = 0; pageCount < MAX_EMPTY_PAGE_COUNT; pageCount++) {
+      S3Listing page = S3Listing.requestPage(client, query);
+      if (page.streamLocations().findAny().isPresent()) {
+        return Optional.of(page);
+      } else if (page.isLast()) {
+        return Optional.empty();
+      }
+      query = query.continueAfter(page);
+    }
+    throw InputErrors.createLimitExceeded(
+        prefix,
+        "the listing starts with %d empty pages; remove the bucket's delete markers"
+            .formatted(MAX_EMPTY_PAGE_COUNT));
   }
 
   /** For lookups outside the input's directory, because a policy may allow only that directory. */
@@ -288,108 +282,6 @@ public final class S3InputStore implements InputStore {
         return Optional.empty();
       }
       throw e;
-    }
-  }
-
-  private record ListedObject(InputFile file, Instant modificationTime) {}
-
-  /** One page of ListObjectsV2. The last has an empty token; any page may be short or empty. */
-  private record Listing(
-      List<ListedObject> objects, List<String> directories, String continuationToken) {
-    Stream<String> streamLocations() {
-      return Stream.concat(
-          objects.stream().map(object -> object.file().location()), directories.stream());
-    }
-  }
-
-  /** Returns the pages of {@code prefix}. Those after the first are requested when consumed. */
-  private static Stream<Listing> listPages(
-      S3Client client, String prefix, int keysPerPage, String delimiter) {
-    S3Location name = S3Location.parseLocation(prefix);
-    AtomicInteger pageCount = new AtomicInteger();
-    return Stream.iterate(
-            Optional.of(listPage(client, name, keysPerPage, delimiter, "")),
-            Optional::isPresent,
-            previous -> {
-              String token = previous.orElseThrow().continuationToken();
-              if (token.isEmpty()) {
-                return Optional.empty();
-              }
-              if (pageCount.incrementAndGet() == MAX_PAGE_COUNT) {
-                throw InputErrors.createLimitExceeded(
-                    prefix,
-                    "more than %d objects have this prefix; pass a longer prefix"
-                        .formatted(MAX_PAGE_COUNT * KEYS_PER_PAGE));
-              }
-              return Optional.of(listPage(client, name, keysPerPage, delimiter, token));
-            })
-        .map(Optional::orElseThrow);
-  }
-
-  private static Listing listPage(
-      S3Client client,
-      S3Location prefix,
-      int maxKeyCount,
-      String delimiter,
-      String continuationToken) {
-    // With encoding-type=url, some servers would encode the continuation token too.
-    Map<String, String> query =
-        new HashMap<>(
-            Map.of(
-                "list-type",
-                "2",
-                "max-keys",
-                Integer.toString(maxKeyCount),
-                "prefix",
-                prefix.key()));
-    if (!delimiter.isEmpty()) {
-      query.put("delimiter", delimiter);
-    }
-    if (!continuationToken.isEmpty()) {
-      query.put("continuation-token", continuationToken);
-    }
-    try {
-      return client.runWithRetries(
-          () -> {
-            try (ResponseInputStream response = client.openResponse("", query, Map.of())) {
-              return parseListing(prefix.bucket(), response.readNBytes(MAX_PAGE_BYTES));
-            }
-          });
-    } catch (IOException e) {
-      throw InputErrors.createUnreadable(prefix.formatLocation(), e);
-    }
-  }
-
-  private static Listing parseListing(String bucket, byte[] body) throws IOException {
-    try {
-      XmlElement result = XmlElement.parse(new String(body, StandardCharsets.UTF_8), false);
-      List<ListedObject> objects = new ArrayList<>();
-      for (XmlElement entry : result.childrenWithName("Contents")) {
-        objects.add(
-            new ListedObject(
-                new InputFile(
-                    new S3Location(bucket, entry.content("Key")).formatLocation(),
-                    Long.parseLong(entry.content("Size")),
-                    entry.content("ETag")),
-                entry.childrenWithName("LastModified").stream()
-                    .findFirst()
-                    .map(time -> Instant.parse(time.content()))
-                    .orElse(Instant.EPOCH)));
-      }
-      return new Listing(
-          objects,
-          result.childrenWithName("CommonPrefixes").stream()
-              .flatMap(entry -> entry.childrenWithName("Prefix").stream())
-              .map(prefix -> new S3Location(bucket, prefix.content()).formatLocation())
-              .toList(),
-          Boolean.parseBoolean(result.content("IsTruncated"))
-              ? result.content("NextContinuationToken")
-              : "");
-    } catch (XmlParseException
-        | NoSuchElementException
-        | IllegalArgumentException
-        | DateTimeParseException e) {
-      throw new IOException("the listing is truncated or malformed: " + e.getMessage(), e);
     }
   }
 

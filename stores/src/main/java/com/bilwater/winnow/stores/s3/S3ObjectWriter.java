@@ -470,7 +470,7 @@ public final class S3ObjectWriter {
     } catch (WinnowException e) {
       // The client reports failures with the codes of an input.
       throw switch (e.getCode()) {
-        case INPUT_THROTTLED ->
+        case INPUT_THROTTLED, CREDENTIALS_EXPIRED ->
             new WinnowException(ErrorCode.OUTPUT_UNWRITABLE, e.getReason().message(), e);
         case INPUT_NOT_ALLOWED, INPUT_NOT_FOUND, INPUT_UNREADABLE ->
             new WinnowException(ErrorCode.OUTPUT_NOT_ALLOWED, e.getReason().message(), e);

@@ -12,6 +12,7 @@ import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,6 +45,7 @@ public final class MockS3Server implements AutoCloseable {
   private final HttpServer server;
   private volatile Runnable requestListener = () -> {};
   private volatile boolean conditionsIgnored;
+  private volatile boolean listingOptionsIgnored;
   private volatile Function<HttpExchange, Fault> faultSelector = _ -> Fault.NONE;
 
   /** A deviation from the normal response. */
@@ -63,6 +65,7 @@ public final class MockS3Server implements AutoCloseable {
     NOT_IMPLEMENTED(501, "NotImplemented"),
     WRONG_REGION(301, "PermanentRedirect"),
     REQUEST_TIMEOUT(400, "RequestTimeout"),
+    EXPIRED_TOKEN(400, "ExpiredToken"),
     THROTTLING(400, "Throttling"),
     OPERATION_ABORTED(409, "OperationAborted"),
     ACCESS_DENIED(403, "AccessDenied"),
@@ -160,6 +163,11 @@ public final class MockS3Server implements AutoCloseable {
   /** Sets whether writes and deletions ignore {@code If-Match} and {@code If-None-Match}. */
   public void setConditionsIgnored(boolean ignored) {
     conditionsIgnored = ignored;
+  }
+
+  /** Sets whether listings ignore {@code start-after} and {@code delimiter}. */
+  public void setListingOptionsIgnored(boolean ignored) {
+    listingOptionsIgnored = ignored;
   }
 
   /** Sets the action that follows each request for an object, before the next one takes effect. */
@@ -385,26 +393,34 @@ public final class MockS3Server implements AutoCloseable {
 
   private String listObjects(HttpExchange exchange) {
     int maxKeyCount = Integer.parseInt(getParameter(exchange, "max-keys"));
-    int startIndex = Integer.parseInt("0" + getParameter(exchange, "continuation-token"));
     String prefix = getParameter(exchange, "prefix");
-    List<String> entries =
-        objects.entrySet().stream()
-            .filter(entry -> entry.getKey().startsWith(prefix))
-            .map(
-                entry ->
-                    "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag></Contents>"
-                        .formatted(
-                            entry.getKey(),
-                            entry.getValue().content().length,
-                            entry.getValue().entityTag()))
-            .toList();
-    int endIndex = Math.min(entries.size(), startIndex + maxKeyCount);
+    List<String> entries = new ArrayList<>();
+    String startAfter = listingOptionsIgnored ? "" : getParameter(exchange, "start-after");
+    boolean delimited = !listingOptionsIgnored && !getParameter(exchange, "delimiter").isEmpty();
+    Map.Entry<String, S3Object> entry =
+        startAfter.isEmpty() ? objects.ceilingEntry(prefix) : objects.higherEntry(startAfter);
+    String token = getParameter(exchange, "continuation-token");
+    entry =
+        token.isEmpty()
+            ? entry
+            : objects.ceilingEntry(new String(HexFormat.of().parseHex(token), UTF_8));
+    while (entry != null && entry.getKey().startsWith(prefix) && entries.size() < maxKeyCount) {
+      String key = entry.getKey();
+      String directory = delimited ? key.substring(0, key.indexOf('/', prefix.length()) + 1) : "";
+      entries.add(
+          directory.isEmpty()
+              ? "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag></Contents>"
+                  .formatted(key, entry.getValue().content().length, entry.getValue().entityTag())
+              : "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>".formatted(directory));
+      entry = objects.higherEntry(directory.isEmpty() ? key : directory + Character.MAX_VALUE);
+    }
+    String nextKey = entry != null && entry.getKey().startsWith(prefix) ? entry.getKey() : "";
     return ("<ListBucketResult>%s<IsTruncated>%b</IsTruncated>"
-            + "<NextContinuationToken>%d</NextContinuationToken></ListBucketResult>")
+            + "<NextContinuationToken>%s</NextContinuationToken></ListBucketResult>")
         .formatted(
-            String.join("", entries.subList(startIndex, endIndex)),
-            endIndex < entries.size(),
-            endIndex);
+            String.join("", entries),
+            !nextKey.isEmpty(),
+            HexFormat.of().formatHex(nextKey.getBytes(UTF_8)));
   }
 
   private void sendRange(HttpExchange exchange, String key, Fault fault) throws IOException {

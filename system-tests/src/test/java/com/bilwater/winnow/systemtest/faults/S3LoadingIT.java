@@ -31,7 +31,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +50,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnabledOnOs(OS.LINUX)
 class S3LoadingIT {
   private static final int PART_COUNT = 4;
+  private static final int HEADER_BYTES = 16 << 10;
 
   private final List<NodeProcess> failedWorkers = new ArrayList<>();
   private int requestCount;
@@ -128,6 +131,80 @@ class S3LoadingIT {
     }
   }
 
+  @Test
+  void waitsForRenewedCredentialsWhileLoadingAndExporting() throws Exception {
+    ClusterSettings settings =
+        new ClusterSettings(
+            2,
+            1,
+            256L << 20,
+            1,
+            1,
+            0,
+            false,
+            List.of("warm-up=false", "output-roots=s3://bucket"),
+            List.of());
+    Path file = directory.resolve("credentials");
+    try (MockS3Server server = new MockS3Server();
+        FaultCluster cluster = new FaultCluster(directory.resolve("cluster"), settings, Set.of())) {
+      server.putObject("edges", "1,2,3\n".getBytes(StandardCharsets.UTF_8));
+      writeCredentials(file, "first");
+      for (NodeProcess worker : cluster.getWorkers()) {
+        worker.setVariables(server.getEnvironment());
+        worker.setVariables(
+            Map.of(
+                "AWS_MAX_ATTEMPTS",
+                "1",
+                "AWS_ACCESS_KEY_ID",
+                "",
+                "AWS_SHARED_CREDENTIALS_FILE",
+                file.toString()));
+      }
+      cluster.startNodes();
+      AtomicInteger rejectionCount = new AtomicInteger();
+      // The first key has expired for reads of objects, and the second for the export's lookups.
+      server.setFaultSelector(
+          exchange -> {
+            String key = MockS3Server.getAccessKey(exchange);
+            boolean expired =
+                exchange.getRequestHeaders().containsKey("Range")
+                    ? key.equals("first")
+                    : key.equals("second") && exchange.getRequestMethod().equals("HEAD");
+            if (expired && rejectionCount.incrementAndGet() % 6 == 0) {
+              writeCredentials(file, key.equals("first") ? "second" : "third");
+            }
+            return expired ? MockS3Server.Fault.EXPIRED_TOKEN : MockS3Server.Fault.NONE;
+          });
+      WinnowClient client = cluster.getAccess().createClient(Polling.TIMEOUT);
+      JobSpec spec =
+          JobSpec.builder("msf", "s3://bucket/edges")
+              .name("renewed")
+              .output("s3://bucket/forest.csv")
+              .build();
+      String jobId = client.submitJob("renewed", spec, false, _ -> {}).id();
+
+      JobStatus status = client.waitForJob(jobId, Polling.TIMEOUT, _ -> {});
+
+      assertThat(status.state()).as("%s", status).isEqualTo(JobState.SUCCEEDED);
+      assertThat(server.findObject("forest.csv")).isPresent();
+      assertThat(rejectionCount).hasValueGreaterThanOrEqualTo(12);
+    }
+  }
+
+  private static synchronized void writeCredentials(Path file, String accessKey) {
+    String text =
+        "[default]\naws_access_key_id=%s\naws_secret_access_key=s\naws_session_token=t\n"
+            .formatted(accessKey);
+    try {
+      Files.move(
+          Files.writeString(file.resolveSibling("next"), text),
+          file,
+          StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /**
    * Truncates every third response. Of the workers that read beyond the start of the last part,
    * kills the first and pauses the second.
@@ -136,7 +213,7 @@ class S3LoadingIT {
     String range = exchange.getRequestHeaders().getFirst("Range");
     NodeProcess worker = cluster.findWorker(MockS3Server.getAccessKey(exchange)).orElseThrow();
     if (exchange.getRequestURI().getPath().endsWith("/" + (PART_COUNT - 1))
-        && !range.startsWith("bytes=0-")
+        && Long.parseLong(range.substring(range.indexOf('-') + 1)) >= HEADER_BYTES
         && failedWorkers.size() < 2
         && !failedWorkers.contains(worker)) {
       try {

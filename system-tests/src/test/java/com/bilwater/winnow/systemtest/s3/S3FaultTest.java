@@ -68,6 +68,7 @@ class S3FaultTest {
         "WRONG_RANGE",
         "REQUEST_TIMEOUT",
         "STALE_SIGNATURE",
+        "EXPIRED_TOKEN",
         "INTERNAL_ERROR",
         "SLOW_DOWN",
         "GATEWAY_TIMEOUT"
@@ -102,6 +103,8 @@ class S3FaultTest {
     injectFaults(Fault.SLOW_DOWN, 2);
     assertRefused(this::listPart, ErrorCode.INPUT_THROTTLED, "SlowDown");
     assertThat(requestCount).hasValue(2);
+    injectFaults(Fault.EXPIRED_TOKEN, 2);
+    assertRefused(this::listPart, ErrorCode.CREDENTIALS_EXPIRED, "renew the session token");
     injectFaults(Fault.INTERNAL_ERROR, 2);
     assertRefused(this::listPart, ErrorCode.INPUT_UNREADABLE, "InternalError");
   }

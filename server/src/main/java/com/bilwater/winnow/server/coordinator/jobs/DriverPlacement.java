@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.jobs;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -66,8 +67,10 @@ public final class DriverPlacement {
 
   /** Returns the limit on the total size of the upload offers that {@code worker} holds. */
   static long getMaxListingBytes(WorkerEntry worker) {
-    return InputPattern.getMaxListingBytes(
-        worker.registration().memoryBytes() / MEMORY_BYTES_PER_HEAP_BYTE);
+    return Math.min(
+        FileListing.MAX_MESSAGE_BYTES,
+        InputPattern.getMaxListingBytes(
+            worker.registration().memoryBytes() / MEMORY_BYTES_PER_HEAP_BYTE));
   }
 
   /** Returns the size of an offer, which its driver holds until acceptance, or 0 if it is small. */

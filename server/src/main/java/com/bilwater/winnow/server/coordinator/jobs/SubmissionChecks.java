@@ -14,9 +14,9 @@ import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.server.coordinator.catalog.BatchTable;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
-import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.s3.S3Location;
 import java.util.List;
 import java.util.Objects;
@@ -108,7 +108,7 @@ public final class SubmissionChecks {
             .filter(worker -> !worker.down())
             .mapToLong(DriverPlacement::getMaxListingBytes)
             .min()
-            .orElse(InputPattern.getMaxListingBytes(Long.MAX_VALUE));
+            .orElse(FileListing.MAX_MESSAGE_BYTES);
     long listingBytes = offer.getListingBytes();
     if (listingBytes > maxBytes) {
       throw new WinnowException(

@@ -75,7 +75,7 @@ public final class RetryPolicy {
           DRIVER_FAILED ->
           1;
       // Retried until the wait timeout.
-      case INPUT_THROTTLED, INPUT_UNRESPONSIVE, OUTPUT_UNWRITABLE -> 0;
+      case INPUT_THROTTLED, INPUT_UNRESPONSIVE, OUTPUT_UNWRITABLE, CREDENTIALS_EXPIRED -> 0;
       case TASK_FAILED, INCOMPATIBLE_VERSION -> FAILURE_BUDGET / 10;
       case INTERNAL_ERROR, INPUT_UNREADABLE -> FAILURE_BUDGET / 4;
       default -> FAILURE_BUDGET;
