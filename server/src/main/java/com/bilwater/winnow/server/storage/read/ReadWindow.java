@@ -150,6 +150,9 @@ final class ReadWindow {
             computeBytes(records, Math.max(recordBytes, minRecordBytes)), minBytes, byteLimit);
     long freeRecords = Math.max(maxRecords - grantedRecords, sizesByOffset.isEmpty() ? records : 0);
     Gap gap = findGap(bytes);
+    if (gap.byteCount() < Math.max(1, minBytes)) {
+      return null;
+    }
     long fittingRecords =
         Math.min(freeRecords, gap.byteCount() >= bytes ? records : countRecords(gap.byteCount()));
     if (fittingRecords < records) {
@@ -157,7 +160,7 @@ final class ReadWindow {
           urgent
               ? minRecords
               : pageRecords == 0 ? records : Math.max(minRecords, fullRecords / MIN_PART_DIVISOR);
-      if (fittingRecords < minPartRecords || gap.byteCount() < Math.max(1, minBytes)) {
+      if (fittingRecords < minPartRecords) {
         return null;
       }
       records = fittingRecords;
