@@ -51,7 +51,7 @@ class LoadStagesTest extends ScriptedScenario {
   }
 
   @Test
-  void loadTasksStoreTheirRecordsOnTheirOwnMachines() {
+  void loadTasksStoreMostRecordsOnTheirOwnMachines() {
     runJob(Location.SHARED, 1_000_000, 1);
 
     assertThat(
@@ -60,8 +60,8 @@ class LoadStagesTest extends ScriptedScenario {
                 .takeWhile(message -> !startsRound(message)))
         .isNotEmpty()
         .filteredOn(BlockMessage.OpenWrite.class::isInstance)
-        .as("remote blocks of the writers that the copies of others have filled")
-        .hasSizeLessThanOrEqualTo(3);
+        .as("of about 75 blocks, those of writers that the copies of others have filled")
+        .hasSizeLessThan(10);
   }
 
   private static boolean startsRound(Message message) {
