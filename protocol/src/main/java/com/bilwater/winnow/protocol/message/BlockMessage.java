@@ -64,7 +64,8 @@ public sealed interface BlockMessage extends Message {
       long sequence,
       int checksum,
       @Nullable CapShare share,
-      long cappedRecords)
+      long cappedRecords,
+      CopyPriority priority)
       implements BlockMessage {
     public StoreBlock(
         JobLease lease,
@@ -73,7 +74,16 @@ public sealed interface BlockMessage extends Message {
         boolean durable,
         long sequence,
         int checksum) {
-      this(lease, blockId, sourceAddresses, durable, sequence, checksum, null, 0);
+      this(
+          lease,
+          blockId,
+          sourceAddresses,
+          durable,
+          sequence,
+          checksum,
+          null,
+          0,
+          CopyPriority.REPAIR);
     }
 
     public StoreBlock(
@@ -84,6 +94,16 @@ public sealed interface BlockMessage extends Message {
         long sequence) {
       this(lease, blockId, sourceAddresses, durable, sequence, BlockInfo.UNKNOWN_CHECKSUM);
     }
+  }
+
+  /** Orders the copies that share a connection. The reads of tasks precede all of them. */
+  enum CopyPriority {
+    /** A commit waits for the replica. */
+    COMMIT,
+    /** A further failure would lose a committed block. */
+    REPAIR,
+    /** Nothing waits for the replica. */
+    BACKGROUND
   }
 
   /**
@@ -107,7 +127,10 @@ public sealed interface BlockMessage extends Message {
   record ShareApplied(long chargedRecords) implements BlockMessage {}
 
   /**
-   * Opens a block for {@link WritePages}, and reserves its records.
+   * Opens a stream that writes a block from {@code firstRecord} on. The worker reserves its records
+   * and sends {@link WriteAccepted}, or resets the stream with {@code INPUT_FRACTION_EXCEEDED}.
+   * Each further credit confirms the earlier pages, and the trailer is {@link BlockStored}. A reset
+   * with {@code CANCELLED} deletes the block; after any other one, a new stream can continue it.
    *
    * @param workerIncarnation another incarnation refuses the block, because {@code share} is not
    *     its own
@@ -119,13 +142,23 @@ public sealed interface BlockMessage extends Message {
       long blockId,
       CapShare share,
       long minRecords,
-      long maxRecords)
-      implements BlockMessage {}
-
-  /** The reply to {@link OpenWrite}, with the most records that the block may have. */
-  record WriteAccepted(long reservedRecords) implements BlockMessage {
-    public static final WriteAccepted REFUSED = new WriteAccepted(0);
+      long maxRecords,
+      long firstRecord)
+      implements BlockMessage {
+    public OpenWrite withFirstRecord(long record) {
+      return new OpenWrite(
+          lease, workerIncarnation, blockId, share, minRecords, maxRecords, record);
+    }
   }
+
+  /** The first header of a write stream, with the most records that the block may have. */
+  record WriteAccepted(long reservedRecords) implements BlockMessage {}
+
+  /** The header before the last pages of a write stream, which may be none. */
+  record EndWrite(JobLease lease, long blockId, BlockKind kind) implements BlockMessage {}
+
+  /** The trailer of a write stream. The block is readable, but not fsynced. */
+  record BlockStored(BlockInfo block) implements BlockMessage {}
 
   /**
    * Deletes blocks, and aborts writes and copies of them that are in progress or arrive late.
@@ -179,14 +212,6 @@ public sealed interface BlockMessage extends Message {
       return firstRecord + recordCount;
     }
   }
-
-  /**
-   * Appends the pages in the body to an open block.
-   *
-   * @param finalKind if set, completes the block; the reply is then a {@link BlockList} of it
-   */
-  record WritePages(JobLease lease, long blockId, long firstRecord, @Nullable BlockKind finalKind)
-      implements BlockMessage {}
 
   /**
    * Makes the worker verify its replica, and answer {@link BlockVerified}. If it is absent or

@@ -16,7 +16,6 @@ import com.bilwater.winnow.protocol.message.BlockMessage.RelayPending;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.BlockMessage.VerifyBlock;
-import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
 import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -25,8 +24,8 @@ import com.bilwater.winnow.protocol.message.Message.Ack;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.WriteGrant;
-import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.replication.BlockCopier;
 import com.bilwater.winnow.server.storage.replication.BroadcastCache;
@@ -52,7 +51,6 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -95,9 +93,9 @@ final class BlockRequestHandler {
     this.buffers = buffers;
   }
 
-  Reply<Message> handleRequest(BlockMessage request, BodyReader body) throws IOException {
+  Reply<Message> handleRequest(BlockMessage request) throws IOException {
     try {
-      return Reply.of(dispatchRequest(request, body));
+      return Reply.of(dispatchRequest(request));
     } catch (MissingBlockException e) {
       return Reply.of(
           new Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, String.valueOf(e.getMessage()))));
@@ -106,7 +104,7 @@ final class BlockRequestHandler {
     }
   }
 
-  private Message dispatchRequest(BlockMessage message, BodyReader body) throws IOException {
+  private Message dispatchRequest(BlockMessage message) throws IOException {
     return switch (message) {
       case ListBlocks(JobLease lease) -> {
         environment.checkLease(lease);
@@ -144,8 +142,7 @@ final class BlockRequestHandler {
         ledger.applyShare(lease.jobId(), share);
         yield new BlockMessage.ShareApplied(ledger.getChargedRecords(lease.jobId()));
       }
-      case BlockMessage.OpenWrite request -> openWrite(request);
-      case WritePages request -> writePages(request, body);
+
       case PutRawBlock request -> putRawBlock(request);
       case GetRawBlock(long jobId, long blockId) -> getRawBlock(new BlockKey(jobId, blockId));
       default ->
@@ -187,7 +184,11 @@ final class BlockRequestHandler {
             request.checksum(),
             request.cappedRecords(),
             sources,
-            false);
+            switch (request.priority()) {
+              case COMMIT -> StreamPriority.COMMIT;
+              case REPAIR -> StreamPriority.REPAIR;
+              case BACKGROUND -> StreamPriority.BACKGROUND;
+            });
     awaitDisk(key, copy);
     List<ReplicaFailure> failures = new ArrayList<>(copy.resultNow().replicaFailures());
     StoredBlock block = adoptReplica(key, request);
@@ -250,37 +251,6 @@ final class BlockRequestHandler {
       }
     }
     return block.equals(store.findBlock(key)) ? block : null;
-  }
-
-  private Message openWrite(BlockMessage.OpenWrite request) {
-    environment.checkLease(request.lease());
-    BlockWriter writer = store.tryOpenWriter(request, request.maxRecords());
-    if (writer == null) {
-      return BlockMessage.WriteAccepted.REFUSED;
-    }
-    return new BlockMessage.WriteAccepted(
-        request.minRecords() == 0 ? request.maxRecords() : writer.reserveRecords(1, 1));
-  }
-
-  private Message writePages(WritePages request, BodyReader body) throws IOException {
-    environment.checkLease(request.lease());
-    BlockKey key = new BlockKey(request.lease().jobId(), request.blockId());
-    BlockKind finalKind = request.finalKind();
-    BlockWriter writer = store.findWriter(key);
-    if (writer != null) {
-      try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
-        PageStreams.transferPages(
-            key, request.firstRecord(), body, buffer.segment(), writer::appendPages);
-      }
-      if (finalKind != null) {
-        writer.finishBlock(request.firstRecord(), MemorySegment.NULL, finalKind);
-      }
-    } else if (store.findBlock(key) == null) {
-      throw new MissingBlockException(key);
-    }
-    return finalKind == null
-        ? new Ack()
-        : new BlockList(List.of(store.getBlock(key).getInfo()), Set.of());
   }
 
   private Message putRawBlock(PutRawBlock request) throws IOException {

@@ -8,7 +8,6 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WriteGrant;
-import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.Reply;
@@ -23,6 +22,7 @@ import com.bilwater.winnow.server.storage.replication.OutputReplicator;
 import com.bilwater.winnow.server.storage.replication.PeerHealth;
 import com.bilwater.winnow.server.storage.replication.ReplicaClient;
 import com.bilwater.winnow.server.storage.replication.RpcReplicationEnvironment;
+import com.bilwater.winnow.server.storage.replication.WriteStreamHandler;
 import com.bilwater.winnow.server.storage.store.AttemptControl;
 import com.bilwater.winnow.server.storage.store.BlockDirectory;
 import com.bilwater.winnow.server.storage.store.BlockStore;
@@ -70,6 +70,7 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
   private final BroadcastCache broadcastCache;
   private final BlockRequestHandler requestHandler;
   private final ReadStreamHandler readHandler;
+  private final WriteStreamHandler writeHandler;
   private final RpcReplicationEnvironment replicationEnvironment;
   private final OutputReplicator replicator;
   private final Set<AttemptBuffers> openBuffers = ConcurrentHashMap.newKeySet();
@@ -106,6 +107,7 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
             2 * threadCount,
             file -> DurableFiles.syncChannel(file, false, DurableFiles.Purpose.BLOCK));
     verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
+    writeHandler = new WriteStreamHandler(store, environment, threadCount + 2);
     readHandler = new ReadStreamHandler(store, verifier);
     scanner = new FileScanner(store, verifier, syncer);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
@@ -117,15 +119,17 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
   }
 
   /** Serves a request. A rejection is a {@link Failure} reply. */
-  public Reply<Message> handleRequest(BlockMessage request, BodyReader body) throws IOException {
-    return requestHandler.handleRequest(request, body);
+  public Reply<Message> handleRequest(BlockMessage request) throws IOException {
+    return requestHandler.handleRequest(request);
   }
 
   @Override
   public StreamHandler<Message> acceptStream(Message request, MessageStream<Message> stream) {
-    return request instanceof BlockMessage.OpenRead read
-        ? readHandler.acceptStream(read, stream)
-        : FrameHandler.super.acceptStream(request, stream);
+    return switch (request) {
+      case BlockMessage.OpenRead read -> readHandler.acceptStream(read, stream);
+      case BlockMessage.OpenWrite write -> writeHandler.acceptStream(write, stream);
+      default -> FrameHandler.super.acceptStream(request, stream);
+    };
   }
 
   /**

@@ -89,6 +89,14 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
   public StreamHandler<Message> acceptStream(Message request, MessageStream<Message> stream) {
     return switch (request) {
       case Message.Forward _ -> forwarder.acceptStream(request, stream);
+      case BlockMessage.OpenWrite open when open.workerIncarnation() != workerInfo.incarnation() ->
+          throw new WinnowException(
+              ErrorCode.INPUT_FRACTION_EXCEEDED,
+              "The share is for another process of worker " + workerInfo.id());
+      case BlockMessage.OpenWrite _ when !membership.hasRegistered() ->
+          throw new WinnowException(
+              ErrorCode.CLUSTER_UNAVAILABLE,
+              "Worker %s does not know the current epochs yet".formatted(workerInfo.id()));
       case BlockMessage _ -> {
         // The ids of a rejected worker's blocks may name other contents in the caller's catalog.
         if (membership.findRejection().isPresent()) {

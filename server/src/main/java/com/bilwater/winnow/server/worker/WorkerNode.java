@@ -432,16 +432,14 @@ public final class WorkerNode implements AutoCloseable {
             incarnation == workerInfo.incarnation()
                 ? handleRequest(Message.decodeMessage(encodedRequest), body)
                 : Reply.of(new Message.Unreachable(false));
-        case BlockMessage.OpenWrite open
-            when open.workerIncarnation() != workerInfo.incarnation() ->
-            Reply.of(BlockMessage.WriteAccepted.REFUSED);
+
         case BlockMessage message -> {
           // The ids of a rejected worker's blocks may name other contents in the caller's catalog.
           if (membership.findRejection().isPresent()) {
             throw new IOException("The leader has rejected worker " + workerInfo.id());
           }
           membership.awaitRegistration();
-          yield storage.handleRequest(message, body);
+          yield storage.handleRequest(message);
         }
         case AdoptionMessage.TakeOver(JobLease lease) -> {
           Reply<Message> listing = handleRequest(new BlockMessage.ListBlocks(lease), body);
@@ -455,7 +453,7 @@ public final class WorkerNode implements AutoCloseable {
         case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
           workerInfo.requireIncarnation(incarnation);
           membership.awaitRegistration();
-          yield storage.handleRequest(store, body);
+          yield storage.handleRequest(store);
         }
 
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));

@@ -52,7 +52,7 @@ class LargeLoadTest extends ScriptedScenario {
         .hasSizeGreaterThan(loads.size() * 4 / 5);
 
     assertThat(getMessages(DriverMessage.GrantDeferred.class)).isEmpty();
-    assertThat(getMessages(BlockMessage.WritePages.class)).isEmpty();
+    assertThat(getMessages(BlockMessage.OpenWrite.class)).isEmpty();
     assertThat(getMessages(BlockMessage.StoreBlock.class))
         .as("writers copy their input themselves")
         .noneMatch(

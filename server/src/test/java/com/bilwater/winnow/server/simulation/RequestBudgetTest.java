@@ -47,7 +47,7 @@ class RequestBudgetTest {
           Map.entry("StoreBlock", List.of(132, 169, 139)),
           Map.entry("StoreOutput", List.of(599, 1018, 1436)),
           Map.entry("WorkerListing", List.of(1, 0, 0)),
-          Map.entry("WritePages", List.of(0, 85, 151)));
+          Map.entry("EndWrite", List.of(0, 85, 151)));
 
   private static final int MAX_ROUND_TRIPS = 32;
   private static final int SEED_COUNT = 4;

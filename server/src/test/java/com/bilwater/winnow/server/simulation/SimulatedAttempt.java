@@ -317,7 +317,10 @@ final class SimulatedAttempt {
     if (allocation.getAddress().equals(worker.address)) {
       worker.storage.writeBlock(lease, info.blockId(), onReply);
     } else {
-      callTarget(allocation, new BlockMessage.WritePages(lease, info.blockId(), 0, null), onReply);
+      callTarget(
+          allocation,
+          new BlockMessage.EndWrite(lease, info.blockId(), BlockMessage.BlockKind.CAPPED),
+          onReply);
     }
   }
 

@@ -75,7 +75,7 @@ final class SimulatedStorage {
       }
       case BlockMessage.OpenWrite open ->
           onReply.accept(new BlockMessage.WriteAccepted(openBlock(open)));
-      case BlockMessage.WritePages write -> {
+      case BlockMessage.EndWrite write -> {
         SimulatedBlock block = checkLease(write.lease()).blocks.get(write.blockId());
         if (openBlocks.containsKey(new BlockKey(block.job.id, write.blockId()))
             || block.replicas.containsKey(disk)) {

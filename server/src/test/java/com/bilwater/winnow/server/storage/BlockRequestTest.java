@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockInfo;
-import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
 import com.bilwater.winnow.protocol.message.BlockMessage.DeleteBlocks;
 import com.bilwater.winnow.protocol.message.BlockMessage.GetRawBlock;
@@ -15,7 +15,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage.RawBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
-import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
+import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Ack;
@@ -123,7 +123,7 @@ class BlockRequestTest extends StorageFixture {
             new DeleteBlocks(LEASE, List.of(blocks.getFirst().blockId()), List.of(), 0),
             createStoreRequest(blocks.getFirst()),
             new PutRawBlock(LEASE, 1, new byte[1]),
-            new WritePages(LEASE, 2, 0, BlockKind.UNCAPPED),
+            new BlockMessage.SetShare(LEASE, new CapShare(1, 1, 1)),
             new RelayBlock(LEASE, 3, List.of(), List.of()))) {
       assertFailure(node.sendRequest(request), ErrorCode.STALE_EPOCH);
     }

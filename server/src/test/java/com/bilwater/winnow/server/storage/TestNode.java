@@ -19,6 +19,7 @@ import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.server.storage.store.StorageEnvironment;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,9 +30,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A storage service behind a loopback server, with injectable faults. */
@@ -41,6 +44,12 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
 
   /** The record limit of each credit that a reader has granted. */
   public final List<Long> creditedRecordCounts = Collections.synchronizedList(new ArrayList<>());
+
+  /** Replaces the holder's end of each stream. */
+  public volatile UnaryOperator<MessageStream<Message>> streamFilter = stream -> stream;
+
+  /** The record count of each group of pages that a writer has sent. */
+  public final List<Long> writtenRecordCounts = new CopyOnWriteArrayList<>();
 
   /** Replaces or delays replies. */
   public volatile ReplyFilter replyFilter = (_, reply) -> reply;
@@ -67,14 +76,13 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
     this.client = client;
     storage = new StorageService(directory, Long.MAX_VALUE, 1, this, client);
     server.start(
-        (request, body) -> {
+        (request, _) -> {
           requests.add(request);
           receivedRequests.release();
           if (paused) {
             resumed.await();
           }
-          return replyFilter.filterReply(
-              request, storage.handleRequest((BlockMessage) request, body));
+          return replyFilter.filterReply(request, storage.handleRequest((BlockMessage) request));
         },
         new FrameHandler<>() {
           @Override
@@ -82,13 +90,19 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
               Message request, MessageStream<Message> stream) {
             requests.add(request);
             receivedRequests.release();
-            return delayCredits(storage.acceptStream(request, stream));
+            return delayCredits(storage.acceptStream(request, streamFilter.apply(stream)));
           }
         });
   }
 
   private StreamHandler<Message> delayCredits(StreamHandler<Message> handler) {
     return new DelegatingStreamHandler<>(handler) {
+      @Override
+      public void handlePages(MemorySegment pages, long recordCount) {
+        writtenRecordCounts.add(recordCount);
+        handler.handlePages(pages, recordCount);
+      }
+
       @Override
       public void handleCredit(long byteCount, long recordCount) {
         creditedRecordCounts.add(recordCount);

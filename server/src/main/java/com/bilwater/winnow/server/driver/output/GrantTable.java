@@ -282,7 +282,4 @@ public final class GrantTable {
       }
     }
   }
-
-  /** Has no effect, because copies are no longer deferred. */
-  public void setInputDeferrable(boolean deferrable) {}
 }

@@ -14,7 +14,7 @@ public final class JobStorage {
   public final Replicator replicator;
   public final ReplicaReporter reporter;
   public final GrantTable grants;
-  public final GrantTable quotas;
+
   public final ReplicaRebalancer replicaRebalancer;
   public final DiskRebalancer diskRebalancer;
 
@@ -27,7 +27,7 @@ public final class JobStorage {
     replicator = new Replicator(context, workers, blocks, placement);
     reporter = new ReplicaReporter(context, workers, blocks);
     grants = new GrantTable(context, blocks, placement);
-    quotas = grants;
+
     replicaRebalancer = new ReplicaRebalancer(blocks, placement, replicator);
     diskRebalancer = new DiskRebalancer(context, workers, blocks, replicator);
   }

@@ -402,7 +402,12 @@ public final class Replicator {
             context.createId(),
             block.info.checksum(),
             placement.issueShare(replica.worker, 0),
-            block.getCappedRecords());
+            block.getCappedRecords(),
+            switch (getPriority(block)) {
+              case UNCOMMITTED, REDUNDANT -> BlockMessage.CopyPriority.COMMIT;
+              case REPAIR -> BlockMessage.CopyPriority.REPAIR;
+              case OPTIONAL -> BlockMessage.CopyPriority.BACKGROUND;
+            });
     context.callWorker(
         replica.worker,
         request,

@@ -188,9 +188,7 @@ final class ComputePhase implements Phase {
           program.findContinuedTable(),
           round.getCurrentStage());
     }
-    if (round == null || roundCount > 1 || !round.isMapping()) {
-      job.storage.quotas.setInputDeferrable(false);
-    }
+
     return this;
   }
 

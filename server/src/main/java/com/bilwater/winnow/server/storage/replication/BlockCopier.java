@@ -51,6 +51,7 @@ public final class BlockCopier implements AutoCloseable {
    * Copies a block unless the store has it. The future fails only if the local disk does.
    *
    * @param admittedRecords the records that the ledger must admit first, or 0
+   * @param priority {@code TASK} for a broadcast block, which is only cached
    */
   public CompletableFuture<StoreOutcome> copyBlock(
       JobLease lease,
@@ -58,7 +59,8 @@ public final class BlockCopier implements AutoCloseable {
       int checksum,
       long admittedRecords,
       List<String> sourceAddresses,
-      boolean cacheOnly) {
+      StreamPriority priority) {
+    boolean cacheOnly = priority == StreamPriority.TASK;
     BlockWriter writer = store.getOrCreateWriter(lease, blockId, cacheOnly);
     if (writer == null) {
       return CompletableFuture.completedFuture(new StoreOutcome(true, List.of()));
@@ -67,7 +69,7 @@ public final class BlockCopier implements AutoCloseable {
       writer.close();
       return CompletableFuture.completedFuture(StoreOutcome.REFUSED);
     }
-    StreamPriority priority = cacheOnly ? StreamPriority.TASK : StreamPriority.COMMIT;
+
     long expectedBytes =
         admittedRecords > 0 ? admittedRecords * ESTIMATED_RECORD_BYTES : BUFFER_BYTES;
     Executor executor = (cacheOnly ? cacheThreads : replicaThreads).getExecutor(lease.jobId());

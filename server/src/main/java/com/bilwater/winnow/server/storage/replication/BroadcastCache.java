@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage.RelayPending;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.store.BlockKey;
@@ -77,7 +78,12 @@ public final class BroadcastCache {
       StoreOutcome outcome =
           Waits.awaitResult(
               copier.copyBlock(
-                  request.lease(), request.blockId(), BlockInfo.UNKNOWN_CHECKSUM, 0, sources, true),
+                  request.lease(),
+                  request.blockId(),
+                  BlockInfo.UNKNOWN_CHECKSUM,
+                  0,
+                  sources,
+                  StreamPriority.TASK),
               () -> {});
       return new StoreOutcome(
           outcome.stored(),

@@ -225,7 +225,8 @@ final class CopyQueue {
             grant.grantId(),
             info.checksum(),
             target.share(),
-            info.capped() ? info.recordCount() : 0);
+            info.capped() ? info.recordCount() : 0,
+            BlockMessage.CopyPriority.COMMIT);
     environment.callNode(
         target.getAddress(),
         new TaskMessage.StoreOutput(target.holder().incarnation(), store),

@@ -46,7 +46,8 @@ public final class GrantCursor {
           blockId,
           target.share(),
           kind.isCapped() ? grant.minBlockRecords() : 0,
-          getMaxRecords());
+          getMaxRecords(),
+          0);
     }
   }
 

@@ -9,8 +9,6 @@ import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
-import com.bilwater.winnow.protocol.transport.Body;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.server.storage.store.BlockKey;
@@ -27,14 +25,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a request to the first replica that answers, and records those that do not. One thread-safe
- * instance serves an attempt, a download or a copy.
+ * Chooses the replica for each try of a stream, and records those that do not answer. One
+ * thread-safe instance serves an attempt, a download or a copy.
  *
  * <p>Replicas are tried in passes with growing timeouts, healthy ones first. A paused worker thus
  * costs one short timeout, while an overloaded one still gets a long one before the call fails.
@@ -60,43 +57,9 @@ public final class ReplicaClient {
 
   private record Replica(long blockId, String address) {}
 
-  /** Consumes a reply that is not a failure. */
-  @FunctionalInterface
-  public interface ResponseReader<T> {
-    T readResponse(Response<Message> response) throws IOException;
-  }
-
   public ReplicaClient(RpcClient<Message> rpcClient, PeerHealth peerHealth) {
     this.rpcClient = rpcClient;
     this.peerHealth = peerHealth;
-  }
-
-  /**
-   * Returns what {@code reader} makes of the first usable reply.
-   *
-   * @param request called for each try, so that a transfer can resume
-   * @throws WinnowException with {@code BLOCK_UNAVAILABLE} if no replica serves the request
-   */
-  public <T> T callReplicas(
-      BlockKey key,
-      List<String> addresses,
-      Supplier<Message> request,
-      Body body,
-      ResponseReader<T> reader) {
-    Failover failover = startFailover(key, addresses);
-    while (true) {
-      String address = failover.chooseAddress();
-      try (Response<Message> response =
-          rpcClient.exchange(address, request.get(), body, failover.getTimeout())) {
-        checkReply(key, address, response.getMessage());
-        T result = reader.readResponse(response);
-        recordSuccess(key, address);
-        return result;
-      } catch (IOException e) {
-        Waits.checkInterrupt(e);
-        failover.recordFailure(address, e);
-      }
-    }
   }
 
   Failover startFailover(BlockKey key, List<String> addresses) {

@@ -1,10 +1,13 @@
 package com.bilwater.winnow.server.storage.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.server.storage.replication.GrantCursor;
 import com.bilwater.winnow.server.storage.replication.ReplicaClient;
+import com.bilwater.winnow.server.storage.replication.WriteStream;
 import com.bilwater.winnow.server.storage.store.BlockSink;
 import com.bilwater.winnow.server.storage.store.BlockStore;
 import java.util.List;
@@ -17,6 +20,9 @@ public final class BlockSinks {
   private final String localAddress;
   private final ReplicaClient replicaClient;
 
+  /** The stream that {@link #prepareSink} has opened. */
+  private @Nullable WriteStream preparedStream;
+
   public BlockSinks(
       JobLease lease, BlockStore store, String localAddress, ReplicaClient replicaClient) {
     this.lease = lease;
@@ -25,15 +31,37 @@ public final class BlockSinks {
     this.replicaClient = replicaClient;
   }
 
+  /** Asks a remote target to admit the block of {@code allocation}, which is about to be opened. */
+  void prepareSink(GrantCursor.Allocation allocation) {
+    if (!allocation.getAddress().equals(localAddress)) {
+      preparedStream =
+          new WriteStream(replicaClient, allocation.createRequest(lease), allocation.getAddress());
+    }
+  }
+
+  /** Abandons a prepared block that was not opened. */
+  void discardPreparedSink() {
+    if (preparedStream != null) {
+      preparedStream.close();
+      preparedStream = null;
+    }
+  }
+
   /** Returns null if the target of {@code allocation} does not admit the block. */
   @Nullable BlockSink tryOpenSink(GrantCursor.Allocation allocation) {
-    BlockMessage.OpenWrite request = allocation.createRequest(lease);
-    if (!allocation.getAddress().equals(localAddress)) {
-      RemoteBlockSink sink = new RemoteBlockSink(replicaClient, request, allocation.getAddress());
-      return sink.tryOpen() ? sink : null;
+    if (allocation.getAddress().equals(localAddress)) {
+      // A local block extends its reservation page by page.
+      BlockMessage.OpenWrite request = allocation.createRequest(lease);
+      return store.tryOpenWriter(request, request.minRecords());
     }
-    // A local block extends its reservation page by page.
-    return store.tryOpenWriter(request, request.minRecords());
+    if (preparedStream == null || preparedStream.getKey().blockId() != allocation.blockId()) {
+      discardPreparedSink();
+      prepareSink(allocation);
+    }
+    WriteStream stream = requireNonNull(preparedStream);
+    boolean admitted = stream.awaitAdmission();
+    preparedStream = null;
+    return admitted ? stream : null;
   }
 
   /** Returns the remote blocks that could not be written. */

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.storage.replication.GrantCursor;
+import com.bilwater.winnow.server.storage.replication.WriteStream;
 import com.bilwater.winnow.server.storage.store.BlockKey;
 import com.bilwater.winnow.server.storage.store.BlockSink;
 import com.bilwater.winnow.server.storage.store.BlockTrailer;
@@ -73,6 +74,9 @@ public final class StreamWriter implements AutoCloseable {
           block.writePage(
               batch, row, skip == null ? Long.MAX_VALUE : skip.start() - offset, encoder);
       if (block.isFull()) {
+        if (row < batch.getRowCount() && skip == null) {
+          output.prepareBlock(kind);
+        }
         finishBlock();
       }
     }
@@ -165,7 +169,7 @@ public final class StreamWriter implements AutoCloseable {
     int reserveRows(int rowCount) {
       long endRecord = writtenRecords + rowCount;
       long reservedRecords = sink.reserveRecords(writtenRecords + 1, endRecord);
-      if (reservedRecords < endRecord || sink instanceof RemoteBlockSink) {
+      if (reservedRecords < endRecord || sink instanceof WriteStream) {
         maxRecords = reservedRecords;
       }
       return (int) (Math.min(reservedRecords, endRecord) - writtenRecords);
@@ -190,7 +194,7 @@ public final class StreamWriter implements AutoCloseable {
      * by itself.
      */
     boolean isCharged() {
-      return kind.isCapped() && sink instanceof RemoteBlockSink;
+      return kind.isCapped() && sink instanceof WriteStream;
     }
 
     boolean isFull() {

@@ -15,6 +15,7 @@ import com.bilwater.winnow.server.storage.store.BufferPool;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The output streams of one attempt. Not thread-safe, except for {@link #getReplicaFailures}. */
 public final class TaskOutputWriter implements AutoCloseable {
@@ -103,6 +104,7 @@ public final class TaskOutputWriter implements AutoCloseable {
       run.stream.close();
     }
     currentRuns.clear();
+    sinks.discardPreparedSink();
     cursor.abortOutput();
   }
 
@@ -112,6 +114,11 @@ public final class TaskOutputWriter implements AutoCloseable {
 
   /** An open block and its allocation. */
   record AdmittedBlock(GrantCursor.Allocation allocation, BlockSink sink) {}
+
+  /** Lets the admission of a stream's next block overlap the confirmation of its present one. */
+  void prepareBlock(OutputKind kind) {
+    Optional.ofNullable(cursor.findAllocation(kind)).ifPresent(sinks::prepareSink);
+  }
 
   /** Opens the next block of a stream on the first target that admits it. */
   AdmittedBlock openBlock(OutputKind kind) {

@@ -10,7 +10,6 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
-import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
 import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -19,16 +18,20 @@ import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork.StreamRange;
+import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.server.storage.StorageFixture;
 import com.bilwater.winnow.server.storage.TestNode;
 import com.bilwater.winnow.server.storage.store.BlockDirectory;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class TaskOutputWriterTest extends StorageFixture {
@@ -79,23 +82,66 @@ class TaskOutputWriterTest extends StorageFixture {
   void writesRemoteBlocksAlthoughEveryFirstReplyIsLost() throws IOException {
     TestNode writer = startNode();
     TestNode target = startNode();
-    Set<Message> seenRequests = ConcurrentHashMap.newKeySet();
-    target.replyFilter =
-        (request, reply) -> {
-          if (request instanceof WritePages && seenRequests.add(request)) {
-            throw new IOException("Injected loss of a reply");
-          }
-          return reply;
-        };
+    target.streamFilter = loseEveryOtherConfirmation();
     maxBlockRecords = 150_000;
     try (TaskOutputWriter output = openOutput(writer, target)) {
       writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 200_000, 4096);
       List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
 
+      assertThat(target.getRequests(BlockMessage.OpenWrite.class)).hasSizeGreaterThan(6);
       assertThat(target.listBlocks()).hasSize(2).isEqualTo(blocks);
       assertThat(writer.listFiles()).isEmpty();
       assertThat(readRun(writer, locateStream(blocks, target))).isEmpty();
     }
+  }
+
+  /** Breaks a stream in place of the first confirmation of each group of pages. */
+  @SuppressWarnings("unchecked")
+  private static UnaryOperator<MessageStream<Message>> loseEveryOtherConfirmation() {
+    AtomicInteger confirmationCount = new AtomicInteger();
+    return stream -> {
+      AtomicBoolean opened = new AtomicBoolean();
+      InvocationHandler handler =
+          (_, method, arguments) -> {
+            boolean confirming =
+                Set.of("grantCredit", "endStream").contains(method.getName())
+                    && opened.getAndSet(true);
+            if (confirming && confirmationCount.getAndIncrement() % 2 == 0) {
+              stream.resetStream(
+                  new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "Injected loss of a reply"));
+              return null;
+            }
+            return method.invoke(stream, arguments);
+          };
+      return (MessageStream<Message>)
+          Proxy.newProxyInstance(
+              MessageStream.class.getClassLoader(), new Class<?>[] {MessageStream.class}, handler);
+    };
+  }
+
+  @Test
+  void idleStreamsGiveUpTheirBuffersAndContinueLater() throws IOException {
+    TestNode writer = startNode();
+    TestNode target = startNode();
+    maxBlockRecords = 100;
+    writeBufferRecords = 5;
+    List<TaskOutputWriter> outputs = new ArrayList<>();
+    List<RecordWriter> runs = new ArrayList<>();
+    for (int count = 0; count < 8; count++) {
+      outputs.add(openOutput(writer, target));
+      runs.add(outputs.getLast().startRun(OutputKind.ROUND_RECORDS, 0));
+      writeRecords(runs.getLast(), 0, 10, 10);
+    }
+    for (int index = 0; index < outputs.size(); index++) {
+      try (TaskOutputWriter output = outputs.get(index)) {
+        writeRecords(runs.get(index), 10, 10, 10);
+        List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
+        assertThat(blocks).extracting(BlockInfo::recordCount).containsExactly(20L);
+        assertThat(readRun(writer, locateStream(blocks, target))).isEmpty();
+      }
+    }
+    assertThat(target.getRequests(BlockMessage.OpenWrite.class))
+        .anyMatch(open -> open.firstRecord() == 10);
   }
 
   @Test
@@ -120,20 +166,13 @@ class TaskOutputWriterTest extends StorageFixture {
   @Test
   void sendsCappedPagesOnceTheyExceedTheWriteBuffer() throws IOException {
     TestNode target = startNode();
-    List<Long> requestOffsets = new CopyOnWriteArrayList<>();
-    target.replyFilter =
-        (request, reply) -> {
-          if (request instanceof WritePages write) {
-            requestOffsets.add(write.firstRecord());
-          }
-          return reply;
-        };
+
     maxBlockRecords = 90;
     writeBufferRecords = 20;
     try (TaskOutputWriter output = openOutput(startNode(), target)) {
       writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 110, 10);
 
-      assertThat(requestOffsets).containsExactly(0L, 30L, 60L);
+      assertThat(target.writtenRecordCounts).containsExactly(30L, 30L, 30L);
     }
   }
 
@@ -174,7 +213,8 @@ class TaskOutputWriterTest extends StorageFixture {
             1,
             block.checksum(),
             new CapShare(1, 159, 100),
-            60);
+            60,
+            BlockMessage.CopyPriority.COMMIT);
 
     assertThat(holder.sendRequest(copy)).isEqualTo(BlockMessage.StoreOutcome.REFUSED);
     assertThat(holder.listFiles()).hasSize(1);
