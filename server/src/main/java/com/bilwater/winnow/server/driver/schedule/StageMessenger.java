@@ -63,6 +63,7 @@ final class StageMessenger {
   private final JobStorage storage;
   private final Adoption adoption;
   private final WorkerMap<WorkerLoad> loads;
+  private final WaitingReaders readers;
   private final Consumer<AttemptStatus> statusConsumer;
   private final WorkerMap<StageChannel> channels = new WorkerMap<>(StageChannel::new);
   private final Set<String> disconnectedAddresses = new HashSet<>();
@@ -76,7 +77,9 @@ final class StageMessenger {
       JobStorage storage,
       Adoption adoption,
       WorkerMap<WorkerLoad> loads,
+      WaitingReaders readers,
       Consumer<AttemptStatus> statusConsumer) {
+    this.readers = readers;
     this.adoption = adoption;
     this.context = context;
     this.workers = workers;
@@ -365,7 +368,8 @@ final class StageMessenger {
         cancelledIds,
         dequeuedIds,
         queriedIds,
-        report);
+        report,
+        readers.takeUpdates(worker));
   }
 
   /** The many small parts of a larger input would together delay the night's longest load. */

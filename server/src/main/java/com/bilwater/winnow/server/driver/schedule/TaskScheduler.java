@@ -46,6 +46,7 @@ public final class TaskScheduler {
   private final SpeculationPolicy speculation;
   private final WorkStealing stealing;
   private final ShuffleReplication shuffleReplication;
+  private final WaitingReaders readers;
   private final StageMessenger messenger;
   private final WorkerMap<WorkerLoad> loads = new WorkerMap<>(WorkerLoad::new);
   private final Set<Task> activeTasks = new LinkedHashSet<>();
@@ -60,6 +61,9 @@ public final class TaskScheduler {
   /** In this pass no worker is free for a task that buffers as many records. */
   private long blockedRecords;
 
+  /** Whether this pass has found no worker for a task that ran before. */
+  private boolean rerunBlocked;
+
   public TaskScheduler(DriverContext context, WorkerTable workers, JobStorage storage) {
     this.context = context;
     this.workers = workers;
@@ -73,7 +77,9 @@ public final class TaskScheduler {
         new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
     stealing = new WorkStealing(context, workers, loads, selector, attempts, speculation);
     adoption = new Adoption(context, storage, this);
-    messenger = new StageMessenger(context, workers, storage, adoption, loads, this::applyStatus);
+    readers = new WaitingReaders(context, workers, blocks, loads);
+    messenger =
+        new StageMessenger(context, workers, storage, adoption, loads, readers, this::applyStatus);
   }
 
   /** Sets the size of the job. Larger jobs have longer critical paths and run first. */
@@ -241,6 +247,8 @@ public final class TaskScheduler {
     selector.startPass();
     speculation.checkInputs(startedTasks);
     blockedRecords = Long.MAX_VALUE;
+    rerunBlocked = false;
+    readers.answerWaits();
     for (Task task : List.copyOf(startedTasks)) {
       advanceTask(task, maxStageIndex, now);
     }
@@ -256,6 +264,8 @@ public final class TaskScheduler {
                 && stealing.isBehindOwners(task, owners)
                 && stealing.stealTask(task, owners, waitingCount)
                 && startedTasks.add(task));
+    Optional.ofNullable(readers.findObstacle(rerunBlocked, startedTasks))
+        .ifPresent(attempts::cancelAttempt);
     messenger.sendUpdates();
   }
 
@@ -303,7 +313,9 @@ public final class TaskScheduler {
     }
     boolean unrestricted = task.getRequiredWorkers().isEmpty() && task.attempts.isEmpty();
     if (current != null) {
-      speculation.moveOrDuplicateAttempt(current, now);
+      if (!readers.isWaiting(current)) {
+        speculation.moveOrDuplicateAttempt(current, now);
+      }
       if (current.worker.getDiskFault().failing()) {
         reportMissingWorkers(task);
       }
@@ -316,6 +328,7 @@ public final class TaskScheduler {
         || task.getResources(placement.getCap()).bufferedRecords() < blockedRecords) {
       List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);
       if (freeWorkers.isEmpty()) {
+        rerunBlocked |= task.launched;
         blockedRecords =
             unrestricted ? task.getResources(placement.getCap()).bufferedRecords() : blockedRecords;
         reportMissingWorkers(task);
@@ -422,6 +435,7 @@ public final class TaskScheduler {
     attempt.provenance = null;
     attempt.runMillis = status.runMillis();
     attempt.progress = status.progress();
+    readers.applyWaits(attempt, status.waits());
     if (!attempt.cancelled && now - attempt.progressMillis > context.settings.waitTimeoutMillis()) {
       attempts.cancelAttempt(attempt);
       if (!attempt.optional) {

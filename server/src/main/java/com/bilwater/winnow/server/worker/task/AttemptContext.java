@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.AttemptUpdate;
 import com.bilwater.winnow.protocol.message.AttemptWait;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.store.AttemptControl;
 import com.bilwater.winnow.server.storage.store.Waits;
 import java.util.List;
@@ -63,6 +64,12 @@ public final class AttemptContext implements AttemptControl {
   public void checkCancellation() {
     countProgress();
     requireNotCancelled();
+  }
+
+  /** The driver relocates the runs of an algorithm's task only. */
+  @Override
+  public boolean canAwaitUpdates() {
+    return attempt.work() instanceof TaskWork.Compute;
   }
 
   @Override
