@@ -43,11 +43,13 @@ class LoadStagesTest extends ScriptedScenario {
         .isLessThan(300);
   }
 
-  @Test
-  void loadsManySmallWorkerPartsWithFewTasks() {
-    runJob(Location.WORKERS, 1_000_000, 200);
+  @ParameterizedTest
+  @CsvSource({"200, 200", "1000, 25"})
+  void combinesSmallWorkerPartsThatOutnumberTheSlots(int partCount, long expectedTaskCount) {
+    runJob(Location.WORKERS, 1_000_000, partCount);
 
-    assertThat(findWorkers(TaskWork.LoadInput.class).count()).isBetween(20L, 30L);
+    assertThat(findWorkers(TaskWork.LoadInput.class).count())
+        .isBetween(expectedTaskCount, expectedTaskCount + 2);
   }
 
   @Test

@@ -408,7 +408,7 @@ public final class SourceLoader {
     long tasksPerSlot =
         Math.clamp(Math.ceilDiv(byteCount, maxTaskBytes * slotCount), 1, MAX_TASKS_PER_SLOT);
     long taskBytes = Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount));
-    splitSources(hasStringIds ? taskBytes : Math.min(taskBytes, getMaxLocalTaskBytes()));
+    splitSources(hasStringIds ? taskBytes : Math.min(taskBytes, getMaxLocalTaskBytes()), slotCount);
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
   }
 
@@ -644,13 +644,14 @@ public final class SourceLoader {
   /**
    * Keeps the task count within the driver's heap, first with larger tasks. If consecutive parts
    * are on different workers, tasks then read them over the network, because a task's rows are
-   * consecutive. Many small parts are always read that way, which saves a task and a block each.
+   * consecutive. So are small parts that far outnumber the job's {@code slotCount}: that saves a
+   * task and a block each, but adds round trips.
    */
-  private void splitSources(long taskBytes) {
+  private void splitSources(long taskBytes, int slotCount) {
     long maxTaskCount = getMaxTaskCount();
     long groupBytes = Math.max(taskBytes, 2 * getSources().countBytes() / maxTaskCount);
     groups = getSources().splitFiles(groupBytes);
-    if (groups.size() > MIN_SAVED_TASK_COUNT) {
+    if (groups.size() > Math.max(MIN_SAVED_TASK_COUNT, 2L * slotCount)) {
       List<List<SourceSet.FileRange>> combined =
           getSources()
               .splitFiles(
