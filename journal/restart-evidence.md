@@ -125,3 +125,7 @@ a recovery from unrelated logs, the storing of the term floor and the next ident
 index 1 and no predecessor. Ratis 3.3.1 initially assumes that a follower has a snapshot of entry 0, so a leader that has purged only that entry sends no snapshot. The follower
 throws, and the leader repeats the request until its term ends. A member now answers every such request with an inconsistency, which makes the leader send its snapshot.
 `catchesUpAMemberWhoseLastEntryIsTheOnlyPurgedOne` produces the same refusals without that change.
+
+**That test's own race.** Under load it failed in 2 of 3 runs of the suite. It restarted the first leader at once, and that member, having no command yet, drew a new identity and could win the election.
+The member whose replication the test blocks then kept the old identity, so the second restart found no sufficient set of reports, as the protocol requires. The test now lets the other member stand first.
+It passed 30 repetitions on 3 cores, and still fails without the fix.

@@ -215,7 +215,14 @@ class RatisLogTest {
           "it has entry 0", () -> cluster.getReport(lagging).lastEntry().index() >= 0);
       cluster.blockReplication(lagging);
       // A new term closes the segment of entry 0, which the first snapshot then purges.
-      injectFault(cluster, cluster.waitForLeader(), 1);
+      int firstLeader = cluster.waitForLeader();
+      long firstTerm = cluster.getReport(firstLeader).term();
+      cluster.stopMembers(firstLeader);
+      // A restarted member without commands draws a new identity, which the lagging one would lack.
+      RaftCluster.waitUntil(
+          "the other member has its vote", () -> cluster.getReport(lagging).term() > firstTerm);
+      cluster.startMembers(firstLeader);
+      cluster.waitUntilCaughtUp(firstLeader);
       cluster.commitValues(0, 20);
       // The next leader has built no request before the purge.
       injectFault(cluster, cluster.waitForLeader(), 1);
