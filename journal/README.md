@@ -116,6 +116,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 |---|---|
 | [round-engine](round-engine.md) | The data model of the algorithms, and how output survives failures |
 | [driver-packages](driver-packages.md) | Dividing the driver into packages without a dependency cycle |
+| [write-grants](write-grants.md) | Holders enforce the cap; grants, write streams and the size of blocks |
 | [worker-quotas](worker-quotas.md) | Workers write under quotas and order their own replication |
 | [dispatchers](dispatchers.md) | Dispatchers between a driver and its workers, and the profile of a night on 1,000 workers |
 | [power-loss](power-loss.md) | Where a restart of every node spends its time |

@@ -1,6 +1,6 @@
 # The holder enforces the input-fraction cap
 
-Part of [the engine's design](engine.md).
+Part of [the engine's design](engine.md). [write-grants](write-grants.md) says what was built, and where that differs.
 
 ## Problem
 
