@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     worker's {@link CapShare} has room
  * @param grant null if the attempt neither writes nor has {@code prefetchRecords}
  * @param provenance null if the task's driver can have no successor
+ * @param shareGroupId the {@link JobAssignment#shareGroupId}
+ * @param evictable false if the task has already lost a long run to a higher priority
  */
 public record Attempt(
     long attemptId,
@@ -31,7 +33,12 @@ public record Attempt(
     int maxThreadCount,
     @Nullable WriteGrant grant,
     TaskWork work,
-    @Nullable Provenance provenance) {
+    @Nullable Provenance provenance,
+    long shareGroupId,
+    boolean evictable) {
+  /** An attempt that has run for less time can always be evicted, because little is lost. */
+  public static final long MAX_REPEATED_EVICTION_MILLIS = 2_000;
+
   /** Creates an attempt without provenance. */
   public Attempt(
       long attemptId,
@@ -59,6 +66,8 @@ public record Attempt(
         maxThreadCount,
         grant,
         work,
-        null);
+        null,
+        0,
+        true);
   }
 }

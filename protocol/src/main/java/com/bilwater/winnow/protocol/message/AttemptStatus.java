@@ -27,6 +27,10 @@ public record AttemptStatus(
   public static final Reason WORKER_BUSY =
       new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "The worker has no heap for the attempt's columns");
 
+  /** The failure of an attempt whose memory another one needed. The task does not count it. */
+  public static final Reason EVICTED =
+      new Reason(ErrorCode.CANCELLED, "The worker evicted the attempt for one that lacked memory");
+
   /** A cancelled attempt is RUNNING until it has stopped writing, and then FAILED. */
   public enum State {
     UNKNOWN,

@@ -165,6 +165,7 @@ class ForeignFileTest extends ScriptedScenario {
             original.submittedAtMillis(),
             original.inputPolicy(),
             original.acceptedSize(),
+            0,
             0),
         start.workerIncarnation(),
         start.catalogId());

@@ -220,6 +220,12 @@ public record JobEntry(
     return outcome == null ? null : outcome.reason();
   }
 
+  /** Returns the job's id, or a negative number that the jobs of its batch have in common. */
+  private long getShareGroupId() {
+    String batchId = submission.findBatchId();
+    return batchId == null ? id : Long.MIN_VALUE | batchId.hashCode();
+  }
+
   /** Returns what the holder of the current lease needs in order to start. */
   public JobAssignment createAssignment(InputPolicy inputPolicy, long catalogVersion) {
     Acceptance acceptance = execution.acceptance();
@@ -240,7 +246,8 @@ public record JobEntry(
             ? null
             : new JobAssignment.InputSize(
                 acceptance.input().byteCount(), acceptance.input().recordCount()),
-        catalogVersion);
+        catalogVersion,
+        getShareGroupId());
   }
 
   /** Returns the committed steps, and then the time until the current driver was assigned. */

@@ -17,6 +17,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.GrantTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.output.Placement;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts that may still run, and the cores, buffers and grants that they hold. */
 final class AttemptTable {
-  /** Exceeds the minute after which a worker cancels an attempt that its driver does not poll. */
-  private static final long ATTEMPT_EXPIRY_MILLIS = 70_000;
-
   private static final long EXPIRY_CHECK_MILLIS = 1000;
 
   private final DriverContext context;
@@ -96,7 +94,7 @@ final class AttemptTable {
     for (TaskAttempt attempt : List.copyOf(attempts.values())) {
       if (attempt.cancelled
           && attempt.worker.isDown()
-          && now - loads.getValue(attempt.worker).lastPollMillis > ATTEMPT_EXPIRY_MILLIS) {
+          && now - loads.getValue(attempt.worker).lastPollMillis > Timeouts.LOST_ATTEMPT_MILLIS) {
         endAttempt(
             attempt,
             new AttemptStatus(

@@ -15,6 +15,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,7 +39,7 @@ final class StageMessenger {
 
   private static final int MIN_INTERVAL_MILLIS = 1000;
   private static final long INTERVAL_MILLIS_PER_WORKER = 20;
-  private static final int MAX_INTERVAL_MILLIS = 10_000;
+  private static final int MAX_INTERVAL_MILLIS = (int) Timeouts.MAX_DRIVER_KEEPALIVE_MILLIS;
 
   /** A quarter of the time after which a worker cancels the attempts of a silent driver. */
   private static final long KEEPALIVE_MILLIS = 15_000;
@@ -397,6 +398,8 @@ final class StageMessenger {
         attempt.resources.maxThreadCount(),
         attempt.initialGrant,
         task.createWork(attempt.worker),
-        attempt.provenance);
+        attempt.provenance,
+        context.assignment.shareGroupId(),
+        !task.evicted);
   }
 }

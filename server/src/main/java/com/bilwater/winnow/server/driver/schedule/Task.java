@@ -109,6 +109,10 @@ public abstract class Task {
 
   int failureWeight;
   int moveCount;
+
+  /** Whether a worker has evicted one of its attempts after a long run. */
+  boolean evicted;
+
   long nextLaunchMillis;
 
   /**

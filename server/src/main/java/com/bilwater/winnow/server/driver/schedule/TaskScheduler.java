@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -405,6 +406,9 @@ public final class TaskScheduler {
       attempt.task.launched = attempt.task.output != null;
       // The attempts ahead have their own timeouts.
       context.recordProgress();
+    } else if (AttemptStatus.EVICTED.equals(status.failure())) {
+      loads.getValue(attempt.worker).busyUntilMillis = context.getTimeMillis() + BUSY_WORKER_MILLIS;
+      attempt.task.evicted |= status.runMillis() >= Attempt.MAX_REPEATED_EVICTION_MILLIS;
     } else if (!attempt.cancelled && moveTarget != null && status.runMillis() < 0) {
       speculation.finishMove(attempt.task, moveTarget);
     } else if (!attempt.cancelled && !attempt.optional) {

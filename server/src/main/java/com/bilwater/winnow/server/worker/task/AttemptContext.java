@@ -9,6 +9,7 @@ import com.bilwater.winnow.protocol.message.AttemptWait;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.store.AttemptControl;
 import com.bilwater.winnow.server.storage.store.Waits;
 import java.util.List;
@@ -17,11 +18,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt while it is queued or running: its request, its progress and its cancellation. */
 public final class AttemptContext implements AttemptControl {
   static final Reason CANCELLATION = new Reason(ErrorCode.CANCELLED, "The attempt was cancelled");
 
+  /**
+   * A task that yields still runs for a part of each period, so that it releases any lock that
+   * another task needs, and no stream or driver takes it for stalled.
+   */
+  private static final long YIELD_PERIOD_NANOS = 100_000_000;
+
+  private static final long YIELD_RUN_NANOS = 5_000_000;
+
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final JobLease lease;
   private final String driverAddress;
   private final Attempt attempt;
@@ -29,10 +40,12 @@ public final class AttemptContext implements AttemptControl {
   private final Runnable waitListener;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicLong progress = new AtomicLong();
-  private volatile boolean cancelled;
+  private volatile @Nullable Reason cancellation;
+  private volatile boolean yielding;
   private volatile List<ReplicaFailure> replicaFailures = List.of();
 
-  private record Waiter(AttemptWait subject, CompletableFuture<AttemptUpdate> update) {}
+  private record Waiter(
+      AttemptWait subject, long startNanos, CompletableFuture<AttemptUpdate> update) {}
 
   AttemptContext(
       JobLease lease,
@@ -63,6 +76,9 @@ public final class AttemptContext implements AttemptControl {
   @Override
   public void checkCancellation() {
     countProgress();
+    if (yielding) {
+      yieldCore();
+    }
     requireNotCancelled();
   }
 
@@ -74,7 +90,7 @@ public final class AttemptContext implements AttemptControl {
 
   @Override
   public AttemptUpdate awaitUpdate(AttemptWait wait) {
-    Waiter waiter = new Waiter(wait, new CompletableFuture<>());
+    Waiter waiter = new Waiter(wait, runtime.getTimeNanos(), new CompletableFuture<>());
     waiters.add(waiter);
     try {
       waitListener.run();
@@ -96,9 +112,34 @@ public final class AttemptContext implements AttemptControl {
     return waiters.stream().map(Waiter::subject).toList();
   }
 
+  /** Returns the age of the oldest wait, or -1 without one. */
+  long getWaitNanos(long nowNanos) {
+    return waiters.stream()
+        .mapToLong(waiter -> Math.max(0, nowNanos - waiter.startNanos()))
+        .max()
+        .orElse(-1);
+  }
+
+  void setYielding(boolean yielding) {
+    this.yielding = yielding;
+  }
+
+  private void yieldCore() {
+    long startNanos = runtime.getTimeNanos();
+    long phaseNanos = Math.floorMod(startNanos, YIELD_PERIOD_NANOS);
+    long endNanos =
+        phaseNanos < YIELD_RUN_NANOS ? startNanos : startNanos - phaseNanos + YIELD_PERIOD_NANOS;
+    for (long remainingNanos = endNanos - startNanos;
+        remainingNanos > 0 && yielding && !isCancelled();
+        remainingNanos = endNanos - runtime.getTimeNanos()) {
+      runtime.parkNanos(Math.min(remainingNanos, YIELD_RUN_NANOS));
+    }
+  }
+
   private void requireNotCancelled() {
-    if (cancelled) {
-      throw new WinnowException(CANCELLATION);
+    Reason reason = cancellation;
+    if (reason != null) {
+      throw new WinnowException(reason);
     }
   }
 
@@ -107,12 +148,16 @@ public final class AttemptContext implements AttemptControl {
     progress.setOpaque(progress.getOpaque() + 1);
   }
 
-  void cancelAttempt() {
-    cancelled = true;
+  void cancelAttempt(Reason reason) {
+    cancellation = reason;
   }
 
   boolean isCancelled() {
-    return cancelled;
+    return cancellation != null;
+  }
+
+  @Nullable Reason getCancellation() {
+    return cancellation;
   }
 
   /** Returns whether an attempt of another job waits for a core or for memory. */

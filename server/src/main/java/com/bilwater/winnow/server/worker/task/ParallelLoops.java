@@ -1,9 +1,9 @@
 package com.bilwater.winnow.server.worker.task;
 
-import com.bilwater.winnow.core.system.CpuPriority;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,21 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parallel loops for tasks. The calling thread always works on its own loop, and helper threads,
- * which all tasks share, join when they are free. So a loop never waits for a helper to start.
+ * which several tasks share, join when they are free. So a loop never waits for a helper to start.
  */
 final class ParallelLoops {
   private final int coreCount;
   private final ThreadPoolExecutor helpers;
 
-  ParallelLoops(int coreCount) {
+  ParallelLoops(int coreCount, ThreadFactory threadFactory) {
     this.coreCount = coreCount;
     int helperCount = Math.max(1, coreCount - 1);
     helpers =
         NodeRuntime.getCurrent()
-            .createFixedPool(
-                CpuPriority.createLowPriorityFactory("task-helper-"),
-                helperCount,
-                Duration.ofSeconds(10));
+            .createFixedPool(threadFactory, helperCount, Duration.ofSeconds(10));
   }
 
   int getThreadCount(int maxThreadCount) {

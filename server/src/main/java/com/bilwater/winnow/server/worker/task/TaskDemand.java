@@ -5,4 +5,4 @@ package com.bilwater.winnow.server.worker.task;
  *
  * @param expectedShort whether the task's input is so small that it should not wait for a core
  */
-record TaskDemand(int jobPriority, long urgency, long memoryBytes, boolean expectedShort) {}
+record TaskDemand(ShareGroup group, long urgency, long memoryBytes, boolean expectedShort) {}

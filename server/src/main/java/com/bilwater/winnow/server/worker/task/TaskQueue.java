@@ -10,13 +10,15 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next task to start and reserves all of its memory. Not thread-safe.
  *
- * <p>Tasks rank by job priority, then short before long, then by urgency, then by arrival. Three
- * rules prevent starvation within a job priority:
+ * <p>Tasks rank by job priority, then short before long, then by urgency, then by arrival. Among
+ * the groups of one priority, the one that has had the least service is first. Three rules prevent
+ * starvation within a job priority:
  *
  * <ul>
  *   <li>The end of the pool is a lane that only short tasks use, so they start beside a task that
@@ -33,14 +35,15 @@ final class TaskQueue<T> {
   private static final int MAX_SCANNED_ENTRIES = 64;
 
   /** A task that has left the queue, and its memory. */
-  record Admission<T>(T task, MemoryReservation memory, boolean expectedShort) {}
+  record Admission<T>(T task, MemoryReservation memory, TaskDemand demand) {}
 
-  private record Entry<T>(T task, TaskDemand demand, long sequenceNumber) {}
+  record Entry<T>(T task, TaskDemand demand, long sequenceNumber) {}
 
   private final MemoryPool pool;
   private final long sharedBytes;
   private final int maxBypassCount;
   private final Predicate<T> heapCheck;
+  private final ToLongFunction<ShareGroup> service;
   private final NavigableSet<Entry<T>> entriesByRank = new TreeSet<>(TaskQueue::compareRanks);
   private final NavigableSet<Entry<T>> laneEntries = new TreeSet<>(TaskQueue::compareRanks);
   private final Map<T, Entry<T>> entriesByAge = new LinkedHashMap<>();
@@ -52,8 +55,15 @@ final class TaskQueue<T> {
    * Uses the first {@code sharedBytes} of {@code pool} for all tasks, and the rest as the lane.
    *
    * @param heapCheck whether a task's heap is free, for which it waits as for shared memory
+   * @param service the core time that a group has had
    */
-  TaskQueue(MemoryPool pool, long sharedBytes, int maxBypassCount, Predicate<T> heapCheck) {
+  TaskQueue(
+      MemoryPool pool,
+      long sharedBytes,
+      int maxBypassCount,
+      Predicate<T> heapCheck,
+      ToLongFunction<ShareGroup> service) {
+    this.service = service;
     this.heapCheck = heapCheck;
     this.pool = pool;
     this.sharedBytes = sharedBytes;
@@ -75,14 +85,15 @@ final class TaskQueue<T> {
     }
   }
 
-  /** Returns whether {@code task} was queued. */
-  boolean removeTask(T task) {
+  /** Returns the demand of {@code task}, or null if it was not queued. */
+  @Nullable TaskDemand removeTask(T task) {
     Entry<T> entry = entriesByAge.remove(task);
-    if (entry != null) {
-      entriesByRank.remove(entry);
-      laneEntries.remove(entry);
+    if (entry == null) {
+      return null;
     }
-    return entry != null;
+    entriesByRank.remove(entry);
+    laneEntries.remove(entry);
+    return entry.demand();
   }
 
   boolean containsTask(T task) {
@@ -96,16 +107,17 @@ final class TaskQueue<T> {
   /**
    * Removes the next task that can start, or returns null.
    *
-   * @param coreFree whether any task may start
+   * @param coreFree whether any task of a group may start
    * @param shortSlotFree whether a short task may start even if no core is free
    * @param eligible selects the tasks to consider; the others delay none of them
    */
-  @Nullable Admission<T> pollTask(boolean coreFree, boolean shortSlotFree, Predicate<T> eligible) {
-    Entry<T> first = coreFree || shortSlotFree ? findFirstEntry(eligible) : null;
+  @Nullable Admission<T> pollTask(
+      Predicate<ShareGroup> coreFree, boolean shortSlotFree, Predicate<T> eligible) {
+    Entry<T> first = findFirstEntry(eligible);
     if (first == null) {
       return null;
     }
-    Admission<T> admission = tryAdmit(first, coreFree, true);
+    Admission<T> admission = tryAdmit(first, coreFree, shortSlotFree, true);
     if (admission != null) {
       bypassCount = 0;
       startCountSinceOldest = (startCountSinceOldest + 1) % (MAX_STARTS_BEFORE_OLDEST + 1);
@@ -113,7 +125,7 @@ final class TaskQueue<T> {
     }
     Iterator<Entry<T>> laneCandidates = filterEntries(laneEntries, eligible);
     if (shortSlotFree && laneCandidates.hasNext()) {
-      admission = tryAdmit(laneCandidates.next(), coreFree, false);
+      admission = tryAdmit(laneCandidates.next(), coreFree, true, false);
     }
     boolean lacksHeap = !heapCheck.test(first.task());
     Iterator<Entry<T>> candidates = filterEntries(entriesByRank, eligible);
@@ -123,7 +135,7 @@ final class TaskQueue<T> {
       Entry<T> candidate = candidates.next();
       boolean needsMemory = lacksHeap || candidate.demand().memoryBytes() > 0;
       if (bypassCount < maxBypassCount || !needsMemory) {
-        admission = tryAdmit(candidate, coreFree, true);
+        admission = tryAdmit(candidate, coreFree, shortSlotFree, true);
         bypassCount += admission != null && needsMemory ? 1 : 0;
       }
     }
@@ -134,7 +146,8 @@ final class TaskQueue<T> {
     return entries.stream().filter(entry -> eligible.test(entry.task())).iterator();
   }
 
-  private @Nullable Entry<T> findFirstEntry(Predicate<T> eligible) {
+  /** Returns the eligible task whose turn it is, or null. */
+  @Nullable Entry<T> findFirstEntry(Predicate<T> eligible) {
     Iterator<Entry<T>> candidates = filterEntries(entriesByRank, eligible);
     if (!candidates.hasNext()) {
       return null;
@@ -142,18 +155,38 @@ final class TaskQueue<T> {
     Entry<T> highest = candidates.next();
     if (startCountSinceOldest == MAX_STARTS_BEFORE_OLDEST) {
       for (Entry<T> entry : entriesByAge.values()) {
-        if (entry.demand().jobPriority() == highest.demand().jobPriority()
-            && eligible.test(entry.task())) {
+        if (getPriority(entry) == getPriority(highest) && eligible.test(entry.task())) {
           return entry;
         }
       }
     }
-    return highest;
+    Entry<T> first = highest;
+    while (candidates.hasNext()) {
+      Entry<T> entry = candidates.next();
+      if (getPriority(entry) < getPriority(highest)) {
+        break;
+      }
+      ShareGroup group = entry.demand().group();
+      if (group.id() != first.demand().group().id()
+          && service.applyAsLong(group) < service.applyAsLong(first.demand().group())) {
+        first = entry;
+      }
+    }
+    return first;
   }
 
-  private @Nullable Admission<T> tryAdmit(Entry<T> entry, boolean coreFree, boolean sharedAllowed) {
+  private static int getPriority(Entry<?> entry) {
+    return entry.demand().group().priority();
+  }
+
+  private @Nullable Admission<T> tryAdmit(
+      Entry<T> entry,
+      Predicate<ShareGroup> coreFree,
+      boolean shortSlotFree,
+      boolean sharedAllowed) {
     TaskDemand demand = entry.demand();
-    if ((!coreFree && !demand.expectedShort()) || !heapCheck.test(entry.task())) {
+    if (!((shortSlotFree && demand.expectedShort()) || coreFree.test(demand.group()))
+        || !heapCheck.test(entry.task())) {
       return null;
     }
     MemoryReservation memory =
@@ -167,11 +200,11 @@ final class TaskQueue<T> {
       return null;
     }
     removeTask(entry.task());
-    return new Admission<>(entry.task(), memory, demand.expectedShort());
+    return new Admission<>(entry.task(), memory, demand);
   }
 
   private static int compareRanks(Entry<?> left, Entry<?> right) {
-    int order = Integer.compare(right.demand().jobPriority(), left.demand().jobPriority());
+    int order = Integer.compare(getPriority(right), getPriority(left));
     if (order == 0) {
       order = Boolean.compare(right.demand().expectedShort(), left.demand().expectedShort());
     }

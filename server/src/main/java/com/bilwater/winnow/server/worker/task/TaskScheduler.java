@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While tasks are queued, a sampler checks which running tasks are blocked, as on the network or
  * the disk; those do not occupy a core. Short tasks have slots of their own, and long tasks have a
  * lower CPU priority than they and the worker's other threads. One that turns out to be long gives
- * its slot back.
+ * its slot back. {@link PreemptionPolicy} decides when a task starts although all cores are in use.
  *
  * <p>An S3 request can block for minutes, so the tasks that use S3 leave a thread per core to
  * others.
@@ -27,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class TaskScheduler implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_NANOS = 25_000_000;
   private static final long CONFIRMATION_INTERVAL_NANOS = 1_000_000;
-  private static final int MIN_BLOCKED_SAMPLES = 2;
-  private static final long MAX_SHORT_TASK_NANOS = 200_000_000;
   private static final long STOP_TIMEOUT_SECONDS = 10;
 
-  /** Work that needs a thread and a memory reservation. Neither method may throw. */
+  /**
+   * Work that needs a thread and a memory reservation. No method may throw or take a lock that is
+   * held during calls of the scheduler, except {@link #runTask}, {@link #finishTask} and {@link
+   * #evictTask}.
+   */
   interface Task {
     void runTask(MemoryReservation memory);
 
@@ -42,31 +44,32 @@ final class TaskScheduler implements AutoCloseable {
     int getThreadCount();
 
     boolean usesS3();
+
+    /** Sets whether the running task leaves its core to others. */
+    void setYielding(boolean yielding);
+
+    /** Returns how long the running task has been waiting for its driver, or -1. */
+    long getWaitNanos(long nowNanos);
+
+    /** Returns whether a higher priority may evict the task however long it has run. */
+    boolean isEvictable();
+
+    /** Makes the running task end soon, because a queued one needs its memory or threads. */
+    void evictTask();
   }
 
-  private static final class RunningTask {
-    private final long startNanos = NodeRuntime.getCurrent().getTimeNanos();
-    private final boolean expectedShort;
-    private final int threadCount;
-    private final boolean usesS3;
-    private volatile @Nullable ThreadStateProbe probe;
-    private int blockedSampleCount;
-
-    RunningTask(boolean expectedShort, Task task) {
-      threadCount = task.getThreadCount();
-      usesS3 = task.usesS3();
-      this.expectedShort = expectedShort;
-    }
-
-    boolean isBlocked() {
-      ThreadStateProbe currentProbe = probe;
-      return currentProbe != null && !currentProbe.isRunnable();
+  /** Whether the limits on threads, each of which uses heap and storage buffers, admit a task. */
+  private record FreeThreads(boolean forLongTask, boolean forShortTask, boolean forS3) {
+    boolean isEligible(Task task) {
+      return forS3 || !task.usesS3();
     }
   }
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final int coreCount;
   private final MemoryPool pool;
+  private final long sharedBytes;
+  private final FairShareTable shares = new FairShareTable();
   private final TaskQueue<Task> queue;
   private final List<RunningTask> runningTasks = new ArrayList<>();
   private final ExecutorService longTaskThreads =
@@ -75,13 +78,23 @@ final class TaskScheduler implements AutoCloseable {
   private final ExecutorService shortTaskThreads =
       runtime.createCachedPool(runtime.createThreadFactory("task-short-"), Duration.ofMinutes(1));
   private final ScopedLock lock = new ScopedLock();
-  private final Condition taskQueued = lock.newCondition();
+  private final Condition samplingRequired = lock.newCondition();
   private final Thread samplerThread;
+  private long chargeNanos = runtime.getTimeNanos();
+  private boolean prioritiesMixed;
+
+  /** The first queued task while it has a core and still cannot start, and since when. */
+  private @Nullable Task blockedTask;
+
+  private long blockedSinceNanos;
 
   TaskScheduler(MemoryPool pool, long sharedBytes, int coreCount) {
     this.coreCount = coreCount;
     this.pool = pool;
-    this.queue = new TaskQueue<>(pool, sharedBytes, 2 * coreCount + 2, this::hasHeapFor);
+    this.queue =
+        new TaskQueue<>(
+            pool, sharedBytes, 2 * coreCount + 2, this::hasHeapFor, shares::getServiceNanos);
+    this.sharedBytes = sharedBytes;
     samplerThread = runtime.startThread("task-sampler", this::runSampler);
   }
 
@@ -89,6 +102,8 @@ final class TaskScheduler implements AutoCloseable {
   void enqueueTask(Task task, TaskDemand demand) {
     try (var _ = lock.acquireLock()) {
       queue.addTask(task, demand);
+      chargeRunningTasks();
+      shares.addTask(demand.group());
     }
   }
 
@@ -101,26 +116,33 @@ final class TaskScheduler implements AutoCloseable {
   /** Returns whether {@code task} was still queued, and so will never run. */
   boolean dequeueTask(Task task) {
     try (var _ = lock.acquireLock()) {
-      return queue.removeTask(task);
+      TaskDemand demand = queue.removeTask(task);
+      if (demand != null) {
+        shares.removeTask(demand.group());
+      }
+      return demand != null;
     }
   }
 
   /** Starts every queued task that has a core and its memory. */
   void startTasks() {
     try (var _ = lock.acquireLock()) {
+      chargeRunningTasks();
       for (var admission = admitTask(); admission != null; admission = admitTask()) {
-        RunningTask running = new RunningTask(admission.expectedShort(), admission.task());
+        RunningTask running =
+            new RunningTask(admission.task(), admission.demand(), runtime.getTimeNanos());
         runningTasks.add(running);
         TaskQueue.Admission<Task> admitted = admission;
         Runnable action = () -> runTask(admitted, running);
-        if (running.expectedShort) {
+        if (running.demand.expectedShort()) {
           CpuPriority.runAtNormalPriority(() -> shortTaskThreads.execute(action));
         } else {
           longTaskThreads.execute(action);
         }
       }
-      if (queue.getSize() > 0) {
-        taskQueued.signal();
+      prioritiesMixed = PreemptionPolicy.updateYields(runningTasks, coreCount);
+      if (isSamplingRequired()) {
+        samplingRequired.signal();
       }
     }
   }
@@ -149,41 +171,58 @@ final class TaskScheduler implements AutoCloseable {
     }
   }
 
-  private TaskQueue.@Nullable Admission<Task> admitTask() {
-    int threadCount = 0;
-    int shortCount = 0;
-    int computingCount = 0;
-    int s3Count = 0;
-    int blockedS3Count = 0;
+  private void chargeRunningTasks() {
     long nowNanos = runtime.getTimeNanos();
-    for (RunningTask task : runningTasks) {
-      threadCount += task.threadCount;
-      s3Count += task.usesS3 ? task.threadCount : 0;
-      if (task.expectedShort && nowNanos - task.startNanos < MAX_SHORT_TASK_NANOS) {
-        shortCount += task.threadCount;
-      } else if (task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
-        computingCount++;
-      } else if (task.usesS3) {
-        blockedS3Count += task.threadCount;
-      }
+    for (RunningTask running : runningTasks) {
+      int usedCoreCount =
+          running.isBlocked() ? 0 : Math.min(running.task.getThreadCount(), coreCount);
+      shares.addService(running.demand.group(), usedCoreCount * (nowNanos - chargeNanos));
     }
-    // Each thread of a task also uses heap and storage buffers, which these limits bound.
-    int maxLongCount = 2 * coreCount + 1;
-    int maxShortCount = coreCount + 1;
-    if (longTaskThreads.isShutdown() || threadCount >= maxLongCount + maxShortCount) {
-      return null;
-    }
-    boolean s3Allowed = s3Count < maxLongCount;
-    return queue.pollTask(
-        computingCount < coreCount && threadCount - shortCount - blockedS3Count < maxLongCount,
-        shortCount < maxShortCount,
-        task -> s3Allowed || !task.usesS3());
+    chargeNanos = nowNanos;
   }
 
-  /** The limits of {@link #admitTask} leave room only for a task with one split per core. */
+  private TaskQueue.@Nullable Admission<Task> admitTask() {
+    long nowNanos = runtime.getTimeNanos();
+    FreeThreads threads = findFreeThreads(nowNanos);
+    if (longTaskThreads.isShutdown() || !(threads.forLongTask() || threads.forShortTask())) {
+      return null;
+    }
+    return queue.pollTask(
+        group ->
+            threads.forLongTask()
+                && PreemptionPolicy.hasCore(group, runningTasks, coreCount, nowNanos),
+        threads.forShortTask(),
+        threads::isEligible);
+  }
+
+  private FreeThreads findFreeThreads(long nowNanos) {
+    int threadCount = 0;
+    int shortCount = 0;
+    int s3Count = 0;
+    int blockedS3Count = 0;
+    for (RunningTask running : runningTasks) {
+      int taskThreadCount = running.task.getThreadCount();
+      threadCount += taskThreadCount;
+      s3Count += running.task.usesS3() ? taskThreadCount : 0;
+      if (running.isShort(nowNanos)) {
+        shortCount += taskThreadCount;
+      } else if (running.isBlocked() && running.task.usesS3()) {
+        blockedS3Count += taskThreadCount;
+      }
+    }
+    int maxLongCount = 2 * coreCount + 1;
+    int maxShortCount = coreCount + 1;
+    boolean anyFree = threadCount < maxLongCount + maxShortCount;
+    return new FreeThreads(
+        anyFree && threadCount - shortCount - blockedS3Count < maxLongCount,
+        anyFree && shortCount < maxShortCount,
+        s3Count < maxLongCount);
+  }
+
+  /** The limits of {@link #findFreeThreads} leave room only for a task with one split per core. */
   private boolean hasHeapFor(Task task) {
     return task.getThreadCount() <= coreCount
-        || runningTasks.stream().mapToInt(running -> running.threadCount).sum()
+        || runningTasks.stream().mapToInt(running -> running.task.getThreadCount()).sum()
                 + task.getThreadCount()
             <= WorkerInfo.getMaxSplitCount(coreCount);
   }
@@ -195,7 +234,9 @@ final class TaskScheduler implements AutoCloseable {
       admission.task().runTask(memory);
     } finally {
       try (var _ = lock.acquireLock()) {
+        chargeRunningTasks();
         runningTasks.remove(running);
+        shares.removeTask(running.demand.group());
         startTasks();
       }
       admission.task().finishTask();
@@ -205,7 +246,12 @@ final class TaskScheduler implements AutoCloseable {
   private void runSampler() {
     try {
       while (true) {
-        runtime.sleep(Duration.ofNanos(sampleTasks()));
+        long delayNanos = sampleTasks();
+        RunningTask victim = selectVictim();
+        if (victim != null) {
+          victim.task.evictTask();
+        }
+        runtime.sleep(Duration.ofNanos(delayNanos));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -215,20 +261,51 @@ final class TaskScheduler implements AutoCloseable {
   /** Returns the delay before the next sample, in nanoseconds. */
   private long sampleTasks() throws InterruptedException {
     try (var _ = lock.acquireLock()) {
-      while (queue.getSize() == 0) {
+      while (!isSamplingRequired()) {
         runningTasks.forEach(task -> task.blockedSampleCount = 0);
-        taskQueued.await();
+        samplingRequired.await();
       }
       long delayNanos = SAMPLE_INTERVAL_NANOS;
       for (RunningTask task : runningTasks) {
-        boolean blocked = task.isBlocked();
-        task.blockedSampleCount = blocked ? task.blockedSampleCount + 1 : 0;
-        if (blocked && task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
+        if (task.sampleThread()) {
           delayNanos = CONFIRMATION_INTERVAL_NANOS;
         }
       }
       startTasks();
       return delayNanos;
+    }
+  }
+
+  private boolean isSamplingRequired() {
+    return queue.getSize() > 0 || prioritiesMixed;
+  }
+
+  /** Returns a task that must make room for the first queued one, and marks it as evicted. */
+  private @Nullable RunningTask selectVictim() {
+    try (var _ = lock.acquireLock()) {
+      // A task may have been queued, or have ended, since the sample.
+      startTasks();
+      long nowNanos = runtime.getTimeNanos();
+      FreeThreads threads = findFreeThreads(nowNanos);
+      TaskQueue.Entry<Task> first = queue.findFirstEntry(threads::isEligible);
+      if (first == null
+          || !PreemptionPolicy.hasCore(first.demand().group(), runningTasks, coreCount, nowNanos)) {
+        blockedTask = null;
+        return null;
+      }
+      if (!first.task().equals(blockedTask)) {
+        blockedTask = first.task();
+        blockedSinceNanos = nowNanos;
+      }
+      var shortage =
+          new PreemptionPolicy.Shortage(
+              first.demand(), blockedSinceNanos, threads.forLongTask() && hasHeapFor(first.task()));
+      RunningTask victim =
+          PreemptionPolicy.selectVictim(shortage, runningTasks, sharedBytes, nowNanos);
+      if (victim != null) {
+        victim.evicted = true;
+      }
+      return victim;
     }
   }
 }

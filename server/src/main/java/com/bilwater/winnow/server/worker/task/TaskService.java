@@ -18,6 +18,7 @@ import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.WorkThreadName;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import com.bilwater.winnow.stores.source.MetadataPermit;
 import java.time.Duration;
@@ -50,8 +51,10 @@ public final class TaskService implements AutoCloseable {
 
   private static final int OUTPUT_RECORD_HEAP_DIVISOR = 16;
 
-  private static final Duration ORPHAN_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration STATUS_RETENTION = Duration.ofMinutes(3);
+  private static final Duration ORPHAN_TIMEOUT =
+      Duration.ofMillis(Timeouts.ORPHANED_ATTEMPT_MILLIS);
+  private static final Duration STATUS_RETENTION =
+      Duration.ofMillis(Timeouts.ATTEMPT_STATUS_MILLIS);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
@@ -251,7 +254,7 @@ public final class TaskService implements AutoCloseable {
     private int columnKib;
 
     /** Dropped at the end, because it refers to the attempt's inputs, which can be large. */
-    private @Nullable AttemptContext context;
+    private volatile @Nullable AttemptContext context;
 
     private @Nullable AttemptStatus finalStatus;
     private @Nullable AsyncInterrupter interrupter;
@@ -279,13 +282,17 @@ public final class TaskService implements AutoCloseable {
         threadCount =
             Math.clamp(attempt.maxThreadCount(), 1, WorkerInfo.getMaxSplitCount(coreCount));
         usesS3 = S3Access.isRequired(attempt.work());
+        context = newContext;
         scheduler.enqueueTask(
             this,
             new TaskDemand(
-                attempt.jobPriority(), attempt.urgency(), memoryBytes, attempt.expectedShort()));
-        context = newContext;
+                ShareGroup.findGroup(attempt),
+                attempt.urgency(),
+                memoryBytes,
+                attempt.expectedShort()));
         state = AttemptStatus.State.QUEUED;
       } catch (RuntimeException e) {
+        context = null;
         recordOutcome(null, describeFailure(newContext, e));
       }
     }
@@ -300,19 +307,44 @@ public final class TaskService implements AutoCloseable {
     }
 
     synchronized void cancelAttempt() {
+      stopThreads(AttemptContext.CANCELLATION);
+      dequeueAttempt();
+    }
+
+    @Override
+    public void evictTask() {
+      LOG.info("{} Evicting the attempt, because a queued one needs its memory", context);
+      stopThreads(AttemptStatus.EVICTED);
+    }
+
+    private synchronized void stopThreads(Reason reason) {
       if (context != null && !context.isCancelled()) {
-        context.cancelAttempt();
+        context.cancelAttempt(reason);
         if (interrupter != null) {
           interrupter.requestInterrupt();
         }
       }
-      dequeueAttempt();
     }
 
     synchronized void applyUpdate(AttemptUpdate update) {
       if (context != null) {
         context.applyUpdate(update);
       }
+    }
+
+    @Override
+    public void setYielding(boolean yielding) {
+      requireNonNull(context).setYielding(yielding);
+    }
+
+    @Override
+    public long getWaitNanos(long nowNanos) {
+      return requireNonNull(context).getWaitNanos(nowNanos);
+    }
+
+    @Override
+    public boolean isEvictable() {
+      return requireNonNull(context).getAttempt().evictable();
     }
 
     synchronized void rejectUnlessKnown() {
@@ -424,8 +456,9 @@ public final class TaskService implements AutoCloseable {
   }
 
   private static Reason describeFailure(AttemptContext context, Throwable failure) {
-    if (context.isCancelled()) {
-      return AttemptContext.CANCELLATION;
+    Reason cancellation = context.getCancellation();
+    if (cancellation != null) {
+      return cancellation;
     }
     if (failure instanceof WinnowException exception) {
       // The message may quote input values, which are personal data; only the job's owner gets it.

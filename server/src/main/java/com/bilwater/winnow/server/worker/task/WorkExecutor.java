@@ -39,7 +39,7 @@ public final class WorkExecutor implements AttemptExecutor {
   private final S3OutputStore outputStore;
   private final InputLister lister;
   private final RpcClient<Message> client;
-  private final ParallelLoops loops;
+  private final HelperPools helpers;
   private final MemoryBudget budget;
   private final DigestCheckpoints digestCheckpoints = new DigestCheckpoints();
 
@@ -59,7 +59,7 @@ public final class WorkExecutor implements AttemptExecutor {
     this.inputCalls = inputCalls;
     this.outputStore = outputStore;
     this.lister = new InputLister(inputStore, inputCalls, budget.heapBytes());
-    this.loops = new ParallelLoops(budget.coreCount());
+    this.helpers = new HelperPools(budget.coreCount());
   }
 
   /** Lists {@code location} within the heap limits that the listing tasks share. */
@@ -133,8 +133,9 @@ public final class WorkExecutor implements AttemptExecutor {
     ByteSourceOpener opener =
         file -> IsolatedSource.openFile(inputCalls, inputStore, file, context::isOtherJobQueued);
     return switch (context.getAttempt().work()) {
-      case TaskWork.Compute work ->
-          findAlgorithm(work)
+      case TaskWork.Compute work -> {
+        try (var pool = helpers.acquirePool(ShareGroup.findGroup(context.getAttempt()))) {
+          yield findAlgorithm(work)
               .runTask(
                   work.arguments(),
                   new ComputeContext(
@@ -143,9 +144,11 @@ public final class WorkExecutor implements AttemptExecutor {
                       memory,
                       session,
                       output,
-                      loops,
+                      pool.loops,
                       getRuns(work.inputs()),
                       getRuns(work.broadcast())));
+        }
+      }
       case TaskWork.WriteObject work ->
           new ObjectExporter(
                   work.location(),

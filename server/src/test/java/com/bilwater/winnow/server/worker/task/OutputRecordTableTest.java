@@ -89,6 +89,8 @@ class OutputRecordTableTest {
         1,
         null,
         new TaskWork.ListInput("/input", 1),
-        new Provenance(identity, committedStageCount, plans, List.of()));
+        new Provenance(identity, committedStageCount, plans, List.of()),
+        0,
+        true);
   }
 }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class ParallelLoopsTest {
-  private final ParallelLoops loops = new ParallelLoops(4);
+  private final ParallelLoops loops = new ParallelLoops(4, Thread.ofPlatform().daemon().factory());
 
   @Test
   void visitsEachIndexOnce() {

@@ -30,6 +30,24 @@ class TaskSchedulerTest {
     }
 
     @Override
+    public void setYielding(boolean yielding) {}
+
+    @Override
+    public long getWaitNanos(long nowNanos) {
+      return -1;
+    }
+
+    @Override
+    public boolean isEvictable() {
+      return false;
+    }
+
+    @Override
+    public void evictTask() {
+      throw new AssertionError("All tasks have one priority, and none waits");
+    }
+
+    @Override
     public boolean usesS3() {
       return false;
     }
@@ -40,7 +58,8 @@ class TaskSchedulerTest {
     List<BlockedTask> tasks =
         Stream.generate(() -> new BlockedTask(2 * CORE_COUNT, new Semaphore(0))).limit(2).toList();
     try (TaskScheduler scheduler = new TaskScheduler(new MemoryPool(4096), 4096, CORE_COUNT)) {
-      tasks.forEach(task -> scheduler.enqueueTask(task, new TaskDemand(0, 0, 0, false)));
+      tasks.forEach(
+          task -> scheduler.enqueueTask(task, new TaskDemand(new ShareGroup(0, 0), 0, 0, false)));
       scheduler.startTasks();
       TaskLoad load = scheduler.getLoad();
       tasks.forEach(task -> task.finishPermits().release());
@@ -56,7 +75,8 @@ class TaskSchedulerTest {
             .limit(CORE_COUNT)
             .toList();
     try (TaskScheduler scheduler = new TaskScheduler(new MemoryPool(4096), 4096, CORE_COUNT)) {
-      tasks.forEach(task -> scheduler.enqueueTask(task, new TaskDemand(0, 0, 0, false)));
+      tasks.forEach(
+          task -> scheduler.enqueueTask(task, new TaskDemand(new ShareGroup(0, 0), 0, 0, false)));
       scheduler.startTasks();
       TaskLoad load = scheduler.getLoad();
       tasks.forEach(task -> task.finishPermits().release());
