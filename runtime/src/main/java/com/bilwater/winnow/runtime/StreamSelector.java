@@ -27,7 +27,7 @@ public interface StreamSelector extends Closeable {
 
   /**
    * Makes {@code socket} non-blocking, and starts to connect it unless it is connected. From now
-   * on, a read, write or transfer that would wait returns 0, also while the socket is connecting.
+   * on, a read or write that would wait returns 0, also while the socket is connecting.
    */
   Registration registerSocket(StreamSocket socket, Handler handler) throws IOException;
 

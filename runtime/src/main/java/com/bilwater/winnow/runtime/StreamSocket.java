@@ -3,7 +3,6 @@ package com.bilwater.winnow.runtime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ByteChannel;
-import java.nio.channels.FileChannel;
 
 /**
  * A TCP connection without Nagle's algorithm, which blocks unless a {@link StreamSelector} has it.
@@ -26,14 +25,6 @@ public interface StreamSocket extends ByteChannel {
    *     case the socket stays open
    */
   int read(ByteBuffer destination, int timeoutMillis) throws IOException;
-
-  /**
-   * Sends a prefix of a range of {@code file} with {@code sendfile}.
-   *
-   * @return the byte count, which is 0 if the file has ended and may be 0 if the send buffer is
-   *     full
-   */
-  long transferFrom(FileChannel file, long position, long byteCount) throws IOException;
 
   /**
    * Closes the socket when {@link NodeRuntime#getTimeNanos} reaches {@code deadlineNanos}, unless

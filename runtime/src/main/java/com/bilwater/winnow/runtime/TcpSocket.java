@@ -6,7 +6,6 @@ import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
 import org.jspecify.annotations.Nullable;
 
@@ -103,13 +102,6 @@ final class TcpSocket implements StreamSocket {
   @Override
   public int write(ByteBuffer source) throws IOException {
     return isConnecting() ? 0 : channel.write(source);
-  }
-
-  @Override
-  public long transferFrom(FileChannel file, long position, long byteCount) throws IOException {
-    // The JDK makes the descriptor non-blocking for virtual threads and timed reads, and
-    // transferTo does not wait for buffer space.
-    return isConnecting() ? 0 : file.transferTo(position, byteCount, channel);
   }
 
   @Override

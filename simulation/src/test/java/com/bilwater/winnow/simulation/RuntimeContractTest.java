@@ -235,14 +235,15 @@ class RuntimeContractTest {
   private static long sendFile(Path file, StreamSocket socket) throws IOException {
     try (socket;
         FileChannel channel = FileChannel.open(file)) {
-      long position = 0;
-      while (position < channel.size()) {
-        position += socket.transferFrom(channel, position, channel.size() - position);
-        ByteBuffer buffer = ByteBuffer.allocate(1);
-        channel.read(buffer, position);
-        position += buffer.flip().hasRemaining() ? socket.write(buffer) : 0;
+      ByteBuffer buffer = ByteBuffer.allocate((int) channel.size());
+      while (buffer.hasRemaining()) {
+        channel.read(buffer);
       }
-      return position;
+      buffer.flip();
+      while (buffer.hasRemaining()) {
+        socket.write(buffer);
+      }
+      return buffer.limit();
     }
   }
 

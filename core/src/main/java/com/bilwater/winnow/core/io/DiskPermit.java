@@ -50,15 +50,6 @@ public final class DiskPermit implements AutoCloseable {
     }
   }
 
-  /** Acquires a permit for a call in which a platform thread may also wait for a socket. */
-  public static DiskPermit acquireTransferPermit() throws InterruptedIOException {
-    DiskPermit permit = acquirePermit();
-    if (!NodeRuntime.getCurrent().isVirtualThread()) {
-      HELD_PERMITS.getValue().remove(permit);
-    }
-    return permit;
-  }
-
   /** Returns the permits of the calls in progress that wait for nothing but a disk. */
   public static Set<DiskPermit> listHeldPermits() {
     return Set.copyOf(HELD_PERMITS.getValue());

@@ -2,9 +2,8 @@ package com.bilwater.winnow.protocol.transport;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 
-/** Bulk bytes that follow a request or a reply. Implement it to combine buffers and files. */
+/** Bulk bytes that follow a request or a reply. */
 public interface Body extends AutoCloseable {
   Body EMPTY = of();
 
@@ -35,26 +34,6 @@ public interface Body extends AutoCloseable {
         for (ByteBuffer buffer : buffers) {
           writer.write(buffer.duplicate());
         }
-      }
-    };
-  }
-
-  /** Returns a body of a range of {@code file}; closing the body closes {@code file}. */
-  static Body ofFile(FileChannel file, long position, long byteCount) {
-    return new Body() {
-      @Override
-      public long getSizeBytes() {
-        return byteCount;
-      }
-
-      @Override
-      public void writeTo(BodyWriter writer) throws IOException {
-        writer.transferFrom(file, position, byteCount);
-      }
-
-      @Override
-      public void close() throws IOException {
-        file.close();
       }
     };
   }

@@ -9,8 +9,7 @@ public interface BodyReader {
   long getRemainingBytes();
 
   /**
-   * Fills {@code destination} up to its limit; without TLS, a direct buffer is filled by the
-   * kernel.
+   * Fills {@code destination} up to its limit.
    *
    * @throws IOException if the body is shorter than that, or the connection fails or times out
    */

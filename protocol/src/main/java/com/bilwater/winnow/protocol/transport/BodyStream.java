@@ -4,15 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import com.bilwater.winnow.runtime.ScopedLock;
 import com.bilwater.winnow.runtime.StreamSocket;
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -189,24 +186,6 @@ final class BodyStream implements StreamHandler<byte[]>, BodyReader, BodyWriter 
       int startPosition = chunk.position();
       FrameQueue.copyAvailable(source, chunk);
       advanceOutput(chunk, chunk.position() - startPosition);
-    }
-  }
-
-  @Override
-  public void transferFrom(FileChannel file, long position, long byteCount) throws IOException {
-    checkOutputSize(byteCount);
-    for (long offset = 0; offset < byteCount; ) {
-      ByteBuffer chunk = requireNonNull(outputChunk);
-      chunk.limit((int) Math.min(chunk.capacity(), chunk.position() + byteCount - offset));
-      int readBytes;
-      try (DiskPermit _ = DiskPermit.acquirePermit()) {
-        readBytes = file.read(chunk, position + offset);
-      }
-      if (readBytes < 0) {
-        throw new EOFException("The file of a body ends before offset " + (position + offset));
-      }
-      offset += readBytes;
-      advanceOutput(chunk.limit(chunk.capacity()), readBytes);
     }
   }
 

@@ -15,8 +15,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,23 +71,19 @@ class RpcTest {
   }
 
   @Test
-  void transfersBodiesInBothDirections(@TempDir Path directory) throws IOException {
+  void transfersBodiesInBothDirections() throws IOException {
     byte[] content = new byte[20_000_003];
     new Random(1).nextBytes(content);
-    Path path = Files.write(directory.resolve("body"), content);
     String address = getAddress(startServer(this::echoRequest));
-    FileChannel file = FileChannel.open(path);
     assertBody(
-        client.exchange(address, "echo", Body.ofFile(file, 0, content.length), TIMEOUT),
+        client.exchange(address, "echo", Body.of(ByteBuffer.wrap(content)), TIMEOUT),
         ByteBuffer.wrap(content));
-    assertThat(file.isOpen()).isFalse();
 
     address =
         getAddress(
             startServer(
                 (request, _) ->
-                    new Reply<>(
-                        request, Body.ofFile(FileChannel.open(path), 5, content.length - 5))));
+                    new Reply<>(request, Body.of(ByteBuffer.wrap(content).position(5)))));
     assertBody(
         client.exchange(address, "read", Body.of(ByteBuffer.allocate(50_000)), TIMEOUT),
         ByteBuffer.wrap(content).position(5));
@@ -98,13 +92,20 @@ class RpcTest {
   }
 
   @Test
-  void failsReadWhenFileIsShorterThanBody(@TempDir Path directory) throws IOException {
-    Path path = Files.write(directory.resolve("body"), new byte[1 << 20]);
-    String address =
-        getAddress(
-            startServer(
-                (request, _) ->
-                    new Reply<>(request, Body.ofFile(FileChannel.open(path), 0, 2 << 20))));
+  void failsReadWhenBodyIsShorterThanItsSize() throws IOException {
+    Body shortBody =
+        new Body() {
+          @Override
+          public long getSizeBytes() {
+            return 2 << 20;
+          }
+
+          @Override
+          public void writeTo(BodyWriter writer) throws IOException {
+            writer.write(ByteBuffer.allocate(1 << 20));
+          }
+        };
+    String address = getAddress(startServer((request, _) -> new Reply<>(request, shortBody)));
     try (Response<String> response = client.exchange(address, "read", Body.EMPTY, TIMEOUT)) {
       assertThatThrownBy(() -> response.readFully(ByteBuffer.allocate(2 << 20)))
           .isInstanceOf(TransportException.class);

@@ -15,7 +15,6 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -108,15 +107,6 @@ final class SimulatedSocket implements StreamSocket {
       requireNonNull(output).sendSegment(byteCount, () -> target.receiveBytes(segment));
     }
     return byteCount;
-  }
-
-  @Override
-  public long transferFrom(FileChannel file, long position, long byteCount) throws IOException {
-    awaitState(() -> true);
-    // Like sendfile on a non-blocking descriptor, this does not wait for the window.
-    int maxBytes = Math.clamp(byteCount, 0, Math.min(windowBytes, MAX_SEGMENT_BYTES));
-    ByteBuffer buffer = ByteBuffer.allocate(maxBytes);
-    return maxBytes == 0 || file.read(buffer, position) <= 0 ? 0 : write(buffer.flip());
   }
 
   @Override

@@ -7,6 +7,10 @@ import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
 import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
 import com.bilwater.winnow.server.storage.replication.SliceStream.Credit;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ReadWindowTest {
@@ -24,5 +28,48 @@ class ReadWindowTest {
     window.releaseCredit(laterCredit);
     assertThat(requireNonNull(window.tryAllocate(1000, 100_000, widePage, true)).canHold(widePage))
         .isTrue();
+  }
+
+  @Test
+  void keepsItsLimitsAndAlwaysMakesProgress() {
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int bufferBytes = 64 << random.nextInt(16);
+      long maxRecords = random.nextInt(8) == 0 ? Long.MAX_VALUE : 1L << random.nextInt(18);
+      MemorySegment buffer = MemorySegment.ofArray(new byte[bufferBytes]);
+      ReadWindow window = new ReadWindow(buffer, maxRecords, 1L << random.nextInt(24));
+      if (random.nextBoolean()) {
+        window.requireTwoCredits();
+      }
+      List<Credit> credits = new ArrayList<>();
+      for (int step = 0; step < 100; step++) {
+        PageRange page = null;
+        if (random.nextInt(4) == 0) {
+          page =
+              new PageRange(
+                  BlockKind.CAPPED,
+                  0,
+                  1 << random.nextInt(14),
+                  random.nextInt(16, bufferBytes + 1),
+                  1 << 30);
+          window.observeRequiredPage(page);
+        }
+        Credit credit =
+            window.tryAllocate(1 << random.nextInt(20), 1 << 20, page, random.nextBoolean());
+        if (credit == null) {
+          assertThat(credits).as("seed %d", seed).isNotEmpty();
+          window.releaseCredit(credits.remove(random.nextInt(credits.size())));
+          continue;
+        }
+        assertThat(page == null || credit.canHold(page)).as("seed %d", seed).isTrue();
+        assertThat(credits)
+            .noneMatch(other -> other.buffer().asOverlappingSlice(credit.buffer()).isPresent());
+        credits.add(credit);
+        if (credits.size() > 1) {
+          assertThat(credits.stream().mapToLong(Credit::recordCount).sum())
+              .isLessThanOrEqualTo(maxRecords);
+        }
+      }
+    }
   }
 }
