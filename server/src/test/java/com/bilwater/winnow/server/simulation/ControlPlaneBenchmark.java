@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -101,6 +102,7 @@ class ControlPlaneBenchmark {
         (lease, attempt) -> {
           if (launchedStageNames.add(attempt.label().replaceFirst(" task=.*", ""))) {
             stageName = launchedStageNames.getLast();
+            System.out.printf("%.1f s: %s%n", loop.getTimeMillis() / 1e3, stageName);
           }
           SyntheticTask task = SyntheticTask.findTask(attempt);
           if (driverHeapBytes < 0
@@ -109,6 +111,7 @@ class ControlPlaneBenchmark {
               && task.roundIndex() == ROUND_COUNT - 1) {
             driverHeapBytes = 0;
             stageName = "recovery";
+            System.out.printf("%.1f s: the driver stops%n", loop.getTimeMillis() / 1e3);
             loop.scheduleAction(20, () -> measureDriverHeap(cluster, lease));
           }
         };
@@ -118,6 +121,8 @@ class ControlPlaneBenchmark {
         new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, workerCount),
         Integer.getInteger("simulation.fractionPercent", 2 * workersPerMachine) / 100.0,
         0);
+    loop.runUntil(() -> cluster.catalog.getJobs().stream().anyMatch(JobEntry::isFinished), 600_000);
+    System.out.printf("%.1f s: the job has ended%n", loop.getTimeMillis() / 1e3);
     cluster.checker.checkTermination();
 
     System.out.printf("%s, %d rows, %s%n", cluster.topology, rowCount, shape);
