@@ -2,7 +2,6 @@ package com.bilwater.winnow.server.driver.output;
 
 import static java.util.Objects.requireNonNull;
 
-import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -31,8 +30,8 @@ public final class BlockTable {
   private static final long MAX_DEFERRED_BYTES = 1 << 20;
 
   /**
-   * Whether the job has room to leave a wide stage's small retired blocks to the collection after
-   * its end, which saves a request per worker and round.
+   * Whether the job has room to leave small retired blocks to the collection after its end, which
+   * saves a request per worker and round.
    */
   private boolean deletionDeferrable;
 
@@ -301,13 +300,13 @@ public final class BlockTable {
         deletions.keySet().stream()
             .filter(worker -> isDeletionPending(worker) && worker.isHealthy())
             .count();
-    boolean deferring = deletionDeferrable && deletions.size() > NetworkModel.CONNECTED_PEER_COUNT;
+
     for (Map.Entry<WorkerState, Deletions> entry : deletions.entrySet()) {
       WorkerState worker = entry.getKey();
       if (pendingCount < context.getRequestLimits().getDeletionCount()
           && !isDeletionPending(worker)
           && worker.isResponsive()
-          && !(deferring && isNegligible(entry.getValue()))) {
+          && !(deletionDeferrable && isNegligible(entry.getValue()))) {
         sendDeletions(worker, entry.getValue());
         pendingCount += isDeletionPending(worker) ? 1 : 0;
       }
