@@ -49,7 +49,18 @@ and in `RequestBudgetTest` no driver used the lister. A fixed collection time of
 
 The first row is derived from that test's counts of requests, and omits the slow calls that became tasks. The second row grows with the passes, not with the jobs.
 
-@@C@@
+The commit that added the lister, against its parent: `bench/night --workers 32 --scale 0.03 --parts 32 --worker-parts`, alternating, on 11 busy cores. One-way messages still had replies then, which are not counted.
+
+| Night | First | Second | Third |
+|---|---|---|---|
+| Listing messages before | 4,170 | 3,570 | 2,650 |
+| After | 5,140 | 940 | 850 |
+| Makespan before, in seconds | 57 | 21 | 13 |
+| After | 79 | 23 | 15 |
+
+**The first night got worse, and no night got faster.** The times vary by about 25% on that machine, but the counts show a cause. In the cold night drivers gave up the lister, after 3 s or as soon as it
+was late, and each listed for itself. They also called every late worker at once. Now the lister's timeout grows with the latency of its acknowledgement, it may be late for a second,
+and a late worker is called only once the answers have stopped.
 
 ## 2,000 and 10,000 workers
 
@@ -67,7 +78,7 @@ workers' reporter are the real classes; storage and tasks are models, and reads 
 
 The second level of relays is why the larger job's host has fewer messages. Three limits remain:
 
-- A driver for 10,000 workers does not fit a worker of 256 MiB, whose heap is about 40 MiB. It needs one of about 1 GiB.
+- A driver for 10,000 workers does not fit a worker of 256 MiB, whose heap is about 40 MiB. By that ratio it needs one of about 1 GiB, which I did not run.
 - A successor makes one to three calls per worker, for its inventory and its output records. Those could be one-way messages of the tree.
 - At 10,000 workers all six rounds had started after 3.5 simulated seconds, but the job ended 52 s after its driver was stopped. I did not find out how that divides between the leader's detection and the takeover.
 

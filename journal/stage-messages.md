@@ -45,7 +45,8 @@ I first delivered a worker's messages to itself inside `RelayTree`. About fiftee
 
 The end of a job costs no message of its own: a worker asks about the jobs that it holds in its heartbeat. A listing no longer leaves a lease on a worker, so only the workers that a job has used ask.
 
-@@K@@
+On 16 workers the commit with these messages changed no time. `bench/night --workers 16 --scale 0.1` took 27.0, 13.2, 10.3 and 9.5 s, and its parent, alternating, 25.0, 13.4, 9.9 and 10.2 s.
+The second night had 529 `RunStage` and 893 `StageReport` in place of 865 `UpdateAttempts`, 511 `AttemptFinished` and their replies, and no longer its 1,654 `Batch` requests.
 
 ### The night on 200 workers
 
@@ -82,7 +83,7 @@ which the driver no longer counts.
 ### Round trips
 
 `JobCostBenchmark` runs 200 real nodes in virtual time, with a forest of 1M edges in one `worker://` part per worker. With a load task per part it took 34 sequential round trips from submission
-to publication, and 2,300 requests. Combining small parts into 10 load tasks gave 1,650 requests, but 80 round trips, and 130 for a matching. The listing and its log entry take 7 of them, each stage
+to publication, and 2,300 requests. Combining small parts into 10 load tasks gave 1,650 requests, but 80 round trips, and 130 for a matching. The listing and its log entry take about 7 of them, each stage
 takes one beside its task's own reads and writes, and a stage on workers without a connection takes two more.
 
 ## Not done

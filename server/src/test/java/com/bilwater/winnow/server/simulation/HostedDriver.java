@@ -75,6 +75,9 @@ final class HostedDriver implements DriverEnvironment {
   }
 
   void handleReport(DriverMessage.Report report) {
+    if (report instanceof DriverMessage.StageReport stageReport) {
+      host.cluster.reportListener.accept(stageReport);
+    }
     host.cluster.driverExecutor.accept(() -> driver.handleReport(report));
   }
 
@@ -152,7 +155,9 @@ final class HostedDriver implements DriverEnvironment {
         registerCallback(onReply)
             .andThen(
                 reply -> {
-                  if (reply instanceof Message.Unreachable) {
+                  if (reply instanceof DriverMessage.StageReport report && !stopped) {
+                    host.cluster.reportListener.accept(report);
+                  } else if (reply instanceof Message.Unreachable) {
                     host.health.prober.recordFailedCall(worker.address());
                   }
                 }));

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 /**
  * Bounds the requests of the same seeded batch at three cluster sizes, and the sequential round
  * trips of one small job. A change that lowers a count lowers its entry too. The simulation moves
- * block data without messages and has no dispatchers; see journal/engine-counters.md.
+ * block data without messages; see journal/engine-counters.md.
  */
 class RequestBudgetTest {
   private static final List<Integer> WORKER_COUNTS = List.of(16, 64, 200);
@@ -27,27 +27,26 @@ class RequestBudgetTest {
   /** The mean requests of the batch by type, for each of {@link #WORKER_COUNTS}. */
   private static final Map<String, List<Integer>> EXPECTED_COUNTS =
       Map.ofEntries(
-          Map.entry("Ack", List.of(13, 8, 6)),
-          Map.entry("CommitBatch", List.of(22, 19, 18)),
-          Map.entry("DeleteBlocks", List.of(142, 76, 76)),
-          Map.entry("Gather", List.of(4, 6, 199)),
-          Map.entry("Heartbeat", List.of(435, 874, 1181)),
-          Map.entry("ListLocations", List.of(20, 96, 250)),
-          Map.entry("Listings", List.of(20, 96, 250)),
-          Map.entry("CopyReport", List.of(318, 355, 383)),
-          Map.entry("OpenWrite", List.of(0, 90, 154)),
+          Map.entry("Ack", List.of(13, 7, 6)),
+          Map.entry("CommitBatch", List.of(20, 19, 19)),
+          Map.entry("CopyReport", List.of(321, 394, 403)),
+          Map.entry("DeleteBlocks", List.of(1, 8, 0)),
+          Map.entry("EndWrite", List.of(0, 45, 94)),
+          Map.entry("Gather", List.of(5, 7, 8)),
+          Map.entry("Heartbeat", List.of(430, 860, 1100)),
+          Map.entry("ListLocations", List.of(16, 96, 200)),
+          Map.entry("Listings", List.of(16, 96, 200)),
+          Map.entry("OpenWrite", List.of(0, 46, 96)),
           Map.entry("RecordListing", List.of(3, 3, 3)),
+          Map.entry("RequestGrant", List.of(0, 22, 2)),
           Map.entry("RequestListing", List.of(3, 3, 3)),
-          Map.entry("RequestGrant", List.of(0, 16, 2)),
           Map.entry("ReserveDisk", List.of(6, 6, 6)),
-          Map.entry("RunStage", List.of(925, 1157, 1255)),
-          Map.entry("Scatter", List.of(0, 0, 47)),
-          Map.entry("StageReport", List.of(1183, 1371, 1640)),
+          Map.entry("RunStage", List.of(900, 1213, 1260)),
+          Map.entry("StageReport", List.of(1188, 1445, 1427)),
           Map.entry("StartDriver", List.of(6, 6, 6)),
-          Map.entry("StoreBlock", List.of(132, 169, 139)),
-          Map.entry("StoreOutput", List.of(599, 1018, 1436)),
-          Map.entry("WorkerListing", List.of(1, 0, 0)),
-          Map.entry("EndWrite", List.of(0, 85, 151)));
+          Map.entry("StoreBlock", List.of(132, 169, 137)),
+          Map.entry("StoreOutput", List.of(604, 1196, 1615)),
+          Map.entry("WorkerListing", List.of(0, 0, 0)));
 
   private static final int MAX_ROUND_TRIPS = 32;
   private static final int SEED_COUNT = 4;

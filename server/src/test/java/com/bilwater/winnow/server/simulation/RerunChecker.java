@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.simulation;
 
-import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -18,22 +17,14 @@ final class RerunChecker {
   /** Observes {@code cluster}, which must run a single job. */
   RerunChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
-    cluster.network.interceptor =
-        (_, _, message) -> {
-          if (message instanceof DriverMessage.StageReport report) {
-            // By then the driver has received the message.
-            cluster.loop.scheduleAction(
-                10,
-                () ->
-                    report.statuses().stream()
-                        .filter(status -> status.output() != null)
-                        .forEach(
-                            status ->
-                                outputs.putIfAbsent(
-                                    tasksByAttemptId.get(status.attemptId()), status.output())));
-          }
-          return message;
-        };
+    cluster.reportListener =
+        report ->
+            report.statuses().stream()
+                .filter(status -> status.output() != null)
+                .forEach(
+                    status ->
+                        outputs.putIfAbsent(
+                            tasksByAttemptId.get(status.attemptId()), status.output()));
   }
 
   void checkLaunch(JobLease lease, long attemptId, SyntheticTask task) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -43,6 +44,9 @@ final class SimulatedCluster {
 
   /** Sees each attempt when a driver sends its start request. */
   BiConsumer<JobLease, Attempt> launchListener = (_, _) -> {};
+
+  /** Sees each report when its driver receives it. */
+  Consumer<DriverMessage.StageReport> reportListener = _ -> {};
 
   /** Returns the extra run time of an attempt. */
   ToLongFunction<Attempt> attemptDelayMillis = _ -> 0;

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ListingRequests {
   private static final long LISTER_TIMEOUT_MILLIS = 3000;
+
+  /** The lister's timeout grows by this multiple of the time that its acknowledgement took. */
+  private static final int LISTER_LATENCY_FACTOR = 4;
+
   private static final long MIN_SILENCE_MILLIS = 500;
 
   /** A healthy worker whose relay has failed gets this long to answer before it can be skipped. */
@@ -77,6 +81,7 @@ final class ListingRequests {
   /** Set until the lister has forwarded an answer, or is given up. */
   private @Nullable WorkerState lister;
 
+  private long listerTimeoutMillis = LISTER_TIMEOUT_MILLIS;
   private long startMillis;
   private long lastAnswerMillis;
 
@@ -102,7 +107,10 @@ final class ListingRequests {
           new ListingMessage.RequestListing(query),
           CALL_TIMEOUT_MILLIS,
           reply -> {
-            if (lister != null && !(reply instanceof Message.Ack)) {
+            if (reply instanceof Message.Ack) {
+              listerTimeoutMillis +=
+                  LISTER_LATENCY_FACTOR * (context.getTimeMillis() - startMillis);
+            } else if (lister != null) {
               sendQuery();
             }
           });
@@ -125,7 +133,7 @@ final class ListingRequests {
     lastAnswerMillis = startMillis;
     List<WorkerInfo> recipients =
         requests.keySet().stream()
-            .filter(WorkerState::isHealthy)
+            .filter(worker -> !worker.isDown())
             .map(WorkerState::getInfo)
             .toList();
     context.environment.sendToWorkers(
@@ -140,7 +148,7 @@ final class ListingRequests {
    */
   @Nullable List<PendingWorker> findPendingWorkers() {
     long now = context.getTimeMillis();
-    if (lister != null && (!lister.isHealthy() || now - startMillis > LISTER_TIMEOUT_MILLIS)) {
+    if (lister != null && (hasFailed(lister, now) || now - startMillis > listerTimeoutMillis)) {
       sendQuery();
     }
     // The slower the answers arrive, the longer the rest may take. Calls would add to an overload.
@@ -153,7 +161,7 @@ final class ListingRequests {
     for (Map.Entry<WorkerState, Request> entry : requests.entrySet()) {
       WorkerState worker = entry.getKey();
       Request request = entry.getValue();
-      if (request.directSinceMillis < 0 && (silent || !worker.isHealthy())) {
+      if (request.directSinceMillis < 0 && silent) {
         request.directSinceMillis = now;
       }
       allAsked &=
@@ -173,6 +181,12 @@ final class ListingRequests {
             .map(entry -> new PendingWorker(entry.getKey(), entry.getValue().failure))
             .toList()
         : null;
+  }
+
+  /** A brief lateness is common under overload, when every driver's own listing would add to it. */
+  private static boolean hasFailed(WorkerState worker, long now) {
+    return worker.isLost()
+        || (!worker.isHealthy() && now - worker.getLastHealthyMillis() > 2 * MIN_SILENCE_MILLIS);
   }
 
   private void callWorkers(long now) {
