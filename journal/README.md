@@ -17,6 +17,9 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [engine-stages](engine-stages.md) | Groups, batch listings, stage messages, widths and idle workers |
 | [engine-recovery](engine-recovery.md) | Task keys, adoption, resumed readers and priority |
 | [adoption](adoption.md) | How a successor finds and trusts its predecessor's work, and what that saves |
+| [atomic-batches](atomic-batches.md) | One request, log record and poll per batch; the clients' version check |
+| [load-stages](load-stages.md) | Counting, small parts and task sizes before the first round, with the round trips of a small job |
+| [work-stealing](work-stealing.md) | Queues per holder, tasks per core, and new plans for added workers |
 | [engine-replicas](engine-replicas.md) | Loss probabilities of replica placements |
 | [engine-interfaces](engine-interfaces.md) | The signatures and messages that the parts share, and the files of each part |
 

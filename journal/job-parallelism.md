@@ -43,7 +43,7 @@ that the weighing samples its rows. With both counted, 200M points on 250 or 1,0
 ### Together with the other changes before the first round
 
 The `fleet` night at scale 0.03 (1.1 GB, shared paths, 200 parts, TLS), on one build with and without these widths, the [load stages](load-stages.md) and [work stealing](work-stealing.md).
-The machine's load average was about 100, so only the counts are reliable. All 16 nights had equal results.
+The machine's load average was about 100, so only the counts are reliable. All 22 nights had equal results.
 
 | 200 workers in 10 processes, one run | Without: first night; second | With |
 |---|---|---|
@@ -56,4 +56,5 @@ The machine's load average was about 100, so only the counts are reliable. All 1
 
 On 16 workers in 2 processes, without a cap, the third nights of two alternating runs took 22.6 and 23.1 CPU-seconds without, and 20.3 and 23.3 with, for about 280 compute attempts in both.
 Their first and second nights were 8 to 34% slower with the changes. I take that for noise, since the plans are the same there, but did not confirm it on an idle machine.
+A third pair at fraction 0.75 took 33.3, 16.7 and 16.0 s without, and 35.1, 16.2 and 11.6 s with, and had 59 and 32 count attempts.
 Task CPU time was not measured separately. 200 workers now run 2.7 times the compute attempts of 16, instead of 5 times.
