@@ -64,6 +64,10 @@ public final class Placement {
     return cap;
   }
 
+  public double getMaxInputFraction() {
+    return context.assignment.maxInputFraction();
+  }
+
   public void setCap(RecordCap cap) {
     this.cap = cap;
   }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.output;
 
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CapShare;
@@ -80,7 +81,8 @@ public final class ShareIssuer {
             getKnownRecords(worker)
                 + Math.min(maxAddedRecords, worker.disk.getPlannedRecords() + addedRecords),
             machineRecords);
-    return new CapShare(context.createId(), recordCount, blockRecords);
+    return new CapShare(
+        context.createId(), recordCount, getLargestBlock(blockRecords, machineRecords));
   }
 
   /** Raises a share that a worker found too small, or else avoids that worker briefly. */
@@ -150,7 +152,11 @@ public final class ShareIssuer {
       context.callWorker(
           worker,
           new BlockMessage.SetShare(
-              context.lease, new CapShare(context.createId(), 0, getBlockRecords(cap))),
+              context.lease,
+              new CapShare(
+                  context.createId(),
+                  0,
+                  getLargestBlock(getBlockRecords(cap), cap.storedRecords()))),
           REQUEST_TIMEOUT_MILLIS,
           reply -> {
             share.loweringPending = false;
@@ -197,6 +203,13 @@ public final class ShareIssuer {
       limitRecords -= worker.disk.getChunkRecords();
     }
     return limitRecords;
+  }
+
+  /** The input of a large cluster can have larger blocks than the cap of its rounds allows. */
+  private long getLargestBlock(long blockRecords, long machineRecords) {
+    return workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT
+        ? Math.max(blockRecords, machineRecords / 2)
+        : blockRecords;
   }
 
   /**

@@ -2,26 +2,39 @@ package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DiskCapacity;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.input.UploadCap;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskAttempt;
+import java.util.IntSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a load within the input-fraction cap, and refuses one that cannot fit the cap or the disks.
  */
 final class LoadCapacity {
+  /** Three replicas of the input, and a quarter more for failed machines. */
+  private static final double PLANNED_COPIES = 3.75;
+
   private final JobServices job;
   private final SourceLoader loader;
 
   private long provenRecordCount;
   private long loadedBytes;
+
+  /** The machines over which replicas spread evenly, or 0 until they are counted. */
+  private int spreadMachineCount;
 
   LoadCapacity(JobServices job, SourceLoader loader) {
     this.job = job;
@@ -54,7 +67,47 @@ final class LoadCapacity {
             job.context.assignment.maxInputFraction(), provenRecordCount, loader.getMachineCount());
     Upload upload = loader.getUpload();
     job.storage.placement.setCap(
-        upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
+        upload == null ? enlargeBlocks(cap) : upload.getRemainingCap(cap, provenRecordCount));
+  }
+
+  /**
+   * Lets a block of a large cluster take up to half of a machine's share. {@link RecordCap} leaves
+   * room for a block beside the largest plan, but a load stores only the input. See
+   * journal/write-grants.md.
+   */
+  private RecordCap enlargeBlocks(RecordCap cap) {
+    if (cap.equals(RecordCap.UNLIMITED)
+        || loader.getMachineCount() <= NetworkModel.CONNECTED_PEER_COUNT) {
+      return cap;
+    }
+    if (spreadMachineCount == 0) {
+      spreadMachineCount = Math.clamp(countSpreadMachines(), 1, loader.getMachineCount());
+    }
+    long spareRecords =
+        cap.storedRecords() - (long) (PLANNED_COPIES * provenRecordCount / spreadMachineCount);
+    return new RecordCap(
+        cap.bufferedRecords(),
+        cap.writeBufferRecords(),
+        cap.storedRecords(),
+        Math.max(cap.blockRecords(), Math.min(spareRecords, cap.storedRecords() / 2)),
+        cap.clusterStoredRecords());
+  }
+
+  /** With several zones, the machines outside the largest one hold half of the replicas. */
+  private long countSpreadMachines() {
+    Map<String, Set<String>> machineIdsByZone =
+        job.workers.getRing().stream()
+            .map(WorkerState::getInfo)
+            .filter(worker -> worker.state() == WorkerInfo.State.UP)
+            .collect(
+                Collectors.groupingBy(
+                    WorkerInfo::zone,
+                    Collectors.mapping(WorkerInfo::machineId, Collectors.toSet())));
+    IntSummaryStatistics counts =
+        machineIdsByZone.values().stream().mapToInt(Set::size).summaryStatistics();
+    return counts.getCount() > 1
+        ? Math.min(counts.getSum(), 2 * (counts.getSum() - counts.getMax()))
+        : counts.getSum();
   }
 
   /** Charges what is left of an upload, for which the rounds set no share of the cap aside. */

@@ -51,6 +51,9 @@ final class GrantAllocator {
    */
   private static final int MAX_UNUSED_GRANTS = 3;
 
+  /** Above the factor by which a load's records are overestimated from its bytes. */
+  private static final int MIN_CAP_LAG = 6;
+
   /**
    * What an attempt is expected to write under one grant.
    *
@@ -68,6 +71,7 @@ final class GrantAllocator {
 
   private final GrantTable grants;
   private final Placement placement;
+
   private boolean deferred;
 
   GrantAllocator(GrantTable grants, Placement placement) {
@@ -114,7 +118,7 @@ final class GrantAllocator {
     int knownBlockCount = attempt.output.countBlocks();
     grants.applyRequest(attempt.output, request, minRecords);
     if (attempt.task.stage.durable
-        && hasLargeBlocks()
+        && prefersRequests(attempt.task)
         && attempt.output.countBlocks() > knownBlockCount
         && !placement.canWriteLocally(attempt.worker, minRecords)) {
       // The reported records raise the cap in the next pass, which may make room on the writer.
@@ -170,9 +174,7 @@ final class GrantAllocator {
               && hasSpareDisk(writer, MIN_LOCAL_BLOCKS);
       remainingRecords = complete ? remainingRecords - localRecords : 0;
     }
-    if (hasLargeBlocks() && !targetMissing) {
-      return;
-    }
+    remainingRecords = prefersRequests(attempt.task) ? 0 : remainingRecords;
     int maxCount = placement.hasSpareMachines() ? demand.maxRemoteCount() : MIN_REMOTE_BLOCKS;
     for (int count = 0; count < maxCount && (targetMissing || remainingRecords > 0); count++) {
       WorkerState worker = placement.chooseOverflowWorker(writer, minRecords);
@@ -242,9 +244,18 @@ final class GrantAllocator {
     return Math.clamp(placement.getCap().blockRecords(), 1, MAX_BLOCK_RECORDS);
   }
 
-  /** Returns whether blocks end by their bytes, so that a request per block would cost little. */
-  private boolean hasLargeBlocks() {
-    return getMaxBlockRecords() == MAX_BLOCK_RECORDS;
+  /**
+   * Returns whether {@code task} should ask before each remote block. That costs little if blocks
+   * end by their bytes, and it raises a cap that lags far behind the size of the input.
+   */
+  private boolean prefersRequests(Task task) {
+    RecordCap cap = placement.getCap();
+    double estimatedCapRecords =
+        placement.getMaxInputFraction() * task.estimateOutputRecords() * task.stage.tasks.size();
+    return getMaxBlockRecords() == MAX_BLOCK_RECORDS
+        || (task.stage.durable
+            && estimatedCapRecords
+                > MIN_CAP_LAG * (double) (cap.storedRecords() + cap.bufferedRecords()));
   }
 
   private long getMinBlockRecords(long expectedRecords) {
