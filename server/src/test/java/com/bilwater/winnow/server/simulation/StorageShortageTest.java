@@ -15,10 +15,12 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -307,6 +309,51 @@ class StorageShortageTest extends ScriptedScenario {
       int roundCount = getEntry().execution().rounds().size();
       waitUntil("a round commits", () -> getEntry().execution().rounds().size() > roundCount);
     }
+    assertJobSucceeds();
+  }
+
+  @Test
+  void shortageDeletesTheReloadedRecordsOfBlocksThatHaveReturned() {
+    startCluster(16, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 5000);
+    submitJob(new JobShape(3, 4, 2, 1, true, 8), 200_000, 0.6);
+    job.input.afterAcceptance = SimulatedInput.AfterAcceptance.KEEP;
+    waitForAcceptance();
+    List<SimulatedBlock> input =
+        job.essentialBlocks.stream()
+            .filter(
+                block -> block.cappedRecords > 0 && !getHolders(block).contains(getDriverHost()))
+            .toList();
+    List<SimulatedWorker> destroyedWorkers = getHolders(input.getFirst());
+    List<SimulatedWorker> stoppedWorkers =
+        input.stream()
+            .map(this::getHolders)
+            .filter(holders -> Collections.disjoint(holders, destroyedWorkers))
+            .findFirst()
+            .orElseThrow();
+    destroyedWorkers.forEach(faults::destroyWorker);
+    stoppedWorkers.forEach(SimulatedWorker::killProcess);
+    LongSupplier reloadedRecords =
+        () ->
+            job.blocks.values().stream()
+                .filter(
+                    block ->
+                        block.records.streamKey() == job.input.rows.streamKey()
+                            && !job.essentialBlocks.contains(block)
+                            && !block.replicas.isEmpty())
+                .mapToLong(block -> block.cappedRecords)
+                .sum();
+    waitUntil("a round commits", () -> !getEntry().execution().rounds().isEmpty());
+    long initialRecords = reloadedRecords.getAsLong();
+
+    stoppedWorkers.forEach(cluster::restartWorker);
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount++);
+    loop.advanceTime(10_000);
+
+    assertThat(reloadedRecords.getAsLong())
+        .isBetween(input.getFirst().cappedRecords, initialRecords - 1);
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
+    destroyedWorkers.forEach(cluster::restartWorker);
     assertJobSucceeds();
   }
 

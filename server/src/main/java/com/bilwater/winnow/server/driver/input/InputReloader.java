@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,10 +45,6 @@ public final class InputReloader implements InputRecovery {
     boolean hasFailed() {
       return task.getFailure() != null
           || (task.isFinished() && task.getOutput().digest() != acceptedTask.getOutput().digest());
-    }
-
-    boolean isUsable() {
-      return task.isFinished() && !hasFailed() && task.isOutputAvailable();
     }
 
     boolean isNeeded() {
@@ -94,11 +92,40 @@ public final class InputReloader implements InputRecovery {
             .toList();
   }
 
-  /** Deletes the reloads whose accepted blocks are all available again. */
+  /** Deletes the reloaded records whose accepted blocks are available again. */
   public void discardUnneededReloads() {
-    List.copyOf(reloads).stream()
-        .filter(Predicate.not(Reload::isNeeded))
-        .forEach(this::discardReload);
+    for (Reload reload : List.copyOf(reloads)) {
+      if (!reload.isNeeded()) {
+        discardReload(reload);
+      } else if (isUsable(reload) && reload.lostBlocks().stream().anyMatch(Block::isAvailable)) {
+        reload.lostBlocks().stream()
+            .filter(Block::isAvailable)
+            .forEach(replacementsByBlock::remove);
+        reload.lostBlocks().removeIf(Block::isAvailable);
+        Set<Block> neededBlocks = streamReplacingBlocks(reload).collect(Collectors.toSet());
+        reload.task().stage.getBlocks(_ -> true).stream()
+            .filter(block -> !neededBlocks.contains(block))
+            .forEach(storage.blocks::retireBlock);
+      }
+    }
+  }
+
+  private boolean isUsable(Reload reload) {
+    return reload.task().isFinished()
+        && !reload.hasFailed()
+        && streamReplacingBlocks(reload).allMatch(Block::isAvailable);
+  }
+
+  /** Returns the blocks of a finished reload that have records of its lost blocks. */
+  private Stream<Block> streamReplacingBlocks(Reload reload) {
+    return reload.lostBlocks().stream()
+        .flatMap(
+            lost ->
+                sliceReplacement(
+                    Objects.requireNonNull(replacementsByBlock.get(lost)),
+                    new BlockRange(lost, 0, lost.getInfo().recordCount()))
+                    .stream())
+        .map(BlockRange::block);
   }
 
   @Override
@@ -106,7 +133,7 @@ public final class InputReloader implements InputRecovery {
     if (!taskSources.isEmpty()
         && getLocation(task) != null
         && reloads.stream()
-            .noneMatch(reload -> reload.acceptedTask().equals(task) && !reload.isUsable())
+            .noneMatch(reload -> reload.acceptedTask().equals(task) && !isUsable(reload))
         && !abandonedTasks.contains(task)
         && requestedTasks.add(task)) {
       context.requestAdvance();
@@ -126,9 +153,13 @@ public final class InputReloader implements InputRecovery {
 
   private List<BlockRange> replaceLostRange(BlockRange range) {
     Replacement replacement = replacementsByBlock.get(range.block());
-    if (replacement == null || range.block().isAvailable() || !replacement.reload().isUsable()) {
+    if (replacement == null || range.block().isAvailable() || !isUsable(replacement.reload())) {
       return List.of(range);
     }
+    return sliceReplacement(replacement, range);
+  }
+
+  private static List<BlockRange> sliceReplacement(Replacement replacement, BlockRange range) {
     return BlockRange.sliceStream(
         replacement.reload().task().getBlocks(replacement.kind()),
         replacement.offset() + range.firstRecord(),
@@ -159,7 +190,7 @@ public final class InputReloader implements InputRecovery {
         abandonedTasks.add(reload.acceptedTask());
         discardReload(reload);
       } else if (reload.task().isFinished()
-          ? !reload.isUsable()
+          ? !isUsable(reload)
           : !reload.isNeeded() || hasLostHolders(reload.task())) {
         discardReload(reload);
       }
