@@ -67,6 +67,8 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [reader-comparison](reader-comparison.md) | Sample files read by release 2.0.0 and by the stricter readers |
 | [invalid-rows](invalid-rows.md) | Skipping invalid rows in one filter after the readers |
 | [csv-scanner](csv-scanner.md) | The speed of the CSV scanner, with exact rounding |
+| [load-kernels](load-kernels.md) | Shorter loops from text to pages, and the JVM options of small workers |
+| [input-read-path](input-read-path.md) | Reading ahead of a mount that may hang; the Snappy decoder |
 | [input-libraries](input-libraries.md) | Parquet, compression and S3 within a 256 MiB worker |
 | [wide-parquet](wide-parquet.md) | Parquet files with many columns, on disks and on S3 |
 | [s3-input](s3-input.md) | S3 and Parquet input under faults |
@@ -140,6 +142,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | File | Subject |
 |---|---|
 | [page-codec](page-codec.md) | The integer encoding of pages |
+| [sorted-input](sorted-input.md) | Runs sorted by weight instead of light bands and tiles |
 | [block-storage](block-storage.md) | Block files, replication and fsync |
 | [loading](loading.md) | Deferring the copies of a large input until cores are idle |
 | [page-cache](page-cache.md) | The kernel's page cache cost during loading |

@@ -18,6 +18,8 @@ nodes' CPU time, and the dictionary loop 11%. The library's native build calls e
 A source reads sequentially into a window that doubles up to 512 KiB. Parquet announces its column chunks, and gets a window for each of up to four.
 The pool has one buffer per core and one more. A source without one uses 128 KiB of heap, as before. An abandoned read keeps its buffer until it returns.
 
+In concurrent profiles of that forest, the input threads took 6.2 ns per edge before and 4.4 after; in a later pair, 7.1 and 4.1. About 2.5 of those are the kernel's copy. The whole job's gain is within the noise.
+
 ## Snappy
 
 Thread CPU ns per row to read and parse 8M edges, with a small worker's JVM options. Each figure is the best of 6 passes, and the runs alternated on an overloaded machine.

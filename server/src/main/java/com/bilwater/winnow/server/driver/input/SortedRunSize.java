@@ -14,7 +14,10 @@ final class SortedRunSize {
   /** A scan task that starts or ends inside a run gets all or none of its light edges. */
   private static final int MIN_RUNS_PER_SLOT = 8;
 
-  /** Short runs sort a third faster and take 3% more bytes, which matters only in a long load. */
+  /**
+   * Short runs sort up to a quarter faster and take 3% more bytes, which matters only in a long
+   * load.
+   */
   private static final int PREFERRED_RUNS_PER_SLOT = 32;
 
   private static final int TYPICAL_ROW_BYTES = 20;

@@ -1,0 +1,81 @@
+# From text to pages, and the JVM of small workers
+
+## Problem
+
+A prototype with the Vector API went from a file of production edges to pages in 9.9 ns per row, against 17.9. Small workers had also become 12% more expensive with the fix for their resident memory.
+
+## Why the Vector API is not used
+
+The prototype takes 93 ns under the workers' compiler options, needs `MaxRecursiveInlineLevel` and a small worker's compilation limit lifted, and is 30 times slower until C2 has compiled it.
+A worker that restarts with blocks skips the warm-up. It also omits the vertex sketch, which takes 2 ns, and has no fast path for negative numbers. The remaining 6 ns are under 3% of an edge's cost on the fleet.
+I did not port it, so this is a judgement and not a measurement.
+
+Carrying significands in the batch would save the division, the rounding and the check of each decimal. A profile gave those about 1.2 ns per value, of which the changes below take a part without a second representation in every batch.
+The digest cannot come from the page, because page boundaries differ between attempts, and a reload must reproduce the digests of earlier releases.
+
+## Changes
+
+Thread CPU ns per row from a cached file to pages, with statistics and digest, and a small worker's JVM options. Old and new code ran at the same time, three times, and each figure is the best of 7 passes.
+Digests and statistics were equal. The machine's load average was 30 to 200, so only differences above 10% count.
+
+| Input | AVX-512, before | After | AVX2, before | After |
+|---|---|---|---|---|
+| Edges with 6-digit ids | 15.5, 15.7, 17.6 | 15.5, 17.0, 17.3 | 26.1, 31.7, 25.8 | 25.4, 25.7, 23.7 |
+| Production edges | 20.7, 21.2, 24.7 | 19.9, 21.4, 23.3 | 35.5, 38.8, 32.2 | 30.4, 30.4, 32.9 |
+| Signed latitudes and longitudes | 17.1, 20.4, 19.6 | 15.7, 18.3, 20.7 | 28.1, 28.5, 27.1 | 22.7, 22.7, 25.0 |
+
+That is 10% to 16% with AVX2, and nothing measurable with AVX-512. It covers these changes together:
+
+- A ninth digit is added by three short loops, instead of the conversion of a second word.
+- Decimals of up to 9 digits are converted as ints.
+- The statistics check with a union of sign bits whether a batch has a new extreme, and search only then.
+- The digest reads integer columns in place.
+
+Windows are also parsed in multiples of 32 rows, so that the ends of the short loops are predictable. By itself that took 32-D points from 265, 275 and 287 ns to 265, 244 and 259, and edges gained about 4%.
+
+In the profile of a filter scan, the conversion of weights to keys, the check for excluded edges and the search for a missing label took about 2 ns per edge. They are vectorized now, and were not timed alone.
+
+## Without a gain
+
+| Attempt | Result |
+|---|---|
+| A 32-bit multiplication in the last step of the digit conversion, for AVX2 | Parsing took 2 to 3 ns more with AVX-512, presumably because C2 no longer vectorized the longer loop |
+| `BinnedSums` with one pass for counts and bins, and the digits from a vectorized loop | 6.8% of a k-means profile, against 6.5%. The updates of the cells are the cost |
+| `Tier3InvocationThreshold=1000` on small workers, and rarer notifications of loops | The interpreter's time did not fall |
+
+I suspected that speculative store bypass was disabled, which would explain the slow histogram loops. It was not: a plain one takes 0.4 ns per element.
+
+## Small workers
+
+In a first night at scale 0.25, the interpreter and the JVM's own code had a fifth of the CPU time. No interpreted method stood out. About 3% went to matching methods against the `CompileThresholdScaling` patterns, which the JVM does
+at every notification from the interpreter. Eleven of those patterns only repeated the default, and are gone; small workers notify a quarter as often.
+
+Huge pages are on again. `smaps` shows that the JVM requests them only for the heap, which is resident anyway, and for the code cache, whose 11 MiB become 12 under the same limit of 16.
+Three clusters of two 256 MiB workers ran the same nights at the same time. CPU seconds of all nodes:
+
+| Variant | Warm-up | Night 1 | Night 2 | Night 3 | Highest `VmHWM`, MiB |
+|---|---|---|---|---|---|
+| Frequent notifications, fewer patterns | 79.6 | 31.5 | 23.7 | 22.2 | 228 |
+| Rarer notifications | 75.8 | 32.1 | 24.0 | 22.2 | 229 |
+| Also huge pages (**chosen**) | 76.2 | 31.2 | 22.9 | 20.2 | 234 |
+
+In three more nights the last two took 25.4, 27.6 and 26.1 s against 25.8, 26.5 and 25.5, and peaked at 233 and 234 MiB. So about 3 to 5 of the 12 points are back, and equal clusters differ by as much.
+The hour-long load of bugs/memory/bug-46-resident-memory.md was not repeated.
+
+## Against release 3.0.0
+
+CPU time of all nodes, as the median ratio of jobs that ran at the same time on both versions. The new version is commit 54a67628, so it includes the engine's changes, sorted-input.md and input-read-path.md.
+The single jobs ran on two warm workers of 3 GiB with TLS, and their results were equal. In the night, only three weighted matchings differed, as matching by exact weight intends.
+
+| Workload | Jobs | Ratio | Target |
+|---|---|---|---|
+| Forest of 48M edges, CSV | 7 | 0.99 | 0.60 |
+| The same from Snappy Parquet | 5 | 0.85 | 0.50 |
+| Forest of 12M edges with 63-bit ids | 5 | 0.89 | 0.70 |
+| Matching of 40M edges | 5 | 0.93 | 0.70 |
+| k-means, 24M points in 2 dimensions | 4 | 1.06 | 0.75 |
+| k-means, 1.2M points in 32 dimensions | 4 | 0.97 | 0.75 |
+| The night at scale 0.25, on two workers of 256 MiB | 4 | 1.02 | 0.70 |
+
+**Every target is missed.** The profiles are flat. Of a forest's 100 ns, the kernel takes 21, the sort 16, the filter scan 11 and parsing 9. In the night no Java method exceeds 3%.
+The 32-D distance kernel was left as it is, because its prototype needs the Vector API too.
