@@ -111,7 +111,9 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
     readHandler = new ReadStreamHandler(store, verifier);
     scanner = new FileScanner(store, verifier, syncer);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
-    replicationEnvironment = new RpcReplicationEnvironment(rpcClient, environment);
+    replicationEnvironment =
+        new RpcReplicationEnvironment(
+            rpcClient, environment, request -> handleRequest(request).message());
     replicator = new OutputReplicator(replicationEnvironment);
     requestHandler =
         new BlockRequestHandler(

@@ -12,12 +12,15 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
 import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork.StreamRange;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.server.storage.StorageFixture;
 import com.bilwater.winnow.server.storage.TestNode;
@@ -223,6 +226,35 @@ class TaskOutputWriterTest extends StorageFixture {
     assertThat(holder.sendRequest(copy)).isEqualTo(new BlockMessage.StoreOutcome(true, List.of()));
     assertThat(holder.sendRequest(new BlockMessage.SetShare(LEASE, new CapShare(2, 0, 100))))
         .isEqualTo(new BlockMessage.ShareApplied(60));
+  }
+
+  @Test
+  void fsyncsALocalBlockWithoutARequestToItself() throws Exception {
+    TestNode writer = startNode();
+    CapShare share = new CapShare(1, 100, 100);
+    var target = new WriteGrant.Target(new Holder(writer.getAddress(), 1), share);
+    var copyTarget = new WriteGrant.Target(new Holder(startNode().getAddress(), 1), share);
+    var range = new WriteGrant.Range(2, 1, target, List.of(copyTarget));
+    WriteGrant grant = new WriteGrant(1, share, List.of(range), 1, 100, 100, 0, true);
+    TestNode driver = startNode();
+    try (TaskOutputWriter output =
+        writer.getStorage().openOutput(LEASE, driver.getAddress(), 1, grant, () -> {})) {
+      driver.pauseRequests();
+      writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 10, 10);
+      var _ = output.finishOutput(new byte[0]);
+    }
+    driver.awaitPausedRequest();
+
+    assertThat(
+            driver
+                .getRequests(DriverMessage.CopyReport.class)
+                .getFirst()
+                .blocks()
+                .getFirst()
+                .addresses())
+        .contains(writer.getAddress());
+    assertThat(writer.getRequests(TaskMessage.StoreOutput.class)).isEmpty();
+    assertThat(writer.getListing().durableIds()).containsExactly(2L);
   }
 
   @Test
