@@ -102,11 +102,8 @@ public final class BlockCopier implements AutoCloseable {
         SliceStream stream =
             new SliceStream(
                 client, key, slice, priority, expectedBytes, new SliceStream.Listener() {})) {
-      long halfBytes = BUFFER_BYTES / 2;
-      stream.grantCredits(
-          List.of(
-              createCredit(buffer.segment().asSlice(0, halfBytes)),
-              createCredit(buffer.segment().asSlice(halfBytes))));
+      // Two halves would double the messages. Other copies use the link while this one writes.
+      stream.grantCredits(List.of(createCredit(buffer.segment())));
       SliceStream.Answer answer;
       do {
         answer = awaitAnswer(stream);
