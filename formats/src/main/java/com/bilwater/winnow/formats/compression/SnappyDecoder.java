@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
 /**
  * Decompresses a raw Snappy block.
  *
- * <p>A column of numbers compresses to short literals and copies in no predictable order. The input
- * and the output are therefore ranges of one segment, so that both kinds of element are the same
- * move of words, without a branch. See journal/input-read-path.md.
+ * <p>A column of numbers compresses to short copies, of which some follow a short literal, in no
+ * predictable order. Each step therefore decodes a literal that may be empty and then a copy,
+ * without a branch. See journal/input-read-path.md.
  */
 public final class SnappyDecoder {
   private static final ValueLayout.OfLong WORD =
@@ -46,11 +46,10 @@ public final class SnappyDecoder {
     outputEnd = outputStart + output.byteSize();
   }
 
-  /** An element with a longer header than 3 bytes gets a length that is not short. */
+  /** A literal, or a copy with a longer header than 3 bytes, gets a length that is not short. */
   private static int describeElement(int tag) {
     int length = (tag >>> 2) + 1;
     return switch (tag & 3) {
-      case 0 -> length > FIRST_EXTENDED_LITERAL ? 0xff : length;
       case 1 -> 0xff0000 | ((tag >>> 5) << Byte.SIZE) | (4 + ((tag >>> 2) & 7));
       case 2 -> 0xffff0000 | length;
       default -> 0xff;
@@ -83,8 +82,8 @@ public final class SnappyDecoder {
     while (inputPosition < inputEnd) {
       decodeElement();
       decodeShortElements(
-          Math.min(inputEnd - SHORT_BYTES - 1, inputPosition + STEP_BYTES),
-          outputEnd - SHORT_BYTES);
+          Math.min(inputEnd - 2 * SHORT_BYTES, inputPosition + STEP_BYTES),
+          outputEnd - 2 * SHORT_BYTES);
     }
     checkFormat(outputPosition == outputEnd, "does not have its declared size");
   }
@@ -99,25 +98,36 @@ public final class SnappyDecoder {
     long input = inputPosition;
     long output = outputPosition;
     while (input < inputLimit && output < outputLimit) {
+      long tag = bytes.get(JAVA_BYTE, input) & 0xffL;
+      long literalMask = ((tag & 3) - 1) >> 63;
+      long literalBytes = ((tag >>> 2) + 1) & literalMask;
+      if (literalBytes > FIRST_EXTENDED_LITERAL) {
+        break;
+      }
+      long offset = 0;
+      do {
+        bytes.set(WORD, output + offset, bytes.get(WORD, input + 1 + offset));
+        offset += Long.BYTES;
+      } while (offset < literalBytes);
+      input += literalBytes - literalMask;
+      output += literalBytes;
+
       long word = bytes.get(WORD, input);
       int element = ELEMENTS[(int) word & 0xff];
       long length = element & 0xff;
-      long type = word & 3;
-      long literalMask = (type - 1) >> 63;
       long distance = ((word >>> Byte.SIZE) & (element >>> 16)) | (element & 0x700);
-      long copySource = output - distance;
-      long overlap = (distance - length) & (distance - Long.BYTES) & ~literalMask;
-      if (((SHORT_BYTES - length) | (copySource - start) | overlap) < 0) {
+      long source = output - distance;
+      long overlap = (distance - length) & (distance - Long.BYTES);
+      if (((SHORT_BYTES - length) | (source - start) | overlap) < 0) {
         break;
       }
-      long source = copySource + ((input + 1 - copySource) & literalMask);
-      long offset = 0;
+      offset = 0;
       do {
         bytes.set(WORD, output + offset, bytes.get(WORD, source + offset));
         offset += Long.BYTES;
       } while (offset < length);
       output += length;
-      input += type + 1 + ((((word & 0xff) >>> 2) + 1) & literalMask);
+      input += (word & 3) + 1;
     }
     inputPosition = input;
     outputPosition = output;
