@@ -83,7 +83,7 @@ public sealed class RunTask extends Task permits DigestTask {
     return getInputBlocks().stream().allMatch(Block::hasReliableHolder);
   }
 
-  /** Returns where {@code run} can be read, or null after it has requested its recovery. */
+  @Override
   TaskWork.@Nullable LocatedRun locateAvailableRun(Run run) {
     return lineage.ensureAvailable(List.of(run))
         ? lineage.locateRuns(List.of(run)).getFirst()

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.TaskIdentity;
 import com.bilwater.winnow.protocol.message.TaskKey;
@@ -138,6 +139,11 @@ public abstract class Task {
 
   /** Returns whether all inputs can be read, and requests the recovery of those that cannot. */
   protected abstract boolean prepareInputs();
+
+  /** Returns where input {@code run} can be read, or null after it has requested its recovery. */
+  TaskWork.@Nullable LocatedRun locateAvailableRun(Run run) {
+    throw new IllegalStateException(getLabel() + " has no input " + run);
+  }
 
   /** Returns whether no input has to be read from a degraded or unresponsive worker. */
   boolean hasReliableInputs() {
