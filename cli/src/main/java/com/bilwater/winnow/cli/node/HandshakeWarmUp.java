@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class HandshakeWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(HandshakeWarmUp.class);
 
-  private static final int NODE_HANDSHAKE_COUNT = 600;
+  private static final int NODE_HANDSHAKE_COUNT = 160;
 
   /** More than the transport's platform threads, so that virtual threads take the rest. */
   private static final int CONCURRENT_HANDSHAKE_COUNT = 40;

@@ -44,20 +44,28 @@ final class WorkerWarmUp {
 
   private static final int CONCURRENT_JOB_COUNT = 2;
 
-  /**
-   * The first pass loads and links every job type's code, so it may take longer than the others.
-   */
-  private static final Duration FIRST_PASS_TIME_LIMIT = Duration.ofMinutes(4);
+  /** The first jobs are small, and load and link the code of every job type. */
+  private static final int REQUIRED_JOB_COUNT = 4;
 
   private static final int LARGE_WORKER_DOWNLOAD_COUNT = 4;
 
   /** The code of HTTPS downloads takes about 10 MiB, which a small worker cannot spare. */
   private static final long MIN_PAGE_DOWNLOAD_MEMORY_BYTES = 1L << 30;
 
-  private static final Duration TIME_LIMIT = Duration.ofSeconds(80);
+  /**
+   * No further job starts after this wall time, so workers that share their cores spend less CPU
+   * time, and start about as soon as others.
+   */
+  private static final Duration TARGET_DURATION = Duration.ofSeconds(30);
+
+  /** The required jobs are abandoned after this time. */
+  private static final Duration TIME_LIMIT = Duration.ofMinutes(4);
+
+  /** A job, whose input is generated when it first runs. */
+  private record Job(JobSpec spec, Dataset dataset, Path input) {}
 
   private final Path directory;
-  private final List<JobSpec> jobs = new ArrayList<>();
+  private final List<Job> jobs = new ArrayList<>();
   private final long startNanos = System.nanoTime();
 
   private WorkerWarmUp(Path directory) {
@@ -140,13 +148,20 @@ final class WorkerWarmUp {
     addPoints(20_000, 32, false, 200);
     addPoints(100_000, 8, false, 40);
     long jobId = 0;
+    long deadlineNanos = startNanos + TIME_LIMIT.toNanos();
     for (int pass = 0; pass < PASS_COUNT; pass++) {
-      long deadlineNanos = startNanos + (pass == 0 ? FIRST_PASS_TIME_LIMIT : TIME_LIMIT).toNanos();
       for (int start = 0; start < jobs.size(); start += CONCURRENT_JOB_COUNT) {
+        if (jobId >= REQUIRED_JOB_COUNT
+            && System.nanoTime() - startNanos > TARGET_DURATION.toNanos()) {
+          LOG.info("The warm-up ended after {} of {} jobs", jobId, PASS_COUNT * jobs.size());
+          return;
+        }
         List<Future<?>> results = new ArrayList<>();
-        for (JobSpec job :
-            jobs.subList(start, Math.min(jobs.size(), start + CONCURRENT_JOB_COUNT))) {
-          results.add(cluster.submitJob(job, null));
+        for (Job job : jobs.subList(start, Math.min(jobs.size(), start + CONCURRENT_JOB_COUNT))) {
+          if (pass == 0) {
+            new DatasetWriter(PartSelection.ALL).writeDataset(job.dataset(), job.input(), 1);
+          }
+          results.add(cluster.submitJob(job.spec(), null));
         }
         for (Future<?> result : results) {
           result.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
@@ -163,8 +178,7 @@ final class WorkerWarmUp {
     }
   }
 
-  private void addGraph(String type, int edgeCount, int vertexCount, Weights weights, Ids ids)
-      throws IOException {
+  private void addGraph(String type, int edgeCount, int vertexCount, Weights weights, Ids ids) {
     addJob(type, createGraph(edgeCount, vertexCount, weights, ids), Map.of(), null);
   }
 
@@ -174,8 +188,7 @@ final class WorkerWarmUp {
     return new GraphDataset(graph);
   }
 
-  private void addPoints(int pointCount, int dimensionCount, boolean geographic, int centerCount)
-      throws IOException {
+  private void addPoints(int pointCount, int dimensionCount, boolean geographic, int centerCount) {
     PointSpec points =
         new PointSpec(
             jobs.size(),
@@ -190,16 +203,18 @@ final class WorkerWarmUp {
   }
 
   private void addJob(
-      String type, Dataset dataset, Map<String, String> parameters, @Nullable Long taskMemoryBytes)
-      throws IOException {
+      String type,
+      Dataset dataset,
+      Map<String, String> parameters,
+      @Nullable Long taskMemoryBytes) {
     String name = "warm-up-" + jobs.size();
     Path input = directory.resolve(name + ".csv");
-    new DatasetWriter(PartSelection.ALL).writeDataset(dataset, input, 1);
-    jobs.add(
+    JobSpec spec =
         JobSpec.builder(type, input.toString())
             .name(name)
             .taskMemoryBytes(taskMemoryBytes)
             .parameters(parameters)
-            .build());
+            .build();
+    jobs.add(new Job(spec, dataset, input));
   }
 }

@@ -2,14 +2,17 @@ package com.bilwater.winnow.server.worker.memory;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * JVM options that give per-message code plain C1 code and keep C2 for per-record code.
  *
- * <p>A worker handles a few thousand messages per night. By default their methods would run
- * profiled C1 code for most of it, and then cost C2 more time than they can save. A node limit of 1
- * makes C2 reject a method at once, after which the JVM compiles it without profiling; low
- * thresholds make that happen during the warm-up. See journal/worker-overhead.md.
+ * <p>A worker handles a few thousand messages per night. C2 would spend more time on their methods
+ * than it can save. A node limit of 1 makes it reject a method at once, after which the JVM
+ * compiles that method without profiling.
+ *
+ * <p>No package has thresholds of its own, because the JVM matches a method against every such
+ * pattern whenever one of its counters overflows. See journal/worker-start.md.
  */
 final class CompilerOptions {
   private static final List<String> PER_MESSAGE_CLASSES =
@@ -31,10 +34,7 @@ final class CompilerOptions {
           "jdk.internal.classfile.*",
           "jdk.internal.constant.*");
 
-  /**
-   * HTTPS and input metadata. C2 rejects these too, but they keep the default thresholds: most of
-   * their methods run a few times, and compiled code is resident memory.
-   */
+  /** HTTPS and input metadata. */
   private static final List<String> PER_REQUEST_CLASSES =
       List.of(
           "sun.security.ssl.*",
@@ -53,21 +53,12 @@ final class CompilerOptions {
   private static final List<String> C1_THRESHOLDS =
       List.of("-XX:Tier3MinInvocationThreshold=2", "-XX:Tier3BackEdgeThreshold=10000");
 
-  /** Keeps most code that runs only at start-up out of the code cache. */
-  private static final List<String> FAST_C1_OPTIONS = List.of("-XX:Tier3InvocationThreshold=600");
-
   /**
    * A third less code, for 5% to 10% more CPU time in a night. Otherwise TLS would overflow the
    * code cache of a small worker. See journal/first-night.md.
    */
   private static final List<String> COMPACT_C1_OPTIONS =
-      List.of(
-          "-XX:Tier3InvocationThreshold=3000",
-          // Each notification matches the method against every CompileThresholdScaling pattern.
-          "-XX:Tier0InvokeNotifyFreqLog=9",
-          "-XX:Tier3CompileThreshold=4000",
-          "-XX:C1MaxInlineSize=12",
-          "-XX:C1InlineStackLimit=3");
+      List.of("-XX:C1MaxInlineSize=12", "-XX:C1InlineStackLimit=3");
 
   /**
    * A kernel is called once per batch, so by default C2 compiles it twice: for on-stack
@@ -137,22 +128,17 @@ final class CompilerOptions {
           "RecordScanner::scanRecords",
           "WindowCostModel::chooseSchedule");
 
-  private static final double PER_MESSAGE_THRESHOLD_SCALE = 0.01;
-
   private CompilerOptions() {}
 
   /** Returns the options; of those that match a method, the last one applies. */
   static List<String> listTierOptions(boolean reserveScarce) {
     List<String> options = new ArrayList<>(C1_THRESHOLDS);
-    options.addAll(reserveScarce ? COMPACT_C1_OPTIONS : FAST_C1_OPTIONS);
-    options.addAll(C2_THRESHOLDS);
-    for (String pattern : PER_MESSAGE_CLASSES) {
-      options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + "::*,1");
-      options.add(
-          "-XX:CompileCommand=CompileThresholdScaling,%s::*,%s"
-              .formatted(pattern, PER_MESSAGE_THRESHOLD_SCALE));
+    if (reserveScarce) {
+      options.addAll(COMPACT_C1_OPTIONS);
     }
-    for (String pattern : PER_REQUEST_CLASSES) {
+    options.addAll(C2_THRESHOLDS);
+    for (String pattern :
+        Stream.concat(PER_MESSAGE_CLASSES.stream(), PER_REQUEST_CLASSES.stream()).toList()) {
       options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + "::*,1");
     }
     for (String method : C1_ONLY_METHODS) {

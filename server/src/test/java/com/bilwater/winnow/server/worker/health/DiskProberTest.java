@@ -57,6 +57,8 @@ class DiskProberTest {
   void reportsABlockedFileAccessUntilItEnds() throws Exception {
     AtomicLong clock = new AtomicLong();
     try (DiskProber prober = new DiskProber(root, 256 << 20, clock::get, () -> {})) {
+      // A probe during which the clock jumps would count as slow, and hide the blocked access.
+      prober.close();
       try (DiskPermit _ = DiskPermit.acquirePermit()) {
         assertThat(prober.getReport().error()).isNull();
         clock.set(9_000);
