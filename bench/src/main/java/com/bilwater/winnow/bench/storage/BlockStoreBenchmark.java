@@ -26,6 +26,7 @@ import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.read.ReadSession;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.storage.store.StorageEnvironment;
 import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
 import java.io.IOException;
@@ -134,7 +135,9 @@ public final class BlockStoreBenchmark {
       WriteGrant grant =
           new WriteGrant(
               1, share, List.of(range), 1, Integer.MAX_VALUE, Integer.MAX_VALUE, 0, false);
-      try (TaskOutputWriter output = storage.openOutput(lease, getAddress(), 1, grant, () -> {})) {
+      try (TaskOutputWriter output =
+          storage.openOutput(
+              AttemptOwner.createFixed(lease, getAddress(), grant), 1, grant, () -> {})) {
         RecordWriter writer = output.startRun(OutputKind.ROUND_RECORDS, 0);
         for (int count = 0; count < BATCHES_PER_NODE; count++) {
           writer.writeBatch(batch);

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.RerunCauses;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -65,12 +66,13 @@ public final class JobText {
     if (job.plannedRounds() > 0) {
       appendLine(
           text,
-          "  Rounds    %d committed, %d planned; %d tasks, %d rerun"
+          "  Rounds    %d committed, %d planned; %d tasks, %d rerun%s"
               .formatted(
                   job.committedRounds(),
                   job.plannedRounds(),
                   job.taskCount(),
-                  job.rerunTaskCount()));
+                  job.rerunTaskCount(),
+                  formatRerunCauses(job)));
       appendLine(
           text,
           "  Time      "
@@ -235,6 +237,19 @@ public final class JobText {
     result.metrics().values().forEach((name, value) -> parts.add(name + " " + value));
     result.metrics().labels().forEach((name, label) -> parts.add(name + " " + label));
     return String.join("; ", parts);
+  }
+
+  private static String formatRerunCauses(JobStatus job) {
+    RerunCauses causes = job.rerunCauses();
+    return (causes == null || job.rerunTaskCount() == 0
+            ? ""
+            : " (%d failed, %d lost, %d slow, %d after a driver change)"
+                .formatted(
+                    causes.failedAttempt(),
+                    causes.lostOutput(),
+                    causes.straggler(),
+                    causes.driverChange()))
+        + (job.adoptedTaskCount() == 0 ? "" : ", " + job.adoptedTaskCount() + " adopted");
   }
 
   private static void appendLine(StringBuilder text, String line) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A job as clients see it.
  *
  * @param id the decimal job id
+ * @param rerunCauses null from a cluster before release 4.0.0
+ * @param adoptedTaskCount the tasks that a successor driver took over instead of running them
  * @param progress null once the job has finished
  * @param batchId B if the request id is {@code B/NAME} with the job's name, as in a batch
  * @param estimatedFinishMillis null once the job has finished, while nothing indicates its speed,
@@ -30,6 +32,8 @@ public record JobStatus(
     long taskCount,
     long rerunTaskCount,
     long speculativeTaskCount,
+    @Nullable RerunCauses rerunCauses,
+    long adoptedTaskCount,
     double loadSeconds,
     double computeSeconds,
     double maxInputFraction,

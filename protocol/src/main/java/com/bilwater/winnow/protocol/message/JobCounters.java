@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.protocol.api.RerunCauses;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +9,28 @@ import org.jspecify.annotations.Nullable;
  * @param rerunTaskCount attempts after a task's first that began to run, speculative ones included
  * @param peakHeldRecords the most records that any machine stored and buffered at once
  * @param timeline absent from progress reports, and from the jobs of releases before 4.0.0
+ * @param lostOutputTaskCount see {@link RerunCauses#lostOutput}
+ * @param discardedTaskCount see {@link RerunCauses#driverChange}
+ * @param adoptedTaskCount the tasks that drivers took over from their predecessors
  */
 public record JobCounters(
     long taskCount,
     long rerunTaskCount,
     long speculativeTaskCount,
     long peakHeldRecords,
-    @Nullable JobTimeline timeline) {
-  public static final JobCounters ZERO = new JobCounters(0, 0, 0, 0, null);
+    @Nullable JobTimeline timeline,
+    long lostOutputTaskCount,
+    long discardedTaskCount,
+    long adoptedTaskCount) {
+  public static final JobCounters ZERO = new JobCounters(0, 0, 0, 0, null, 0, 0, 0);
+
+  public RerunCauses getRerunCauses() {
+    return new RerunCauses(
+        rerunTaskCount - speculativeTaskCount - lostOutputTaskCount - discardedTaskCount,
+        lostOutputTaskCount,
+        speculativeTaskCount,
+        discardedTaskCount);
+  }
 
   public JobCounters withTimeline(JobTimeline.Contents contents) {
     return new JobCounters(
@@ -23,6 +38,9 @@ public record JobCounters(
         rerunTaskCount,
         speculativeTaskCount,
         peakHeldRecords,
-        contents.encodeTimeline());
+        contents.encodeTimeline(),
+        lostOutputTaskCount,
+        discardedTaskCount,
+        adoptedTaskCount);
   }
 }

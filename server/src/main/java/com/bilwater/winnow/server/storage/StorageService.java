@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.storage;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -15,6 +16,7 @@ import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.server.storage.read.ReadSession;
 import com.bilwater.winnow.server.storage.read.ReadStreamHandler;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.storage.replication.BlockCopier;
 import com.bilwater.winnow.server.storage.replication.BroadcastCache;
 import com.bilwater.winnow.server.storage.replication.GrantCursor;
@@ -151,18 +153,22 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
    * @param checkCancellation called for each batch and while the writer waits for a grant
    */
   public TaskOutputWriter openOutput(
-      JobLease lease,
-      String driverAddress,
-      long attemptId,
-      @Nullable WriteGrant grant,
-      Runnable checkCancellation) {
+      AttemptOwner owner, long attemptId, @Nullable WriteGrant grant, Runnable checkCancellation) {
 
     return new TaskOutputWriter(
-        new GrantCursor(lease, driverAddress, attemptId, grant, getFreeBytes(), replicator),
-        new GrantClient(driverAddress, checkCancellation, rpcClient),
-        new BlockSinks(lease, store, environment.getAddress(), createReplicaClient()),
+        new GrantCursor(owner, attemptId, grant, getFreeBytes(), replicator),
+        new GrantClient(checkCancellation, rpcClient),
+        new BlockSinks(owner, store, environment.getAddress(), createReplicaClient()),
         taskBuffers,
         checkCancellation);
+  }
+
+  /** Keeps the listing under {@code lease} from aborting the open blocks of {@code attempts}. */
+  public void transferWriters(JobLease lease, List<AdoptionMessage.RunningAttempt> attempts) {
+    attempts.stream()
+        .flatMap(attempt -> attempt.ranges().stream())
+        .filter(range -> range.target().getAddress().equals(environment.getAddress()))
+        .forEach(range -> store.transferWriters(lease, range.firstBlockId(), range.blockCount()));
   }
 
   /** Charges the buffers of {@code attempt} until the result is closed. */

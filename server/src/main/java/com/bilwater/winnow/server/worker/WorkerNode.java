@@ -61,6 +61,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -441,12 +442,7 @@ public final class WorkerNode implements AutoCloseable {
           membership.awaitRegistration();
           yield storage.handleRequest(message);
         }
-        case AdoptionMessage.TakeOver(JobLease lease) -> {
-          Reply<Message> listing = handleRequest(new BlockMessage.ListBlocks(lease), body);
-          yield listing.message() instanceof BlockMessage.BlockList blocks
-              ? Reply.of(tasks.getOutputRecords().createInventory(lease.jobId(), blocks))
-              : listing;
-        }
+        case AdoptionMessage.TakeOver takeOver -> handleTakeOver(takeOver, body);
         case AdoptionMessage.GetOutputRecords query ->
             Reply.of(tasks.getOutputRecords().getOutputRecords(query));
         case MigrationMessage.FindChecksums search -> Reply.of(checksums.handleRequest(search));
@@ -476,7 +472,7 @@ public final class WorkerNode implements AutoCloseable {
         case DriverMessage.StartDriver start ->
             Reply.of(
                 start.catalogId() == catalogPosition.getCatalogId()
-                    ? drivers.startDriver(start)
+                    ? startDriver(start)
                     : new Message.Unreachable(false));
         default ->
             throw new WinnowException(
@@ -487,6 +483,27 @@ public final class WorkerNode implements AutoCloseable {
     } catch (WinnowException e) {
       return Reply.of(new Message.Failure(e.getReason()));
     }
+  }
+
+  private Reply<Message> handleTakeOver(AdoptionMessage.TakeOver request, BodyReader body)
+      throws Exception {
+    JobLease lease = request.lease();
+    List<AdoptionMessage.RunningAttempt> attempts = tasks.transferAttempts(request);
+    storage.transferWriters(lease, attempts);
+    Reply<Message> listing = handleRequest(new BlockMessage.ListBlocks(lease), body);
+    return listing.message() instanceof BlockMessage.BlockList blocks
+        ? Reply.of(tasks.getOutputRecords().createInventory(lease.jobId(), blocks, attempts))
+        : listing;
+  }
+
+  /** The start raises this worker's fence, before the driver has sent its takeover. */
+  private Message startDriver(DriverMessage.StartDriver request) {
+    if (request.workerIncarnation() == workerInfo.incarnation()) {
+      var _ =
+          tasks.transferAttempts(
+              new AdoptionMessage.TakeOver(request.assignment().lease(), workerInfo.address()));
+    }
+    return drivers.startDriver(request);
   }
 
   /** Fails a request of another catalog in a way that no caller takes for an answer about a job. */

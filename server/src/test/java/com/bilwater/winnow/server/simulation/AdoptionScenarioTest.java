@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.RerunCauses;
 import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.AdoptionMessage.OutputEntry;
 import com.bilwater.winnow.protocol.message.AdoptionMessage.WorkerInventory;
@@ -121,7 +123,8 @@ class AdoptionScenarioTest extends ScriptedScenario {
                         .toList(),
                     inventory.blocks().durableIds()),
                 inventory.outputs(),
-                inventory.plans()));
+                inventory.plans(),
+                inventory.attempts()));
     sentMessages.clear();
     stopDriver();
 
@@ -141,6 +144,8 @@ class AdoptionScenarioTest extends ScriptedScenario {
 
     assertJobSucceeds();
     assertThat(listSuccessorLabels(TaskWork.LoadInput.class)).hasSize(2);
+    assertThat(getStatus().rerunCauses()).isEqualTo(new RerunCauses(0, 1, 1, 0));
+    assertThat(getStatus().adoptedTaskCount()).isGreaterThanOrEqualTo(LOAD_TASK_COUNT - 1);
   }
 
   @Test
@@ -155,7 +160,8 @@ class AdoptionScenarioTest extends ScriptedScenario {
                 inventory.outputs().stream()
                     .flatMap(entry -> Stream.of(entry, changeDigest(entry)))
                     .toList(),
-                inventory.plans()));
+                inventory.plans(),
+                inventory.attempts()));
     stopDriver();
 
     waitUntil("the job ends", () -> getEntry().isFinished());
@@ -189,12 +195,15 @@ class AdoptionScenarioTest extends ScriptedScenario {
     waitUntilMostOfTheLoadHasFinished();
     List<SimulatedBlock> earlierBlocks = List.copyOf(job.blocks.values());
     changeInventories(
-        inventory -> new WorkerInventory(inventory.blocks(), inventory.outputs(), List.of()));
+        inventory ->
+            new WorkerInventory(
+                inventory.blocks(), inventory.outputs(), List.of(), inventory.attempts()));
     stopDriver();
 
     waitForAcceptance();
     assertThat(earlierBlocks).isNotEmpty().allMatch(block -> block.replicas.isEmpty());
     assertJobSucceeds();
+    assertThat(getStatus().rerunCauses().driverChange()).isEqualTo(LOAD_TASK_COUNT - 1);
   }
 
   @Test
@@ -220,7 +229,9 @@ class AdoptionScenarioTest extends ScriptedScenario {
         SimulatedInput.AfterAcceptance.DELETE;
     delayTasks(task -> task.roundIndex() == 1, 2000);
     waitUntil("round 1 is committed", () -> hasSucceeded(_ -> true) && countRounds() == 1);
-    changeInventories(inventory -> new WorkerInventory(inventory.blocks(), List.of(), List.of()));
+    changeInventories(
+        inventory ->
+            new WorkerInventory(inventory.blocks(), List.of(), List.of(), inventory.attempts()));
     stopDriver();
 
     assertJobSucceeds();
@@ -345,6 +356,10 @@ class AdoptionScenarioTest extends ScriptedScenario {
     return cluster.getWorkers().stream()
         .flatMap(worker -> worker.executor.successes.stream())
         .anyMatch(success -> labelFilter.test(success.label()));
+  }
+
+  private JobStatus getStatus() {
+    return cluster.coordinator.leader.getJobStatus(getEntry());
   }
 
   private int countRounds() {

@@ -109,9 +109,14 @@ class ForeignFileTest extends ScriptedScenario {
   }
 
   private static Message chargeUnusableFile(Message message, Set<Long> quarantinedIds) {
-    if (message instanceof AdoptionMessage.WorkerInventory(var blocks, var outputs, var plans)) {
+    if (message
+        instanceof
+        AdoptionMessage.WorkerInventory(var blocks, var outputs, var plans, var attempts)) {
       return new AdoptionMessage.WorkerInventory(
-          (BlockMessage.BlockList) chargeUnusableFile(blocks, quarantinedIds), outputs, plans);
+          (BlockMessage.BlockList) chargeUnusableFile(blocks, quarantinedIds),
+          outputs,
+          plans,
+          attempts);
     }
     return message instanceof BlockMessage.BlockList list
         ? new BlockMessage.BlockList(

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.BlockInfo;
@@ -12,10 +13,12 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.storage.AttemptBuffers;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.storage.replication.GrantCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,8 +41,7 @@ final class SimulatedAttempt {
   private static final long MAX_ALLOCATION_RETRY_MILLIS = 32;
 
   private final SimulatedWorker worker;
-  private final JobLease lease;
-  private final String driverAddress;
+  private AttemptOwner owner;
   private final long id;
   private final SimulatedJob job;
   private final WorkEvaluator evaluator;
@@ -56,10 +58,9 @@ final class SimulatedAttempt {
   private long writeBufferRecords;
   private AttemptBuffers buffers;
 
-  SimulatedAttempt(SimulatedWorker worker, JobLease lease, String driverAddress, long id) {
+  SimulatedAttempt(SimulatedWorker worker, JobLease lease, long id) {
     this.worker = worker;
-    this.lease = lease;
-    this.driverAddress = driverAddress;
+
     this.id = id;
     job = worker.cluster.getJob(lease.jobId());
     evaluator = new WorkEvaluator(worker, job);
@@ -84,13 +85,22 @@ final class SimulatedAttempt {
   }
 
   /** Returns false if the attempt was already started or cancelled. */
-  boolean acceptWork(Attempt started) {
+  boolean acceptWork(TaskMessage.RunStage request, Attempt started) {
     if (state != AttemptStatus.State.UNKNOWN) {
       return false;
     }
     attempt = started;
+    owner = new AttemptOwner(request.lease(), request.driverAddress(), started);
     state = AttemptStatus.State.QUEUED;
     return true;
+  }
+
+  AdoptionMessage.@Nullable RunningAttempt transferAttempt(AttemptOwner.Driver successor) {
+    return state == AttemptStatus.State.RUNNING ? owner.transferAttempt(attempt, successor) : null;
+  }
+
+  private JobLease getLease() {
+    return owner.getDriver().lease();
   }
 
   void cancelAttempt() {
@@ -109,13 +119,7 @@ final class SimulatedAttempt {
     state = AttemptStatus.State.RUNNING;
     startMillis = worker.loop.getTimeMillis();
     cursor =
-        new GrantCursor(
-            lease,
-            driverAddress,
-            id,
-            attempt.grant(),
-            worker.disk.getFreeBytes(),
-            worker.replicator);
+        new GrantCursor(owner, id, attempt.grant(), worker.disk.getFreeBytes(), worker.replicator);
 
     buffers =
         new AttemptBuffers(worker.disk.ledger, job.id, attempt, () -> writeBufferRecords, _ -> {});
@@ -219,29 +223,39 @@ final class SimulatedAttempt {
 
   private void requestGrant(OutputKind kind, long lastReplyMillis, long retryMillis) {
     job.grantRequestCount++;
+    AttemptOwner.Driver driver = owner.getDriver();
     worker.callNode(
-        driverAddress,
-        cursor.createRequest(kind),
+        driver.address(),
+        cursor.createRequest(driver, kind),
         1000,
-        createReplyStep(
-            reply -> {
-              if (reply instanceof DriverMessage.GrantIssued(WriteGrant granted)) {
-                cursor.addGrant(granted);
-                setWriteBufferRecords(granted.writeBufferRecords());
-                writeNextBlock();
-                return;
-              }
-              long nowMillis = worker.loop.getTimeMillis();
-              long replyMillis = reply instanceof Message.Unreachable ? lastReplyMillis : nowMillis;
-              if (nowMillis - replyMillis > MAX_DRIVER_OUTAGE_MILLIS) {
-                throw new WinnowException(
-                    ErrorCode.CLUSTER_UNAVAILABLE, "The driver is unreachable");
-              }
-              long nextRetryMillis = Math.min(2 * retryMillis, MAX_ALLOCATION_RETRY_MILLIS);
-              worker.scheduleAction(
-                  retryMillis,
-                  () -> runStep(() -> requestGrant(kind, replyMillis, nextRetryMillis)));
-            }));
+        reply ->
+            runStep(
+                () -> {
+                  if (reply instanceof Message.Failure(Reason reason)
+                      && reason.code() != ErrorCode.STALE_EPOCH) {
+                    throw new WinnowException(reason);
+                  }
+                  if (reply instanceof DriverMessage.GrantIssued(WriteGrant granted)) {
+                    cursor.addGrant(driver, granted);
+                    setWriteBufferRecords(cursor.getWriteBufferRecords());
+                    writeNextBlock();
+                    return;
+                  }
+                  long nowMillis = worker.loop.getTimeMillis();
+                  long replyMillis =
+                      reply instanceof DriverMessage.GrantDeferred
+                              || !driver.equals(owner.getDriver())
+                          ? nowMillis
+                          : lastReplyMillis;
+                  if (nowMillis - replyMillis > MAX_DRIVER_OUTAGE_MILLIS) {
+                    throw new WinnowException(
+                        ErrorCode.CLUSTER_UNAVAILABLE, "The driver is unreachable");
+                  }
+                  long nextRetryMillis = Math.min(2 * retryMillis, MAX_ALLOCATION_RETRY_MILLIS);
+                  worker.scheduleAction(
+                      retryMillis,
+                      () -> runStep(() -> requestGrant(kind, replyMillis, nextRetryMillis)));
+                }));
   }
 
   private void setWriteBufferRecords(long recordCount) {
@@ -265,7 +279,7 @@ final class SimulatedAttempt {
                 writeBlock(remaining, allocation, reservedRecords);
               }
             });
-    BlockMessage.OpenWrite request = allocation.createRequest(lease);
+    BlockMessage.OpenWrite request = allocation.createRequest(getLease());
     if (allocation.getAddress().equals(worker.address)) {
       onReply.accept(new BlockMessage.WriteAccepted(worker.storage.openBlock(request)));
     } else {
@@ -315,11 +329,11 @@ final class SimulatedAttempt {
               writeNextBlock();
             });
     if (allocation.getAddress().equals(worker.address)) {
-      worker.storage.writeBlock(lease, info.blockId(), onReply);
+      worker.storage.writeBlock(getLease(), info.blockId(), onReply);
     } else {
       callTarget(
           allocation,
-          new BlockMessage.EndWrite(lease, info.blockId(), BlockMessage.BlockKind.CAPPED),
+          new BlockMessage.EndWrite(getLease(), info.blockId(), BlockMessage.BlockKind.CAPPED),
           onReply);
     }
   }
@@ -349,7 +363,7 @@ final class SimulatedAttempt {
       job.executedAttemptCount++;
       if (failure == null) {
         cursor.finishOutput();
-        worker.executor.recordSuccess(lease, attempt, output);
+        worker.executor.recordSuccess(getLease(), attempt, runMillis, output);
       } else {
         cursor.abortOutput();
       }
@@ -357,7 +371,7 @@ final class SimulatedAttempt {
           job, worker.disk.machineId, -attempt.bufferedRecords() - buffers.getPrefetchRecords());
       buffers.close();
       setWriteBufferRecords(0);
-      worker.control.router.getStages().reportChange(lease, id);
+      worker.control.router.getStages().reportChange(getLease(), id);
     }
     attempt = null;
     worker.executor.releaseSlot(this);

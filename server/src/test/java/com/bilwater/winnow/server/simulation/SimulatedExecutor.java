@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.simulation;
 
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.BlockInfo;
@@ -7,6 +8,7 @@ import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.worker.task.OutputRecordTable;
 import com.bilwater.winnow.server.worker.task.StageReporter;
 import java.util.ArrayDeque;
@@ -31,6 +33,9 @@ final class SimulatedExecutor implements StageReporter.Environment {
   final List<Success> successes = new ArrayList<>();
   final OutputRecordTable outputRecords = new OutputRecordTable(64 << 20);
   int acceptedAttemptCount;
+
+  /** Whether short attempts start without a free slot, as on a real worker. */
+  boolean shortLaneEnabled;
 
   private final SimulatedWorker worker;
   private final Map<JobLease, Map<Long, SimulatedAttempt>> attemptsByLease = new LinkedHashMap<>();
@@ -59,19 +64,20 @@ final class SimulatedExecutor implements StageReporter.Environment {
     LongFunction<SimulatedAttempt> lookup =
         attemptId ->
             attempts.computeIfAbsent(
-                attemptId,
-                _ ->
-                    new SimulatedAttempt(
-                        worker, request.lease(), request.driverAddress(), attemptId));
+                attemptId, _ -> new SimulatedAttempt(worker, request.lease(), attemptId));
     request.cancelledIds().forEach(attemptId -> lookup.apply(attemptId).cancelAttempt());
     request.dequeuedIds().forEach(attemptId -> lookup.apply(attemptId).dequeueAttempt());
     for (Attempt started : request.started()) {
       SimulatedAttempt attempt = lookup.apply(started.attemptId());
       outputRecords.recordStart(request.lease().jobId(), started);
-      if (attempt.acceptWork(started)) {
+      if (attempt.acceptWork(request, started)) {
         acceptedAttemptCount++;
-        queue.add(attempt);
-        startAttempts();
+        if (shortLaneEnabled && started.expectedShort()) {
+          attempt.runAttempt();
+        } else {
+          queue.add(attempt);
+          startAttempts();
+        }
       }
     }
     request
@@ -118,8 +124,8 @@ final class SimulatedExecutor implements StageReporter.Environment {
     return worker.disk.getFreeBytes();
   }
 
-  void recordSuccess(JobLease lease, Attempt attempt, TaskOutput output) {
-    outputRecords.recordOutput(lease.jobId(), attempt, output);
+  void recordSuccess(JobLease lease, Attempt attempt, long runMillis, TaskOutput output) {
+    outputRecords.recordOutput(lease.jobId(), attempt, runMillis, output);
     successes.add(
         new Success(
             attempt.label(),
@@ -129,6 +135,27 @@ final class SimulatedExecutor implements StageReporter.Environment {
                 .flatMap(stream -> stream.blocks().stream())
                 .map(BlockInfo::blockId)
                 .toList()));
+  }
+
+  List<AdoptionMessage.RunningAttempt> transferAttempts(AdoptionMessage.TakeOver request) {
+    JobLease lease = request.lease();
+    var successor = new AttemptOwner.Driver(lease, request.driverAddress());
+    List<AdoptionMessage.RunningAttempt> transferred = new ArrayList<>();
+    Map<Long, SimulatedAttempt> moved = new LinkedHashMap<>();
+    attemptsByLease.forEach(
+        (earlier, attempts) -> {
+          if (earlier.jobId() == lease.jobId() && earlier.epoch() <= lease.epoch()) {
+            for (SimulatedAttempt attempt : List.copyOf(attempts.values())) {
+              AdoptionMessage.RunningAttempt running = attempt.transferAttempt(successor);
+              if (running != null) {
+                moved.put(running.attemptId(), attempts.remove(running.attemptId()));
+                transferred.add(running);
+              }
+            }
+          }
+        });
+    attemptsByLease.computeIfAbsent(lease, _ -> new LinkedHashMap<>()).putAll(moved);
+    return transferred;
   }
 
   void releaseSlot(SimulatedAttempt attempt) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CapShare;
@@ -22,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The model of a worker's block service. Reads check reachability instead of sending messages. */
@@ -181,6 +183,18 @@ final class SimulatedStorage {
 
   private static Message createUnavailableFailure(SimulatedBlock block) {
     return new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, block + " is absent"));
+  }
+
+  void transferWriters(JobLease lease, List<AdoptionMessage.RunningAttempt> attempts) {
+    attempts.stream()
+        .flatMap(attempt -> attempt.ranges().stream())
+        .filter(range -> range.target().getAddress().equals(worker.address))
+        .flatMapToLong(
+            range ->
+                LongStream.range(range.firstBlockId(), range.firstBlockId() + range.blockCount()))
+        .mapToObj(cluster.getJob(lease.jobId()).blocks::get)
+        .filter(block -> block != null && block.replicas.containsKey(disk))
+        .forEach(block -> block.replicas.get(disk).writerEpoch = lease.epoch());
   }
 
   private Message listBlocks(JobLease lease) {

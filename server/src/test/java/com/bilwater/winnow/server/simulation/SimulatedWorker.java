@@ -137,14 +137,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
         info.requireIncarnation(incarnation);
         storage.handleRequest(store, onReply);
       }
-      case AdoptionMessage.TakeOver(JobLease lease) ->
-          handleRequest(
-              new BlockMessage.ListBlocks(lease),
-              listing ->
-                  onReply.accept(
-                      listing instanceof BlockMessage.BlockList blocks
-                          ? executor.outputRecords.createInventory(lease.jobId(), blocks)
-                          : listing));
+      case AdoptionMessage.TakeOver takeOver -> handleTakeOver(takeOver, onReply);
       case AdoptionMessage.GetOutputRecords query ->
           onReply.accept(executor.outputRecords.getOutputRecords(query));
 
@@ -175,11 +168,25 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
     }
   }
 
+  private void handleTakeOver(AdoptionMessage.TakeOver request, Consumer<Message> onReply) {
+    JobLease lease = request.lease();
+    List<AdoptionMessage.RunningAttempt> attempts = executor.transferAttempts(request);
+    storage.transferWriters(lease, attempts);
+    handleRequest(
+        new BlockMessage.ListBlocks(lease),
+        listing ->
+            onReply.accept(
+                listing instanceof BlockMessage.BlockList blocks
+                    ? executor.outputRecords.createInventory(lease.jobId(), blocks, attempts)
+                    : listing));
+  }
+
   private Message startDriver(DriverMessage.StartDriver request) {
     JobLease lease = request.assignment().lease();
     if (request.workerIncarnation() != info.incarnation()) {
       throw new WinnowException(ErrorCode.STALE_EPOCH, lease + " is for another incarnation");
     }
+    var _ = executor.transferAttempts(new AdoptionMessage.TakeOver(lease, address));
     checkLease(lease);
     if (fences.claimDriverEpoch(lease)) {
       drivers.put(lease, new HostedDriver(this, request.assignment()));

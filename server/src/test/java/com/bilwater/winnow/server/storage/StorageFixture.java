@@ -33,6 +33,7 @@ import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.storage.read.ReadSession;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -135,7 +136,11 @@ public abstract class StorageFixture {
     targetAddresses = getAddresses(targets);
     return writer
         .getStorage()
-        .openOutput(LEASE, "127.0.0.1:" + driver.getPort(), 1, null, () -> {});
+        .openOutput(
+            AttemptOwner.createFixed(LEASE, "127.0.0.1:" + driver.getPort(), null),
+            1,
+            null,
+            () -> {});
   }
 
   /** Writes records 0 to {@code recordCount} on {@code node}. */

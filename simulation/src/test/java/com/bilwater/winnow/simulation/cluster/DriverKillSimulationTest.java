@@ -36,7 +36,7 @@ class DriverKillSimulationTest {
   private static final int VERTEX_COUNT = 1_000;
   private static final int SAMPLED_EVENT_COUNT = 8;
   private static final double MAX_REPEATED_SHARE = 0.05;
-  private static final Duration TASK_DURATION = Duration.ofMillis(100);
+
   private static final Duration RESTART_DELAY = Duration.ofSeconds(20);
   private static final List<byte[]> PARTS =
       IntStream.range(0, WORKER_COUNT).mapToObj(DriverKillSimulationTest::generatePart).toList();
@@ -45,6 +45,7 @@ class DriverKillSimulationTest {
   private static final class Trial {
     final JobSpec spec;
     final Duration syncLatency;
+    final Duration taskDuration;
     final long killEventIndex;
     final List<String> finishedTasks = new ArrayList<>();
     final List<SimulatedNode<?>> finishingWorkers = new ArrayList<>();
@@ -56,7 +57,8 @@ class DriverKillSimulationTest {
     long eventCount;
     long survivorLoadCount;
 
-    Trial(JobSpec spec, Duration syncLatency, long killEventIndex) {
+    Trial(JobSpec spec, Duration syncLatency, Duration taskDuration, long killEventIndex) {
+      this.taskDuration = taskDuration;
       this.spec = spec;
       this.syncLatency = syncLatency;
       this.killEventIndex = killEventIndex;
@@ -103,10 +105,11 @@ class DriverKillSimulationTest {
       if (savedTasks.contains(name)) {
         repeatedTasks.add(name);
       }
-      NodeRuntime.getCurrent().parkNanos(TASK_DURATION.toNanos());
       byte[] summary = task.get();
       finishedTasks.add(name);
       finishingWorkers.add(worker);
+      // The task has read its input, and its last block is still open.
+      NodeRuntime.getCurrent().parkNanos(taskDuration.toNanos());
       return summary;
     }
 
@@ -132,20 +135,24 @@ class DriverKillSimulationTest {
     }
   }
 
-  /** A slow fsync delays the acceptance, so that the rounds run ahead of it. */
+  /**
+   * A slow fsync delays the acceptance, so that the rounds run ahead of it. A long task outlasts
+   * the change of driver.
+   */
   @ParameterizedTest
-  @CsvSource({"repartition, 2", "repartition, 400", "matching, 200"})
-  void successorRepeatsUnderFivePercent(String type, int syncMillis) {
+  @CsvSource({"repartition, 2, 2000", "repartition, 400, 100", "matching, 200, 100"})
+  void successorRepeatsUnderFivePercent(String type, int syncMillis, int taskMillis) {
     JobSpec spec = JobSpec.builder(type, "worker:///input").build();
     Duration syncLatency = Duration.ofMillis(syncMillis);
-    Trial healthy = new Trial(spec, syncLatency, Long.MAX_VALUE);
+    Duration taskDuration = Duration.ofMillis(taskMillis);
+    Trial healthy = new Trial(spec, syncLatency, taskDuration, Long.MAX_VALUE);
     Simulation.runSeed(syncMillis, healthy::runJob);
     long stride = Long.getLong("simulation.eventStride", healthy.eventCount / SAMPLED_EVENT_COUNT);
     int killCount = 0;
     int savedCount = 0;
     int repeatedCount = 0;
     for (long eventIndex = stride / 2; eventIndex < healthy.eventCount; eventIndex += stride) {
-      Trial trial = new Trial(spec, syncLatency, eventIndex);
+      Trial trial = new Trial(spec, syncLatency, taskDuration, eventIndex);
       Simulation.runSeed(syncMillis, trial::runJob);
       String description = "A kill after event " + eventIndex;
       assertThat(trial.status.state()).as(description).isEqualTo(JobState.SUCCEEDED);

@@ -71,6 +71,8 @@ public final class JobReporter {
         counters.taskCount(),
         counters.rerunTaskCount(),
         counters.speculativeTaskCount(),
+        counters.getRerunCauses(),
+        counters.adoptedTaskCount(),
         Math.max(0, acceptedMillis - submission.time().wallMillis()) / 1e3,
         Math.max(0, endMillis - acceptedMillis) / 1e3,
         submission.maxInputFraction(),

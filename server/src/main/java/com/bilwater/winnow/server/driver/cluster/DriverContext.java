@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.protocol.api.RerunCauses;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
@@ -13,6 +14,7 @@ import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,8 +55,8 @@ public final class DriverContext {
   public final Map<Long, Consumer<ListingMessage.WorkerListing>> listingConsumers = new HashMap<>();
 
   private long taskCount;
-  private long rerunTaskCount;
-  private long speculativeTaskCount;
+  private long adoptedTaskCount;
+  private final Map<RerunCauses.Cause, Long> rerunCounts = new EnumMap<>(RerunCauses.Cause.class);
 
   /** The writes that full disks have failed since disk space was last reclaimed. */
   private int diskFailureCount;
@@ -99,8 +101,7 @@ public final class DriverContext {
     random = new SplittableRandom(Hashing.deriveKey(lease.jobId(), lease.epoch()));
     timeline = new TimelineRecorder(assignment.counters().timeline());
     taskCount = assignment.counters().taskCount();
-    rerunTaskCount = assignment.counters().rerunTaskCount();
-    speculativeTaskCount = assignment.counters().speculativeTaskCount();
+    adoptedTaskCount = assignment.counters().adoptedTaskCount();
     peakHeldRecords = assignment.counters().peakHeldRecords();
   }
 
@@ -134,7 +135,17 @@ public final class DriverContext {
   }
 
   public JobCounters getProgressCounters() {
-    return new JobCounters(taskCount, rerunTaskCount, speculativeTaskCount, peakHeldRecords, null);
+    JobCounters earlier = assignment.counters();
+    return new JobCounters(
+        taskCount,
+        earlier.rerunTaskCount() + rerunCounts.values().stream().mapToLong(Long::longValue).sum(),
+        earlier.speculativeTaskCount() + rerunCounts.getOrDefault(RerunCauses.Cause.STRAGGLER, 0L),
+        peakHeldRecords,
+        null,
+        earlier.lostOutputTaskCount() + rerunCounts.getOrDefault(RerunCauses.Cause.LOST_OUTPUT, 0L),
+        earlier.discardedTaskCount()
+            + rerunCounts.getOrDefault(RerunCauses.Cause.DRIVER_CHANGE, 0L),
+        adoptedTaskCount);
   }
 
   public void logEvent(String event) {
@@ -165,9 +176,12 @@ public final class DriverContext {
     taskCount += count;
   }
 
-  public void countRerun(boolean speculative) {
-    rerunTaskCount++;
-    speculativeTaskCount += speculative ? 1 : 0;
+  public void countReruns(RerunCauses.Cause cause, long count) {
+    rerunCounts.merge(cause, count, Long::sum);
+  }
+
+  public void countAdoption() {
+    adoptedTaskCount++;
   }
 
   /** Records that {@code worker} has lost, failed or delayed work that is repeated. */

@@ -2,9 +2,11 @@ package com.bilwater.winnow.server.driver.output;
 
 import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.AdoptionMessage.OutputEntry;
+import com.bilwater.winnow.protocol.message.OutputRecord;
 import com.bilwater.winnow.protocol.message.PlanRecord;
 import com.bilwater.winnow.protocol.message.TaskIdentity;
 import com.bilwater.winnow.protocol.message.TaskKey;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,8 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +28,17 @@ public final class EarlierOutputs {
   /** An output record that {@code holder} has. */
   public record Offer(OutputEntry entry, WorkerState holder) {}
 
+  /** An attempt that {@code worker} has transferred to this driver. */
+  public record RunningOffer(AdoptionMessage.RunningAttempt attempt, WorkerState worker) {}
+
   private final BlockTable blocks;
   private final Map<TaskKey, List<Offer>> offersByKey = new HashMap<>();
   private final Map<TaskKey, PlanRecord> plansByKey = new HashMap<>();
+  private final List<RunningOffer> runningOffers = new ArrayList<>();
+
+  /** The ids of the blocks that unfinished attempts of earlier drivers may have written. */
+  private final Map<Long, List<WriteGrant.Range>> rangesByAttemptId = new HashMap<>();
+
   private Predicate<TaskIdentity> filter = _ -> true;
   private boolean discarded;
   private boolean sweepRequired;
@@ -37,21 +49,54 @@ public final class EarlierOutputs {
   }
 
   void addInventory(WorkerState holder, AdoptionMessage.WorkerInventory inventory) {
+    for (AdoptionMessage.RunningAttempt attempt : inventory.attempts()) {
+      runningOffers.add(new RunningOffer(attempt, holder));
+      rangesByAttemptId.put(attempt.attemptId(), attempt.ranges());
+    }
     if (discarded) {
       return;
     }
     inventoryCount++;
-    for (OutputEntry entry : inventory.outputs()) {
-      if (filter.test(entry.identity())) {
-        offersByKey
-            .computeIfAbsent(entry.identity().key(), _ -> new ArrayList<>(1))
-            .add(new Offer(entry, holder));
-      }
-    }
+    inventory.outputs().forEach(entry -> addOffer(new Offer(entry, holder)));
     for (PlanRecord plan : inventory.plans()) {
       plansByKey.merge(
           plan.key(), plan, (known, _) -> known.sequence() > plan.sequence() ? known : plan);
     }
+  }
+
+  private void addOffer(Offer offer) {
+    TaskIdentity identity = offer.entry().identity();
+    if (isAdoptable(identity)) {
+      offersByKey.computeIfAbsent(identity.key(), _ -> new ArrayList<>(1)).add(offer);
+    }
+  }
+
+  /** Returns whether a task may still adopt the work with {@code identity}. */
+  public boolean isAdoptable(TaskIdentity identity) {
+    return !discarded && filter.test(identity);
+  }
+
+  /** Offers the output of an earlier driver's attempt whose blocks have just been registered. */
+  public void addFinishedOutput(WorkerState holder, OutputRecord record) {
+    OutputEntry entry = record.createEntry(record.output().summary().length);
+    addOffer(new Offer(entry, holder));
+    Arrays.stream(entry.blockIds())
+        .mapToObj(blocks::findBlock)
+        .filter(Objects::nonNull)
+        .forEach(this::holdBlock);
+  }
+
+  /** Returns the running attempts that were offered since the last call. */
+  public List<RunningOffer> takeRunningOffers() {
+    List<RunningOffer> offers = List.copyOf(runningOffers);
+    runningOffers.clear();
+    return offers;
+  }
+
+  /** Stops keeping the blocks of a running offer that has ended. */
+  public void releaseRanges(long attemptId) {
+    rangesByAttemptId.remove(attemptId);
+    sweepRequired = true;
   }
 
   /** Returns a count that grows whenever further tasks may have become adoptable. */
@@ -61,7 +106,7 @@ public final class EarlierOutputs {
 
   /** Keeps an unreferenced block of an earlier driver if an offer can name it, or retires it. */
   void holdBlock(Block block) {
-    if (discarded || block.retired || block.isRaw()) {
+    if ((discarded && rangesByAttemptId.isEmpty()) || block.retired || block.isRaw()) {
       blocks.retireBlock(block);
     } else {
       blocks.getAdoptableBlocks().add(block);
@@ -71,6 +116,10 @@ public final class EarlierOutputs {
 
   public @Nullable PlanRecord findPlan(TaskKey key) {
     return plansByKey.get(key);
+  }
+
+  public int countOfferedTasks() {
+    return offersByKey.size();
   }
 
   public List<Offer> listOffers(TaskKey key) {
@@ -109,7 +158,8 @@ public final class EarlierOutputs {
     discarded = true;
     offersByKey.clear();
     plansByKey.clear();
-    retireBlocksExcept(Set.of());
+    sweepRequired = true;
+    retireUnofferedBlocks();
   }
 
   /** Deletes the blocks without an offer. No worker may still have an offer to make. */
@@ -121,14 +171,16 @@ public final class EarlierOutputs {
           .flatMap(List::stream)
           .flatMapToLong(offer -> Arrays.stream(offer.entry().blockIds()))
           .forEach(offeredIds::add);
-      retireBlocksExcept(offeredIds);
+      rangesByAttemptId.values().stream()
+          .flatMap(List::stream)
+          .flatMapToLong(
+              range ->
+                  LongStream.range(range.firstBlockId(), range.firstBlockId() + range.blockCount()))
+          .forEach(offeredIds::add);
+      blocks.getAdoptableBlocks().stream()
+          .filter(block -> !offeredIds.contains(block.getId()))
+          .toList()
+          .forEach(blocks::retireBlock);
     }
-  }
-
-  private void retireBlocksExcept(Set<Long> keptIds) {
-    blocks.getAdoptableBlocks().stream()
-        .filter(block -> !keptIds.contains(block.getId()))
-        .toList()
-        .forEach(blocks::retireBlock);
   }
 }

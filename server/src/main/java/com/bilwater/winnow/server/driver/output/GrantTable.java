@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -92,6 +93,14 @@ public final class GrantTable {
         >= size.plannedRecords();
   }
 
+  /** Appends a range that an earlier driver has granted on {@code target}. */
+  public void inheritRange(Grant grant, WorkerState target, WriteGrant.Range range) {
+    WriteTarget writeTarget =
+        new WriteTarget(target, range.firstBlockId(), range.blockCount(), range.target().share());
+    blocks.addWriteTarget(writeTarget);
+    grant.ranges.add(new Grant.Range(writeTarget, new ArrayList<>(0), new ArrayList<>(0)));
+  }
+
   private WriteTarget addTarget(
       WorkerState worker, long firstBlockId, RangeSize size, long plannedRecords) {
     CapShare share = placement.issueShare(worker, Math.max(size.minRecords(), plannedRecords));
@@ -129,7 +138,10 @@ public final class GrantTable {
     Grant.Range range = requireNonNull(output.findRange(written.info().blockId()));
     Block block = blocks.registerBlock(written.info());
     output.blocksById.put(block.getId(), block);
-    addReplica(block, range.target());
+    // An inventory may have listed the block of an inherited attempt.
+    if (block.findReplica(range.target().worker) == null) {
+      addReplica(block, range.target());
+    }
     if (!written.kind().isShuffle()) {
       block.copiedByWriter = !range.copyTargets().isEmpty();
       if (block.copiedByWriter) {

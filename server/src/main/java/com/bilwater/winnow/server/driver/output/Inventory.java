@@ -69,7 +69,7 @@ public final class Inventory {
   }
 
   private void releaseBlock(Block block) {
-    if (block.getId() >> Integer.SIZE < context.lease.epoch()) {
+    if (context.lease.isIssuedByPredecessor(block.getId())) {
       earlierOutputs.holdBlock(block);
     } else {
       blocks.retireBlock(block);
@@ -156,7 +156,7 @@ public final class Inventory {
     context.callWorker(
         worker,
         needsTakeOver(worker)
-            ? new AdoptionMessage.TakeOver(context.lease)
+            ? new AdoptionMessage.TakeOver(context.lease, context.environment.getHost().address())
             : new BlockMessage.ListBlocks(context.lease),
         TIMEOUT_MILLIS,
         reply -> {

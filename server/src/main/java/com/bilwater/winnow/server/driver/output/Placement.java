@@ -48,6 +48,7 @@ public final class Placement {
   private final UnusableFiles unusableFiles;
   private final ShareIssuer shares;
   private RecordCap cap = RecordCap.UNLIMITED;
+  private long inheritedBufferLimit;
   private boolean prefetchExtensible = true;
   private boolean avoidingUnaccountedMachines;
   private boolean zonesRequiredForAll = true;
@@ -114,8 +115,24 @@ public final class Placement {
         && (cappedRecords == 0 || getFreeRecords(worker) >= cappedRecords);
   }
 
+  /** Returns the most records that the tasks of one machine may buffer. */
+  public long getBufferLimit() {
+    return Math.max(cap.bufferedRecords(), inheritedBufferLimit);
+  }
+
+  /**
+   * Allows what an earlier driver has proven, whose attempts would otherwise fill their machines.
+   */
+  public void raiseInheritedBufferLimit(long recordCount) {
+    inheritedBufferLimit = Math.max(inheritedBufferLimit, recordCount);
+  }
+
+  public void clearInheritedBufferLimit() {
+    inheritedBufferLimit = 0;
+  }
+
   public boolean canBuffer(WorkerState worker, long recordCount) {
-    return worker.getMachine().getBufferedRecords() + recordCount <= cap.bufferedRecords()
+    return worker.getMachine().getBufferedRecords() + recordCount <= getBufferLimit()
         && (context.assignment.maxInputFraction() >= 1
             || worker.getMachine().areBufferedRecordsKnown());
   }

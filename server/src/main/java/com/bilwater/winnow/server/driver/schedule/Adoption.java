@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.protocol.api.RerunCauses;
 import com.bilwater.winnow.protocol.message.OutputRecord;
 import com.bilwater.winnow.protocol.message.PlanRecord;
 import com.bilwater.winnow.protocol.message.Provenance;
@@ -39,6 +40,7 @@ public final class Adoption {
 
   private final DriverContext context;
   private final TaskScheduler scheduler;
+  private final InheritedAttempts inherited;
   private final Inventory inventory;
   private final EarlierOutputs earlierOutputs;
   private final RecordPublisher publisher;
@@ -55,12 +57,17 @@ public final class Adoption {
 
   private int checkedInventoryCount;
 
-  Adoption(DriverContext context, JobStorage storage, TaskScheduler scheduler) {
+  Adoption(
+      DriverContext context,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      InheritedAttempts inherited) {
+    this.inherited = inherited;
     this.context = context;
     this.scheduler = scheduler;
     inventory = storage.inventory;
     earlierOutputs = storage.earlierOutputs;
-    publisher = new RecordPublisher(context);
+    publisher = new RecordPublisher(context, storage.placement);
     fetcher = new RecordFetcher(context);
   }
 
@@ -90,6 +97,7 @@ public final class Adoption {
 
   /** Deletes all output of earlier drivers that is neither committed nor adopted. */
   public void discardEarlierOutputs() {
+    context.countReruns(RerunCauses.Cause.DRIVER_CHANGE, earlierOutputs.countOfferedTasks());
     earlierOutputs.discardOutputs();
   }
 
@@ -114,7 +122,8 @@ public final class Adoption {
           TaskKeys.deriveStageKey(
               stage.tasks.stream().map(task -> requireNonNull(task.identity).key()).toList());
     }
-    return stage.tasks.stream().filter(task -> !tryFetchOutput(task, true)).toList();
+    inherited.addOrphans();
+    return stage.tasks.stream().filter(task -> !tryAdopt(task, true)).toList();
   }
 
   /**
@@ -136,7 +145,18 @@ public final class Adoption {
           RecordCodec.encode(LocalityGroups.class, new LocalityGroups(groups)));
     }
     getKeys().addStage(stage.tasks.stream().mapToLong(task -> task.getOutput().digest()).toArray());
+    int offeredCount = earlierOutputs.countOfferedTasks();
     earlierOutputs.retainOffers(getKeys()::isReachable);
+    // The offers of a replayed stage are committed, not discarded.
+    if (stageKey != null) {
+      context.countReruns(
+          RerunCauses.Cause.DRIVER_CHANGE, offeredCount - earlierOutputs.countOfferedTasks());
+    }
+  }
+
+  /** Returns whether an earlier driver's attempt has finished {@code task}. */
+  boolean hasOffer(Task task) {
+    return task.identity != null && !earlierOutputs.listOffers(task.identity.key()).isEmpty();
   }
 
   /** Returns what a new attempt of {@code task} takes to {@code worker}. */
@@ -145,22 +165,25 @@ public final class Adoption {
   }
 
   /** Receives the complete output that finishes {@code task}, whose record {@code holder} has. */
-  void recordOutput(Task task, long attemptId, TaskOutput output, WorkerState holder) {
+  void recordOutput(
+      Task task, long attemptId, long runMillis, TaskOutput output, WorkerState holder) {
     TaskIdentity identity = task.identity;
     if (identity != null && task.isAdoptable()) {
       earlierOutputs.removeOffers(identity.key(), _ -> true);
-      publisher.publishOutput(
-          new OutputRecord(identity, attemptId, task.getWorkBytes(), output), holder);
+      inherited.cancelOrphans(identity.key());
+      publisher.publishOutput(new OutputRecord(identity, attemptId, runMillis, output), holder);
     }
   }
 
   /** Fetches the offered records, including those that late inventories offer for open tasks. */
   void sendRequests() {
+    inherited.addOrphans();
+    inherited.cancelUselessOrphans();
     if (checkedInventoryCount != earlierOutputs.getInventoryCount()) {
       checkedInventoryCount = earlierOutputs.getInventoryCount();
       for (Task task : scheduler.getActiveTasks()) {
         if (!task.isFinished() && !fetchingTasks.contains(task)) {
-          var _ = tryFetchOutput(task, false);
+          var _ = tryAdopt(task, false);
         }
       }
     }
@@ -178,12 +201,18 @@ public final class Adoption {
   }
 
   /**
-   * Returns whether {@code task} has an offer, whose record is now being fetched.
+   * Returns whether {@code task} has claimed a running attempt, or an offered record is now being
+   * fetched for it.
    *
    * @param held whether the scheduler has not queued the task
    */
-  private boolean tryFetchOutput(Task task, boolean held) {
+  private boolean tryAdopt(Task task, boolean held) {
     Offer offer = chooseOffer(task);
+    if ((offer == null || !earlierOutputs.areBlocksAvailable(offer))
+        && inherited.claimOrphans(task)) {
+      scheduler.continueTask(task);
+      return true;
+    }
     if (offer == null) {
       return false;
     }
@@ -230,12 +259,12 @@ public final class Adoption {
     }
     TaskKey key = offer.entry().identity().key();
     if (record != null && earlierOutputs.listOffers(key).contains(offer)) {
-      recordOutput(task, record.attemptId(), record.output(), offer.holder());
-      scheduler.adoptOutput(task, record.output(), offer.holder());
+      recordOutput(task, record.attemptId(), record.runMillis(), record.output(), offer.holder());
+      scheduler.adoptOutput(task, record, offer.holder());
       return;
     }
     earlierOutputs.removeOffers(key, offer::equals);
-    if (!tryFetchOutput(task, held) && held) {
+    if (!tryAdopt(task, held) && held) {
       scheduler.releaseTask(task);
     }
   }

@@ -4,16 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.Grant;
 import com.bilwater.winnow.server.driver.output.GrantTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.output.Placement;
@@ -22,12 +25,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts that may still run, and the cores, buffers and grants that they hold. */
 final class AttemptTable {
   private static final long EXPIRY_CHECK_MILLIS = 1000;
 
+  final InheritedAttempts inherited;
   private final DriverContext context;
   private final WorkerTable workers;
   private final Placement placement;
@@ -52,6 +58,7 @@ final class AttemptTable {
     this.selector = selector;
     placement = storage.placement;
     grants = storage.grants;
+    inherited = new InheritedAttempts(context, storage, this);
   }
 
   @Nullable TaskAttempt findAttempt(long attemptId) {
@@ -76,6 +83,9 @@ final class AttemptTable {
     }
     attempt.worker.addBufferedRecords(-attempt.getBufferedRecords());
     attempt.worker.addReservedRecords(-attempt.prefetchRecords);
+    if (attempt.inherited) {
+      inherited.recordEnd(attempt);
+    }
   }
 
   void discardOutput(TaskAttempt attempt) {
@@ -121,22 +131,60 @@ final class AttemptTable {
     TaskAttempt attempt =
         new TaskAttempt(
             context.createId(), task, worker, task.getResources(placement.getCap()), now);
-    attempts.put(attempt.id, attempt);
-    task.attempts.add(attempt);
+    addAttempt(attempt);
     attempt.readsLocally = selector.holdsInput(task, worker);
     attempt.readsFromDegradedWorker =
         workers.countDegradedWorkers() > 0 && !task.hasReliableInputs();
-    WorkerLoad load = loads.getValue(worker);
-    load.attempts.add(attempt);
-    load.usedSlotCount += attempt.slotCount;
-    load.lastLaunchMillis = now;
-    load.updateRequired = true;
-    worker.addBufferedRecords(attempt.resources.bufferedRecords());
+
     attempt.prefetchRecords = selector.getPrefetchRecords(task, worker);
     worker.addReservedRecords(attempt.prefetchRecords);
     attempt.initialGrant = allocator.createInitialGrant(attempt);
     context.recordHeldRecords(worker.getMachine());
     return true;
+  }
+
+  private void addAttempt(TaskAttempt attempt) {
+    attempts.put(attempt.id, attempt);
+    attempt.task.attempts.add(attempt);
+    WorkerLoad load = loads.getValue(attempt.worker);
+    load.attempts.add(attempt);
+    load.usedSlotCount += attempt.slotCount;
+    load.lastLaunchMillis = attempt.launchMillis;
+    load.updateRequired = true;
+    attempt.worker.addBufferedRecords(attempt.getBufferedRecords());
+  }
+
+  /** Adds an orphan that {@code worker} has transferred to this driver. */
+  TaskAttempt inheritAttempt(AdoptionMessage.RunningAttempt running, WorkerState worker) {
+    Task task = new OrphanTask(running);
+    TaskAttempt attempt =
+        new TaskAttempt(
+            running.attemptId(),
+            task,
+            worker,
+            task.getResources(placement.getCap()),
+            context.getTimeMillis());
+    attempt.inherited = true;
+    attempt.state = AttemptStatus.State.RUNNING;
+    attempt.statusMillis = attempt.launchMillis;
+    attempt.writeBufferRecords = running.writeBufferRecords();
+    attempt.prefetchRecords = running.prefetchRecords();
+    attempt.grantCount = running.requestedGrantCount();
+    addAttempt(attempt);
+    worker.addReservedRecords(attempt.prefetchRecords);
+    Grant grant = grants.openGrant(attempt.output);
+    for (WriteGrant.Range range : running.ranges()) {
+      findTarget(range, worker)
+          .ifPresentOrElse(
+              target -> grants.inheritRange(grant, target, range), () -> cancelAttempt(attempt));
+    }
+    return attempt;
+  }
+
+  private Optional<WorkerState> findTarget(WriteGrant.Range range, WorkerState writer) {
+    return Stream.concat(Stream.of(writer), workers.getRing().stream())
+        .filter(worker -> worker.getInfo().address().equals(range.target().getAddress()))
+        .findFirst();
   }
 
   void cancelAttempt(TaskAttempt attempt) {
@@ -169,6 +217,15 @@ final class AttemptTable {
   /** Returns the reply to {@code request}. */
   Message requestGrant(DriverMessage.RequestGrant request) {
     TaskAttempt attempt = attempts.get(request.attemptId());
+    if (attempt == null && context.lease.isIssuedByPredecessor(request.attemptId())) {
+      // The request has overtaken its worker's inventory.
+      return new DriverMessage.GrantDeferred();
+    }
+    if (attempt != null && !attempt.cancelled && attempt.task instanceof OrphanTask orphan) {
+      // The cap, which sizes its pages, may still be the floor.
+      orphan.recordBlockage(context.getTimeMillis());
+      return new DriverMessage.GrantDeferred();
+    }
     if (attempt != null && !attempt.cancelled) {
       Message reply = allocator.requestGrant(attempt, request);
       if (reply != null) {

@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.output.Placement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -40,13 +41,15 @@ final class RecordPublisher {
   private record PublishedPlan(PlanRecord record, List<PlanHolder> holders) {}
 
   private final DriverContext context;
+  private final Placement placement;
 
   private final Map<TaskKey, PublishedPlan> plansByKey = new LinkedHashMap<>();
   private final Deque<OutputRecord> pendingCopies = new ArrayDeque<>();
   private long pendingBytes;
   private int committedStageCount;
 
-  RecordPublisher(DriverContext context) {
+  RecordPublisher(DriverContext context, Placement placement) {
+    this.placement = placement;
     this.context = context;
   }
 
@@ -70,9 +73,16 @@ final class RecordPublisher {
 
   /** Returns what a new attempt takes to {@code worker}. */
   Provenance createProvenance(@Nullable TaskIdentity identity, WorkerState worker) {
-    if (isOnHostMachine(worker)) {
-      return new Provenance(identity, committedStageCount, List.of(), List.of());
-    }
+    boolean carrier = !isOnHostMachine(worker);
+    return new Provenance(
+        identity,
+        committedStageCount,
+        placement.getCap().bufferedRecords(),
+        carrier ? takePlans(worker) : List.of(),
+        carrier ? takeCopies() : List.of());
+  }
+
+  private List<PlanRecord> takePlans(WorkerState worker) {
     List<PlanRecord> plans = new ArrayList<>();
     for (PublishedPlan plan : plansByKey.values()) {
       plan.holders().removeIf(PlanHolder::isLost);
@@ -81,7 +91,7 @@ final class RecordPublisher {
         plans.add(plan.record());
       }
     }
-    return new Provenance(identity, committedStageCount, List.copyOf(plans), takeCopies());
+    return List.copyOf(plans);
   }
 
   private List<OutputRecord> takeCopies() {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.schedule;
 
+import com.bilwater.winnow.protocol.api.RerunCauses;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
@@ -145,7 +146,7 @@ final class SpeculationPolicy {
       // worker.
       task.attempts.addFirst(task.attempts.removeLast());
       task.attempts.getFirst().optional = true;
-      context.countRerun(true);
+      context.countReruns(RerunCauses.Cause.STRAGGLER, 1);
       if (writer.isDegraded()) {
         context.recordRerunCause(task.stage.name, writer, "its input is on a degraded worker");
       }
@@ -171,7 +172,7 @@ final class SpeculationPolicy {
         && attempts.launchAttempt(
             task,
             suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {
-      context.countRerun(true);
+      context.countReruns(RerunCauses.Cause.STRAGGLER, 1);
       if (!task.critical && !attempt.inputsReplaced) {
         context.recordRerunCause(task.stage.name, attempt.worker, "its attempt was slow");
       }

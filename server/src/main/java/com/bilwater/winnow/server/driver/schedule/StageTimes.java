@@ -40,12 +40,8 @@ final class StageTimes {
   /** Records the first successful attempt of a task, and how long its other attempts have run. */
   void recordSuccess(TaskAttempt attempt, long runMillis, long nowMillis, boolean representative) {
     long workBytes = attempt.task.getWorkBytes();
-    finishedCount++;
-    taskCount = attempt.task.stage.tasks.size();
+    recordRunTime(attempt.task, runMillis, representative);
     if (representative) {
-      timedCount++;
-      totalRunMillis += (double) runMillis;
-      totalWorkBytes += (double) workBytes;
       latestRunMillisByWorker.put(attempt.worker, runMillis);
     }
     if (finishedCount == taskCount) {
@@ -75,9 +71,15 @@ final class StageTimes {
     }
   }
 
-  /** Records a task that has finished without an attempt of this driver. */
-  void recordAdoption() {
+  /** Records the time of the first attempt of {@code task} that has succeeded under any driver. */
+  void recordRunTime(Task task, long runMillis, boolean representative) {
     finishedCount++;
+    taskCount = task.stage.tasks.size();
+    if (representative) {
+      timedCount++;
+      totalRunMillis += (double) runMillis;
+      totalWorkBytes += (double) task.getWorkBytes();
+    }
   }
 
   /** Returns whether the stage is wide and only its last tasks are unfinished. */

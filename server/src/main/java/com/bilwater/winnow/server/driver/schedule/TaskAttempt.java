@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** One execution of a task on one worker. */
 public final class TaskAttempt {
   final long id;
-  final Task task;
+
+  /** Changes once, when a planned task replaces an {@link OrphanTask}. */
+  Task task;
+
   final WorkerState worker;
   final Task.Resources resources;
   final long launchMillis;
@@ -45,6 +48,9 @@ public final class TaskAttempt {
   long progressMillis;
   long statusMillis;
   boolean cancelled;
+
+  /** Whether an earlier driver started it. Its task does not count its failure. */
+  boolean inherited;
 
   /**
    * Whether it was started on a degraded worker, so that its task neither waits for it nor fails

@@ -5,10 +5,12 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.RerunCauses;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.OutputRecord;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -77,7 +79,7 @@ public final class TaskScheduler {
     speculation =
         new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
     stealing = new WorkStealing(context, workers, loads, selector, attempts, speculation);
-    adoption = new Adoption(context, storage, this);
+    adoption = new Adoption(context, storage, this, attempts.inherited);
     readers = new WaitingReaders(context, workers, blocks, loads);
     messenger =
         new StageMessenger(context, workers, storage, adoption, loads, readers, this::applyStatus);
@@ -116,8 +118,16 @@ public final class TaskScheduler {
     waitingTasks.addTask(task, stealing.listOwners(task));
   }
 
+  /** Runs a submitted task that has claimed an attempt of an earlier driver. */
+  void continueTask(Task task) {
+    task.launched = true;
+    startedTasks.add(task);
+    context.countAdoption();
+  }
+
   /** Finishes {@code task} with the output of an earlier driver's attempt. */
-  void adoptOutput(Task task, TaskOutput output, WorkerState recordHolder) {
+  void adoptOutput(Task task, OutputRecord record, WorkerState recordHolder) {
+    TaskOutput output = record.output();
     task.output = task.acceptOutput(output);
     task.setStreams(output, blocks::registerBlock);
     task.getStreams()
@@ -132,8 +142,11 @@ public final class TaskScheduler {
             });
     task.localityGroup = recordHolder.index;
     task.launched = true;
-    task.stage.recordSuccess(task, 0);
-    speculation.getTimes(task.stage).recordAdoption();
+    task.stage.recordSuccess(task, record.runMillis());
+    speculation
+        .getTimes(task.stage)
+        .recordRunTime(task, record.runMillis(), task.isTimeRepresentative(output));
+    context.countAdoption();
 
     completeTask(task);
   }
@@ -334,8 +347,12 @@ public final class TaskScheduler {
             unrestricted ? task.getResources(placement.getCap()).bufferedRecords() : blockedRecords;
         reportMissingWorkers(task);
       } else if (attempts.launchAttempt(task, freeWorkers)) {
-        if (task.launched) {
-          context.countRerun(false);
+        if (task.isFinished()
+            || task.stage.index == 0
+            || (!task.launched && adoption.hasOffer(task))) {
+          context.countReruns(RerunCauses.Cause.LOST_OUTPUT, 1);
+        } else if (task.launched) {
+          context.countReruns(RerunCauses.Cause.FAILED_ATTEMPT, 1);
         } else {
           speculation.duplicateOnWriter(task);
         }
@@ -398,7 +415,12 @@ public final class TaskScheduler {
     List<WorkerState> unreachableSources =
         blocks.applyReplicaFailures(status.replicaFailures(), attempt.id);
     if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
-      finishTask(attempt, Objects.requireNonNull(status.output()), status.runMillis());
+      TaskOutput output = Objects.requireNonNull(status.output());
+      if (attempt.task instanceof OrphanTask) {
+        attempts.inherited.offerOutput(attempt, status.runMillis(), output);
+      } else {
+        finishTask(attempt, output, status.runMillis());
+      }
       return;
     }
     if (AttemptStatus.WORKER_BUSY.equals(status.failure())) {
@@ -411,7 +433,7 @@ public final class TaskScheduler {
       attempt.task.evicted |= status.runMillis() >= Attempt.MAX_REPEATED_EVICTION_MILLIS;
     } else if (!attempt.cancelled && moveTarget != null && status.runMillis() < 0) {
       speculation.finishMove(attempt.task, moveTarget);
-    } else if (!attempt.cancelled && !attempt.optional) {
+    } else if (!attempt.cancelled && !attempt.optional && !attempt.inherited) {
       unreachableSources.forEach(workers::markUnreadable);
       recordFailure(
           attempt,
@@ -442,7 +464,7 @@ public final class TaskScheduler {
     readers.applyWaits(attempt, status.waits());
     if (!attempt.cancelled && now - attempt.progressMillis > context.settings.waitTimeoutMillis()) {
       attempts.cancelAttempt(attempt);
-      if (!attempt.optional) {
+      if (!attempt.optional && !attempt.inherited) {
         recordFailure(
             attempt,
             new Reason(
@@ -455,7 +477,7 @@ public final class TaskScheduler {
   private void finishTask(TaskAttempt attempt, TaskOutput output, long runMillis) {
     Task task = attempt.task;
     boolean first = task.output == null;
-    adoption.recordOutput(task, attempt.id, output, attempt.worker);
+    adoption.recordOutput(task, attempt.id, runMillis, output, attempt.worker);
     if (first) {
       task.localityGroup = attempt.worker.index;
       speculation

@@ -68,6 +68,11 @@ final class WaitingReaders {
     if (attempt.cancelled || (waits.isEmpty() && !readers.containsKey(attempt))) {
       return;
     }
+    if (attempt.task instanceof OrphanTask orphan) {
+      // Its next status repeats the waits, and by then its task may be planned.
+      orphan.recordBlockage(context.getTimeMillis());
+      return;
+    }
     Reader reader = readers.computeIfAbsent(attempt, _ -> new Reader());
     reader.awaitedRuns.clear();
     for (AttemptWait wait : waits) {

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,12 +52,12 @@ public final class GrantCursor {
     }
   }
 
-  private final JobLease lease;
-  private final String driverAddress;
+  private final AttemptOwner owner;
   private final long attemptId;
   private final OutputReplicator replicator;
   private final Map<OutputKind, Allocation> openBlocks = new EnumMap<>(OutputKind.class);
   private final List<WriteGrant> openGrants = new ArrayList<>();
+  private final Map<Long, AttemptOwner.Driver> issuersByGrantId = new HashMap<>();
   private final Set<String> refusingAddresses = new HashSet<>();
   private final List<DriverMessage.WrittenBlock> unreportedBlocks = new ArrayList<>();
   private final List<Long> unreportedGrantIds = new ArrayList<>();
@@ -74,18 +75,16 @@ public final class GrantCursor {
    * the local disk.
    */
   public GrantCursor(
-      JobLease lease,
-      String driverAddress,
+      AttemptOwner owner,
       long attemptId,
       @Nullable WriteGrant grant,
       long freeDiskBytes,
       OutputReplicator replicator) {
-    this.lease = lease;
-    this.driverAddress = driverAddress;
+    this.owner = owner;
     this.attemptId = attemptId;
     this.replicator = replicator;
     if (grant != null && !grant.ranges().isEmpty()) {
-      startGrant(grant);
+      startGrant(owner.getFirstDriver(), grant);
       if (freeDiskBytes < grant.ranges().getFirst().blockCount() * WriteGrant.BLOCK_BYTES) {
         currentGrant = null;
       }
@@ -127,19 +126,23 @@ public final class GrantCursor {
     Allocation allocation = requireNonNull(openBlocks.remove(kind));
     DriverMessage.WrittenBlock written = new DriverMessage.WrittenBlock(kind, info);
     unreportedBlocks.add(written);
-    if (!kind.isShuffle() && !allocation.getRange().copyTargets().isEmpty()) {
+    // A successor orders the copies of its predecessor's grants itself.
+    AttemptOwner.Driver issuer = getIssuer(allocation.grant());
+    if (!kind.isShuffle()
+        && !allocation.getRange().copyTargets().isEmpty()
+        && issuer.equals(owner.getDriver())) {
       replicator.replicateBlock(
-          lease, driverAddress, allocation.grant(), allocation.getRange(), written);
+          issuer.lease(), issuer.address(), allocation.grant(), allocation.getRange(), written);
     }
     closeUnusedGrants();
   }
 
-  /** Gives up the current grant, and returns the request for another. */
-  public DriverMessage.RequestGrant createRequest(OutputKind kind) {
+  /** Gives up the current grant, and returns the request for another from {@code driver}. */
+  public DriverMessage.RequestGrant createRequest(AttemptOwner.Driver driver, OutputKind kind) {
     currentGrant = null;
     closeUnusedGrants();
     return new DriverMessage.RequestGrant(
-        lease,
+        driver.lease(),
         attemptId,
         kind,
         requestCount,
@@ -148,14 +151,19 @@ public final class GrantCursor {
         List.copyOf(refusedBlockIds));
   }
 
-  /** Applies the reply to the last request. */
-  public void addGrant(WriteGrant grant) {
+  /**
+   * Applies the reply of {@code issuer} to the last request, unless the attempt has a new driver.
+   */
+  public void addGrant(AttemptOwner.Driver issuer, WriteGrant grant) {
+    if (!owner.acceptGrant(issuer, grant)) {
+      return;
+    }
     requestCount++;
     unreportedBlocks.clear();
     unreportedGrantIds.clear();
     refusedBlockIds.clear();
     refusingAddresses.clear();
-    startGrant(grant);
+    startGrant(issuer, grant);
   }
 
   /** Ends a successful attempt, whose blocks are all finished. Their copies continue. */
@@ -166,11 +174,25 @@ public final class GrantCursor {
 
   /** Stops the copies of the grants that are not closed; the driver deletes them. */
   public void abortOutput() {
-    openGrants.forEach(grant -> replicator.cancelGrant(lease, grant));
+    openGrants.forEach(grant -> replicator.cancelGrant(getIssuer(grant).lease(), grant));
     openGrants.clear();
   }
 
-  private void startGrant(WriteGrant grant) {
+  /** Returns whether a successor driver can take the attempt over. */
+  public boolean isTransferable() {
+    return owner.isTransferable();
+  }
+
+  public AttemptOwner.Driver getDriver() {
+    return owner.getDriver();
+  }
+
+  private AttemptOwner.Driver getIssuer(WriteGrant grant) {
+    return requireNonNull(issuersByGrantId.get(grant.grantId()));
+  }
+
+  private void startGrant(AttemptOwner.Driver issuer, WriteGrant grant) {
+    issuersByGrantId.put(grant.grantId(), issuer);
     currentGrant = grant;
     openGrants.add(grant);
     usedCountsByRange = new int[grant.ranges().size()];
@@ -184,7 +206,7 @@ public final class GrantCursor {
           && openBlocks.values().stream().noneMatch(block -> block.grant().grantId() == grantId)) {
         openGrants.remove(grant);
         unreportedGrantIds.add(grantId);
-        replicator.closeGrant(lease, grant);
+        replicator.closeGrant(getIssuer(grant).lease(), grant);
       }
     }
   }

@@ -16,12 +16,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -323,6 +325,16 @@ public final class BlockStore {
   synchronized boolean removeWriter(BlockWriter writer) {
     JobBlocks job = jobs.get(writer.getKey().jobId());
     return job != null && job.writers.remove(writer.getKey().blockId(), writer);
+  }
+
+  /**
+   * Gives the open blocks among {@code blockCount} consecutive ids to the epoch of {@code lease}.
+   */
+  public synchronized void transferWriters(JobLease lease, long firstBlockId, int blockCount) {
+    LongStream.range(firstBlockId, firstBlockId + blockCount)
+        .mapToObj(getJob(lease.jobId()).writers::get)
+        .filter(Objects::nonNull)
+        .forEach(writer -> writer.raiseEpoch(lease.epoch()));
   }
 
   /** Returns a job's replicas. Afterwards no lower epoch can add or delete one. */

@@ -35,11 +35,15 @@ public final class BlockWriter implements BlockSink {
   private final BlockStore store;
   private final BlockDirectory directory;
   private final BlockKey key;
-  private final int epoch;
+
   private final boolean cacheOnly;
   private final long fileNumber;
   private final LongStream.Builder indexEntries = LongStream.builder();
   private final BlockChecksum checksum = new BlockChecksum();
+
+  /** Guarded by the store's lock. */
+  private int epoch;
+
   private @Nullable FileChannel file;
   private @Nullable BlockInfo finishedBlock;
   private @Nullable CompletableFuture<StoreOutcome> copy;
@@ -63,6 +67,10 @@ public final class BlockWriter implements BlockSink {
   @Override
   public BlockKey getKey() {
     return key;
+  }
+
+  void raiseEpoch(int newEpoch) {
+    epoch = Math.max(epoch, newEpoch);
   }
 
   int getEpoch() {

@@ -3,8 +3,8 @@ package com.bilwater.winnow.server.storage.write;
 import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.storage.replication.GrantCursor;
 import com.bilwater.winnow.server.storage.replication.ReplicaClient;
 import com.bilwater.winnow.server.storage.replication.WriteStream;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the local and remote blocks that one attempt writes. Not thread-safe. */
 public final class BlockSinks {
-  private final JobLease lease;
+  private final AttemptOwner owner;
   private final BlockStore store;
   private final String localAddress;
   private final ReplicaClient replicaClient;
@@ -24,8 +24,8 @@ public final class BlockSinks {
   private @Nullable WriteStream preparedStream;
 
   public BlockSinks(
-      JobLease lease, BlockStore store, String localAddress, ReplicaClient replicaClient) {
-    this.lease = lease;
+      AttemptOwner owner, BlockStore store, String localAddress, ReplicaClient replicaClient) {
+    this.owner = owner;
     this.store = store;
     this.localAddress = localAddress;
     this.replicaClient = replicaClient;
@@ -35,7 +35,10 @@ public final class BlockSinks {
   void prepareSink(GrantCursor.Allocation allocation) {
     if (!allocation.getAddress().equals(localAddress)) {
       preparedStream =
-          new WriteStream(replicaClient, allocation.createRequest(lease), allocation.getAddress());
+          new WriteStream(
+              replicaClient,
+              allocation.createRequest(owner.getDriver().lease()),
+              allocation.getAddress());
     }
   }
 
@@ -51,7 +54,7 @@ public final class BlockSinks {
   @Nullable BlockSink tryOpenSink(GrantCursor.Allocation allocation) {
     if (allocation.getAddress().equals(localAddress)) {
       // A local block extends its reservation page by page.
-      BlockMessage.OpenWrite request = allocation.createRequest(lease);
+      BlockMessage.OpenWrite request = allocation.createRequest(owner.getDriver().lease());
       return store.tryOpenWriter(request, request.minRecords());
     }
     if (preparedStream == null || preparedStream.getKey().blockId() != allocation.blockId()) {

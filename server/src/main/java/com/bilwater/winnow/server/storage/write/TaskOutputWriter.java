@@ -125,7 +125,7 @@ public final class TaskOutputWriter implements AutoCloseable {
     while (true) {
       GrantCursor.Allocation allocation = cursor.findAllocation(kind);
       if (allocation == null) {
-        cursor.addGrant(grantClient.requestGrant(cursor.createRequest(kind)));
+        grantClient.requestGrant(cursor, kind);
         continue;
       }
       BlockSink sink = sinks.tryOpenSink(allocation);

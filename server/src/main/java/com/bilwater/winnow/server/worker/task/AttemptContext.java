@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.storage.store.AttemptControl;
 import com.bilwater.winnow.server.storage.store.Waits;
 import java.util.List;
@@ -33,8 +34,7 @@ public final class AttemptContext implements AttemptControl {
   private static final long YIELD_RUN_NANOS = 5_000_000;
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
-  private final JobLease lease;
-  private final String driverAddress;
+  private final AttemptOwner owner;
   private final Attempt attempt;
   private final BooleanSupplier otherJobQueued;
   private final Runnable waitListener;
@@ -55,17 +55,16 @@ public final class AttemptContext implements AttemptControl {
       Runnable waitListener) {
     this.waitListener = waitListener;
     this.otherJobQueued = otherJobQueued;
-    this.lease = lease;
-    this.driverAddress = driverAddress;
+    owner = new AttemptOwner(lease, driverAddress, attempt);
     this.attempt = attempt;
   }
 
   JobLease getLease() {
-    return lease;
+    return owner.getDriver().lease();
   }
 
-  String getDriverAddress() {
-    return driverAddress;
+  AttemptOwner getOwner() {
+    return owner;
   }
 
   Attempt getAttempt() {
@@ -180,6 +179,6 @@ public final class AttemptContext implements AttemptControl {
   @Override
   public String toString() {
     return "job=%d epoch=%d attempt=%d task='%s'"
-        .formatted(lease.jobId(), lease.epoch(), attempt.attemptId(), attempt.label());
+        .formatted(getLease().jobId(), getLease().epoch(), attempt.attemptId(), attempt.label());
   }
 }

@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.AdoptionMessage.OutputEntry;
 import com.bilwater.winnow.protocol.message.Attempt;
-import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.OutputRecord;
 import com.bilwater.winnow.protocol.message.PlanRecord;
@@ -38,7 +37,7 @@ public final class OutputRecordTable {
    *
    * @param id the attempt's id or the plan's sequence, which are unique within the job
    * @param output null for a {@link PlanRecord}
-   * @param value the input bytes whose processing it saves, per byte of heap
+   * @param value the run time that it saves, per byte of heap
    */
   @SuppressWarnings("ArrayRecordComponent")
   private record Entry(
@@ -92,36 +91,26 @@ public final class OutputRecordTable {
   }
 
   /** Stores the record of a successful attempt, unless its job has been retired. */
-  public void recordOutput(long jobId, Attempt attempt, TaskOutput output) {
+  public void recordOutput(long jobId, Attempt attempt, long runMillis, TaskOutput output) {
     Provenance provenance = attempt.provenance();
     if (provenance != null && provenance.identity() != null) {
       addEntry(
           createEntry(
               jobId,
-              new OutputRecord(
-                  provenance.identity(), attempt.attemptId(), attempt.workBytes(), output)));
+              new OutputRecord(provenance.identity(), attempt.attemptId(), runMillis, output)));
     }
   }
 
   private static Entry createEntry(long jobId, OutputRecord record) {
     byte[] bytes = RecordCodec.encode(OutputRecord.class, record);
-    long[] blockIds =
-        record.output().streams().stream()
-            .flatMap(stream -> stream.blocks().stream())
-            .mapToLong(BlockInfo::blockId)
-            .toArray();
+
     return new Entry(
         jobId,
         record.attemptId(),
         record.identity().stageIndex(),
         bytes,
-        new OutputEntry(
-            record.identity(),
-            record.attemptId(),
-            record.output().digest(),
-            blockIds,
-            bytes.length),
-        (double) record.workBytes() / (ENTRY_HEAP_BYTES + bytes.length));
+        record.createEntry(bytes.length),
+        (double) record.runMillis() / (ENTRY_HEAP_BYTES + bytes.length));
   }
 
   private synchronized void addEntry(Entry entry) {
@@ -148,17 +137,26 @@ public final class OutputRecordTable {
     heapBytes -= entry.getHeapBytes();
   }
 
-  /** Returns the reply to a takeover that has listed {@code blocks}. */
+  /**
+   * Returns the reply to a takeover that has transferred {@code attempts} and then listed {@code
+   * blocks}.
+   */
   public synchronized AdoptionMessage.WorkerInventory createInventory(
-      long jobId, BlockMessage.BlockList blocks) {
-    List<Entry> entries = List.copyOf(getEntries(jobId).values());
+      long jobId, BlockMessage.BlockList blocks, List<AdoptionMessage.RunningAttempt> attempts) {
+    // An attempt that has ended since its transfer reports its output itself.
+    List<Entry> entries =
+        getEntries(jobId).values().stream()
+            .filter(
+                entry -> attempts.stream().noneMatch(attempt -> attempt.attemptId() == entry.id()))
+            .toList();
     return new AdoptionMessage.WorkerInventory(
         blocks,
         entries.stream().flatMap(entry -> Stream.ofNullable(entry.output())).toList(),
         entries.stream()
             .filter(entry -> entry.output() == null)
             .map(entry -> RecordCodec.decode(PlanRecord.class, entry.bytes()))
-            .toList());
+            .toList(),
+        attempts);
   }
 
   public synchronized AdoptionMessage.OutputRecords getOutputRecords(

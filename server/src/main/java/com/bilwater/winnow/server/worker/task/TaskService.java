@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.AttemptUpdate;
@@ -19,9 +20,11 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.WorkThreadName;
 import com.bilwater.winnow.server.policy.Timeouts;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import com.bilwater.winnow.stores.source.MetadataPermit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -169,6 +172,35 @@ public final class TaskService implements AutoCloseable {
     return attemptIds.stream()
         .map(id -> Objects.requireNonNullElseGet(attempts.get(id), () -> new TrackedAttempt(id)))
         .toList();
+  }
+
+  /**
+   * Makes the running attempts whose output any driver may adopt work for the sender of {@code
+   * request}, and returns them. It must precede the fence of that lease, which cancels all other
+   * attempts of earlier drivers.
+   */
+  public synchronized List<AdoptionMessage.RunningAttempt> transferAttempts(
+      AdoptionMessage.TakeOver request) {
+    JobLease lease = request.lease();
+    var successor = new AttemptOwner.Driver(lease, request.driverAddress());
+    List<AdoptionMessage.RunningAttempt> transferred = new ArrayList<>();
+    Map<Long, TrackedAttempt> moved = new HashMap<>();
+    attemptsByLease.forEach(
+        (earlier, attempts) -> {
+          if (earlier.jobId() != lease.jobId() || earlier.epoch() > lease.epoch()) {
+            return;
+          }
+          for (TrackedAttempt tracked : List.copyOf(attempts.values())) {
+            AdoptionMessage.RunningAttempt running = tracked.transferAttempt(successor);
+            if (running != null) {
+              attempts.remove(tracked.attemptId);
+              moved.put(tracked.attemptId, tracked);
+              transferred.add(running);
+            }
+          }
+        });
+    attemptsByLease.computeIfAbsent(lease, _ -> new HashMap<>()).putAll(moved);
+    return transferred;
   }
 
   /** Cancels and forgets the job's attempts with an epoch below {@code minEpoch}. */
@@ -347,6 +379,16 @@ public final class TaskService implements AutoCloseable {
       return requireNonNull(context).getAttempt().evictable();
     }
 
+    synchronized AdoptionMessage.@Nullable RunningAttempt transferAttempt(
+        AttemptOwner.Driver successor) {
+      AttemptContext running = context;
+      if (state != AttemptStatus.State.RUNNING || running == null || running.isCancelled()) {
+        return null;
+      }
+      recordRequest();
+      return running.getOwner().transferAttempt(running.getAttempt(), successor);
+    }
+
     synchronized void rejectUnlessKnown() {
       if (state == AttemptStatus.State.UNKNOWN) {
         recordOutcome(null, AttemptContext.CANCELLATION);
@@ -401,7 +443,8 @@ public final class TaskService implements AutoCloseable {
         running.checkCancellation();
         TaskOutput output = executor.executeAttempt(running, memory);
         running.checkCancellation();
-        outputRecords.recordOutput(running.getLease().jobId(), running.getAttempt(), output);
+        outputRecords.recordOutput(
+            running.getLease().jobId(), running.getAttempt(), getStatus().runMillis(), output);
         LOG.debug("{} Succeeded, using {} bytes", running, memory.getPeakAllocatedBytes());
         recordOutcome(output, null);
       } catch (RuntimeException | Error e) {

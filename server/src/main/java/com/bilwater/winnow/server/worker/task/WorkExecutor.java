@@ -99,11 +99,7 @@ public final class WorkExecutor implements AttemptExecutor {
 
     TaskOutputWriter output =
         storage.openOutput(
-            context.getLease(),
-            context.getDriverAddress(),
-            attempt.attemptId(),
-            attempt.grant(),
-            cancellationCheck);
+            context.getOwner(), attempt.attemptId(), attempt.grant(), cancellationCheck);
     try (AttemptBuffers buffers = storage.reserveBuffers(context.getLease(), attempt, output);
         session;
         output) {

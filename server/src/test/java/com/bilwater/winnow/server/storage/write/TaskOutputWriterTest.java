@@ -24,6 +24,7 @@ import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.server.storage.StorageFixture;
 import com.bilwater.winnow.server.storage.TestNode;
+import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.storage.store.BlockDirectory;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -238,7 +239,10 @@ class TaskOutputWriterTest extends StorageFixture {
     WriteGrant grant = new WriteGrant(1, share, List.of(range), 1, 100, 100, 0, true);
     TestNode driver = startNode();
     try (TaskOutputWriter output =
-        writer.getStorage().openOutput(LEASE, driver.getAddress(), 1, grant, () -> {})) {
+        writer
+            .getStorage()
+            .openOutput(
+                AttemptOwner.createFixed(LEASE, driver.getAddress(), grant), 1, grant, () -> {})) {
       driver.pauseRequests();
       writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 10, 10);
       var _ = output.finishOutput(new byte[0]);

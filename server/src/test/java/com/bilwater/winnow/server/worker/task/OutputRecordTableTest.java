@@ -53,18 +53,19 @@ class OutputRecordTableTest {
     runAttempt(createAttempt(2, 1, 0, 0, List.of()));
     table.recordStart(JOB_ID, attempt);
     table.retireJob(JOB_ID);
-    table.recordOutput(JOB_ID, attempt, OUTPUT);
+    table.recordOutput(JOB_ID, attempt, 1, OUTPUT);
 
     assertThat(listAttemptIds()).isEmpty();
   }
 
   private void runAttempt(Attempt attempt) {
     table.recordStart(JOB_ID, attempt);
-    table.recordOutput(JOB_ID, attempt, OUTPUT);
+    table.recordOutput(JOB_ID, attempt, attempt.workBytes(), OUTPUT);
   }
 
   private AdoptionMessage.WorkerInventory createInventory() {
-    return table.createInventory(JOB_ID, new BlockMessage.BlockList(List.of(), Set.of()));
+    return table.createInventory(
+        JOB_ID, new BlockMessage.BlockList(List.of(), Set.of()), List.of());
   }
 
   private List<Long> listAttemptIds() {
@@ -89,7 +90,7 @@ class OutputRecordTableTest {
         1,
         null,
         new TaskWork.ListInput("/input", 1),
-        new Provenance(identity, committedStageCount, plans, List.of()),
+        new Provenance(identity, committedStageCount, 0, plans, List.of()),
         0,
         true);
   }
