@@ -60,6 +60,7 @@ Three clusters of two 256 MiB workers ran the same nights at the same time. CPU 
 | Also huge pages (**chosen**) | 76.2 | 31.2 | 22.9 | 20.2 | 234 |
 
 In three more nights the last two took 25.4, 27.6 and 26.1 s against 25.8, 26.5 and 25.5, and peaked at 233 and 234 MiB. So about 3 to 5 of the 12 points are back, and equal clusters differ by as much.
+With TLS and 2 cores, two such workers peaked at 244 of 256 MiB in 14 nights at scale 0.2.
 The hour-long load of bugs/memory/bug-46-resident-memory.md was not repeated.
 
 ## Against release 3.0.0
