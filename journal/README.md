@@ -176,6 +176,8 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [wait-for-input](wait-for-input.md) | Waiting for a late export |
 | [sealed-inputs](sealed-inputs.md) | Seals, strict input and consumed markers in place of file times |
 | [resubmission](resubmission.md) | Repeated request ids after the input has changed; stale local results; delayed changes of the settings |
+| [idle-workers](idle-workers.md) | Keepalives, witnesses of the catalog, and timeouts under overload |
+| [worker-start](worker-start.md) | Compiler thresholds, class archives and a warm-up that ends on time |
 | [preemption](preemption.md) | Yielding, fair shares and eviction |
 | [explain](explain.md) | The critical path, from what a driver waits for |
 | [finish-estimate](finish-estimate.md) | Estimating when a batch will finish |

@@ -112,9 +112,15 @@ final class WorkerReporter implements MembershipAgent.Participant {
     fences.raiseFences(reply.currentLeases());
   }
 
-  /** A worker that was down may have missed the revocation of its older credentials. */
   @Override
   public boolean prepareRegistration(CoordinatorClient coordinators) {
+    // The leader takes a later registration with a lower version for an older copy of the disk.
+    catalogPosition.requireVersion(catalogPosition.getVersion());
+    return followPromotion(coordinators);
+  }
+
+  /** A worker that was down may have missed the revocation of its older credentials. */
+  private boolean followPromotion(CoordinatorClient coordinators) {
     if (!credentials.isRotating()) {
       return true;
     }
@@ -131,7 +137,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   public void refreshCredentials(CoordinatorClient coordinators) {
     if (runtime.getTimeNanos() - credentialsRefreshNanos
         >= CREDENTIALS_REFRESH_INTERVAL.toNanos()) {
-      var _ = prepareRegistration(coordinators);
+      var _ = followPromotion(coordinators);
       credentialsRefreshNanos = runtime.getTimeNanos();
     }
   }

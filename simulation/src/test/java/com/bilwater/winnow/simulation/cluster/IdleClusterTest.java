@@ -66,6 +66,43 @@ class IdleClusterTest {
         });
   }
 
+  @Test
+  void aWorkerStoresTheVersionWithWhichItRegistersAgain() {
+    Simulation.runSeed(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = new SimulatedCluster(simulation, WORKER_COUNT, INPUTS);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(15));
+          runJob(cluster, "first");
+          int workerIndex =
+              countDuring(
+                      cluster,
+                      NodeCounter.FSYNCS,
+                      "CATALOG_POSITION",
+                      () -> runJob(cluster, "second"))
+                  .indexOf(0L);
+          var process =
+              cluster.getNodes().stream()
+                  .filter(WorkerHost.class::isInstance)
+                  .toList()
+                  .get(workerIndex)
+                  .getProcess();
+
+          Operation outage =
+              () -> {
+                process.pause();
+                NodeRuntime.getCurrent().sleep(Duration.ofSeconds(12));
+                process.resume();
+                NodeRuntime.getCurrent().sleep(Duration.ofSeconds(2));
+              };
+
+          assertThat(
+                  countDuring(cluster, NodeCounter.FSYNCS, "CATALOG_POSITION", outage)
+                      .get(workerIndex))
+              .isPositive();
+        });
+  }
+
   private interface Operation {
     void run() throws Exception;
   }
