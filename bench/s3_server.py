@@ -44,7 +44,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         if key := url.path.partition("/")[2].partition("/")[2]:
             self.send_range(self.server.directory / Path(key).name)
         else:
-            self.send_listing(parse_qs(url.query)["prefix"][0])
+            self.send_listing(parse_qs(url.query, keep_blank_values=True)["prefix"][0])
 
     def send_listing(self, prefix: str) -> None:
         entries = "".join(

@@ -4,15 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.BatchRows;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.stores.InputStores;
 import com.bilwater.winnow.stores.source.InputStore;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,21 +85,7 @@ class ParquetEncoderTest {
 
   private static void appendValues(RecordBatch batch, List<Object> values) {
     for (int row = 0; row < batch.getRowCount(); row++) {
-      for (int column = 0; column < batch.getTypes().size(); column++) {
-        values.add(
-            switch (batch.getTypes().get(column)) {
-              case INT64 -> batch.getLongs(column)[row];
-              case FLOAT64 -> batch.getDoubles(column)[row];
-              case STRING -> {
-                StringColumn strings = batch.getStrings(column);
-                yield new String(
-                    strings.getBytes(),
-                    strings.getOffset(row),
-                    strings.getLength(row),
-                    StandardCharsets.UTF_8);
-              }
-            });
-      }
+      values.addAll(BatchRows.getValues(batch, row));
     }
   }
 }
