@@ -101,7 +101,7 @@ final class WaitingReaders {
       TaskAttempt attempt = entry.getKey();
       Reader reader = entry.getValue();
       for (Run run : List.copyOf(reader.awaitedRuns)) {
-        TaskWork.LocatedRun located = ((RunTask) attempt.task).locateAvailableRun(run);
+        TaskWork.LocatedRun located = attempt.task.locateAvailableRun(run);
         if (located != null) {
           reader.awaitedRuns.remove(run);
           reader.answerIdsByRun.put(run, context.createId());
