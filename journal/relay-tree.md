@@ -62,6 +62,15 @@ The commit that added the lister, against its parent: `bench/night --workers 32 
 was late, and each listed for itself. They also called every late worker at once. Now the lister's timeout grows with the latency of its acknowledgement, it may be late for a second,
 and a late worker is called only once the answers have stopped.
 
+I then ran the same night on the later engine, alternating with a build in which every driver lists for itself. The lister saves three quarters or more of the listing's messages in three nights of four, and no measurable time at this size.
+
+| Night | First | Second | Third | Fourth |
+|---|---|---|---|---|
+| Listing messages without the lister | 4,080 | 2,506 | 2,608 | 2,572 |
+| With it | 673 | 930 | 452 | 411 |
+| Makespan without, in seconds | 38.2 | 21.5 | 16.0 | 14.0 |
+| With it | 33.6 | 22.1 | 16.9 | 12.3 |
+
 ## 2,000 and 10,000 workers
 
 `ControlPlaneBenchmark`: one job of six rounds on 1B rows with a map task per worker, whose driver is stopped in the last stage. The driver, the leader, the relays, the lister and the

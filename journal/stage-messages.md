@@ -83,7 +83,8 @@ which the driver no longer counts.
 ### Round trips
 
 `JobCostBenchmark` runs 200 real nodes in virtual time, with a forest of 1M edges in one `worker://` part per worker. With a load task per part it took 34 sequential round trips from submission
-to publication, and 2,300 requests. Combining small parts into 10 load tasks gave 1,650 requests, but 80 round trips, and 130 for a matching. The listing and its log entry take about 7 of them, each stage
+to publication, and 2,300 requests. Combining small parts into 10 load tasks gave 1,650 requests, but 80 round trips, and 130 for a matching. At 758858bb, which loads these parts on their holders again, the forest takes **30** and the matching, with three rounds, **59**, against a target of 40.
+The listing and its log entry take about 7 of them, each stage
 takes one beside its task's own reads and writes, and a stage on workers without a connection takes two more.
 
 ## Not done
