@@ -147,6 +147,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [loading](loading.md) | Deferring the copies of a large input until cores are idle |
 | [page-cache](page-cache.md) | The kernel's page cache cost during loading |
 | [storage-round-trips](storage-round-trips.md) | Round trips under a small input fraction |
+| [read-streams](read-streams.md) | Credits for reads, the round trips of a job, and readers that wait for a rerun |
 | [stopped-worker-cap](stopped-worker-cap.md) | The input-fraction cap of a machine with a stopped worker |
 | [full-disks](full-disks.md) | Finishing accepted jobs on nearly full disks |
 
@@ -190,6 +191,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [worker-overhead](worker-overhead.md) | A worker's CPU time outside tasks |
 | [jit-warm-up](jit-warm-up.md) | The cost of JIT compilation, and the warm-up |
 | [node-transport](node-transport.md) | Connections between nodes within a small heap |
+| [multiplexed-transport](multiplexed-transport.md) | Event loops, shared connections and TLS records |
 | [credential-rotation](credential-rotation.md) | Replacing credentials while jobs run |
 | [tls-cost](tls-cost.md) | The CPU cost of TLS |
 
