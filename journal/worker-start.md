@@ -44,5 +44,25 @@ So the warm-up starts no job after 30 s of wall time, generates an input only wh
 | A core of its own | 38.9; 80 jobs | 31.9; 60 jobs |
 | Three workers on one core | Up to 240 s for the first pass | 13.8, and 0.5 for the launcher; 8 jobs in 38 s |
 
-A third of a core is slightly less than 1,000 workers have on 375 cores, so I extrapolate that they meet the 45 s. They then compile more in their first night. That cost was not measured, and neither was a first night on 200 workers.
-A cold worker of 3 still needs about 9 CPU-seconds more for its first night than for its second. Extrapolated to 200 workers on 16 cores that is 110 s, so **a first night within 5 times that of 16 workers needs a warm-up:** `--worker-option warm-up=true`.
+A third of a core is slightly less than 1,000 workers have on 375 cores, so I extrapolate that they meet the 45 s.
+
+**A shorter warm-up costs the first night.** Three workers on 3 cores of the busy machine ran a night of 0.7 GB, one version after the other:
+
+| | Start | Its wall time, s | First night | Second night |
+|---|---|---|---|---|
+| Before | 42.5 | 68 | 5.3 | 5.2 |
+| After | 29.8 | 36 | 7.6 | 5.6 |
+
+Both first nights took 12 s. On an idle machine more of the warm-up fits into the 30 s; that was not measured.
+
+## Workers that do little
+
+16 workers shared 3 cores for a night of 0.2 GB. Neither run replaced a driver.
+
+| | Start | Its wall time, s | First night | Its wall time, s | Second night |
+|---|---|---|---|---|---|
+| No warm-up, the default of such a local cluster | 2.0 | 13 | 5.8 | 36 | 1.8 |
+| The four required jobs | 13.9 | 81 | 3.7 | 25 | 1.4 |
+
+The warm-up spends 12 CPU-seconds to save 2, so `cluster up` still omits it there. Extrapolated to 200 workers on 16 cores, the first night takes 50 s more than the second without it, and 30 s more with it.
+**The target of 5 times the night on 16 workers, about 55 s, is therefore probably missed.** It was not measured. A class data archive that all workers of a local cluster share is the next thing to try.
