@@ -1,5 +1,7 @@
 # Copies during loading
 
+Release 4.0.0 no longer defers copies; see [write-grants](write-grants.md).
+
 ## Problem
 
 Loading was more than half of the production night. Parts have one copy, so the slowest machine decides when loading ends: 27 s against

@@ -1,5 +1,7 @@
 # Workers own their blocks
 
+Release 4.0.0 replaced quotas; see [write-grants](write-grants.md).
+
 ## Problem
 
 A task asked the driver before each block, and the driver ordered each copy and each fsync: three calls per block, all through one thread. In
