@@ -45,7 +45,7 @@ class RequestBudgetTest {
           Map.entry("StageReport", List.of(1188, 1445, 1427)),
           Map.entry("StartDriver", List.of(6, 6, 6)),
           Map.entry("StoreBlock", List.of(132, 169, 137)),
-          Map.entry("StoreOutput", List.of(604, 1196, 1615)),
+          Map.entry("StoreOutput", List.of(604, 814, 922)),
           Map.entry("WorkerListing", List.of(0, 0, 0)));
 
   private static final int MAX_ROUND_TRIPS = 32;
