@@ -37,7 +37,7 @@ Five workers store each version of the catalog at once, and the others within 30
 In a cluster of up to 16 workers all are witnesses, so it needs no more workers after a restart than before.
 
 **Not built:** storing the assignment's version before a durable block is confirmed. A block's job id already shows a rollback to before the submission. The rule would add a rollback to between that and a later assignment,
-if the witnesses are lost too. `JobAssignment.catalogVersion` carries the value, and nothing reads it yet.
+if the witnesses are lost too. The assignment no longer carries that version.
 
 ## Overload
 

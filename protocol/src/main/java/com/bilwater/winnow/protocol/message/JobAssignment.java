@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param stoppedWorkers the record counts that earlier drivers have logged
  * @param submittedAtMillis the leader's wall-clock time at submission
  * @param acceptedSize what the catalog has logged at acceptance, or null before it
- * @param catalogVersion the catalog's latest version when the leader sent this assignment
  * @param shareGroupId equal for the jobs of one batch, which get one share of a worker together
  */
 public record JobAssignment(
@@ -36,7 +35,6 @@ public record JobAssignment(
     long submittedAtMillis,
     InputPolicy inputPolicy,
     @Nullable InputSize acceptedSize,
-    long catalogVersion,
     long shareGroupId) {
 
   /** The bytes and the rows of a job's source files. */
@@ -69,7 +67,6 @@ public record JobAssignment(
         submittedAtMillis,
         InputPolicy.DEFAULT,
         null,
-        0,
         lease.jobId());
   }
 
@@ -89,7 +86,6 @@ public record JobAssignment(
         submittedAtMillis,
         inputPolicy,
         acceptedSize,
-        catalogVersion,
         shareGroupId);
   }
 }

@@ -2,28 +2,18 @@ package com.bilwater.winnow.server.policy;
 
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 
-/** Decides which workers may get new work, and whose replicas count. */
+/** Decides which workers may relay messages, and whose replicas count. */
 public final class WorkerEligibility {
   private WorkerEligibility() {}
 
   /**
-   * Returns whether {@code worker} may be chosen for {@code use} while healthy workers remain.
-   *
-   * <p>A late heartbeat excludes a worker only as a relay or driver host, where it would delay
-   * others. A failing disk does not matter to a relay, which stores nothing.
+   * Returns whether {@code worker} may be a relay while healthy workers remain. A late heartbeat
+   * excludes it, because it would delay others. A failing disk does not, because it stores nothing.
    */
-  public static boolean isEligible(WorkerInfo worker, WorkerUse use, ClusterView view) {
-    if (worker.state() != WorkerInfo.State.UP || view.degradedWorkerIds().contains(worker.id())) {
-      return false;
-    }
-    boolean suspect = view.suspectWorkerIds().contains(worker.id());
-    boolean storing = canStoreReplicas(worker, view.disks().getFault(worker.id()).failing());
-    return switch (use) {
-      case TASK -> true;
-      case FIRST_REPLICA, FURTHER_REPLICA -> storing;
-      case RELAY -> !suspect;
-      case DRIVER -> storing && !suspect;
-    };
+  public static boolean canRelay(WorkerInfo worker, ClusterView view) {
+    return worker.state() == WorkerInfo.State.UP
+        && !view.degradedWorkerIds().contains(worker.id())
+        && !view.suspectWorkerIds().contains(worker.id());
   }
 
   /** Returns whether replicas on {@code worker} can count. A degraded worker's can. */

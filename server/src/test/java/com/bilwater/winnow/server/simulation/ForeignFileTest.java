@@ -170,7 +170,6 @@ class ForeignFileTest extends ScriptedScenario {
             original.submittedAtMillis(),
             original.inputPolicy(),
             original.acceptedSize(),
-            0,
             0),
         start.workerIncarnation(),
         start.catalogId());

@@ -227,7 +227,7 @@ public record JobEntry(
   }
 
   /** Returns what the holder of the current lease needs in order to start. */
-  public JobAssignment createAssignment(InputPolicy inputPolicy, long catalogVersion) {
+  public JobAssignment createAssignment(InputPolicy inputPolicy) {
     Acceptance acceptance = execution.acceptance();
     return new JobAssignment(
         getLease(),
@@ -246,7 +246,6 @@ public record JobEntry(
             ? null
             : new JobAssignment.InputSize(
                 acceptance.input().byteCount(), acceptance.input().recordCount()),
-        catalogVersion,
         getShareGroupId());
   }
 

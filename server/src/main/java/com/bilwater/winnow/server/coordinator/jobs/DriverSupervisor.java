@@ -245,8 +245,7 @@ public final class DriverSupervisor {
       environment.callWorker(
           worker.getInfo(),
           new DriverMessage.StartDriver(
-              job.createAssignment(
-                  InputMonitor.createPolicy(catalog, job), catalog.getVersions().lastVersion()),
+              job.createAssignment(InputMonitor.createPolicy(catalog, job)),
               host.incarnation(),
               catalog.getHistory().catalogId()),
           detector.getTimeouts().getDriverStartMillis(),

@@ -18,7 +18,6 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.schedule.RetryPolicy;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
-import com.bilwater.winnow.server.policy.WorkerUse;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -121,7 +120,7 @@ final class ListingRequests {
   private @Nullable WorkerState chooseLister() {
     ClusterView view = context.environment.getClusterView();
     return view.workers().values().stream()
-        .filter(worker -> WorkerEligibility.isEligible(worker, WorkerUse.RELAY, view))
+        .filter(worker -> WorkerEligibility.canRelay(worker, view))
         .findFirst()
         .map(worker -> workers.findById(worker.id()))
         .orElse(null);

@@ -5,7 +5,6 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.Topology;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
-import com.bilwater.winnow.server.policy.WorkerUse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,8 +56,7 @@ final class RelaySelector {
       int relayIndex = (firstRelayIndex + step) % RELAYS_PER_GROUP;
       WorkerInfo member = group.members.get(relayIndex * group.members.size() / RELAYS_PER_GROUP);
       long endMillis = backoffEndsByAddress.getOrDefault(member.address(), Long.MIN_VALUE);
-      if (endMillis < earliestEndMillis
-          && WorkerEligibility.isEligible(member, WorkerUse.RELAY, view)) {
+      if (endMillis < earliestEndMillis && WorkerEligibility.canRelay(member, view)) {
         group.lastRelayAddress = member.address();
         earliestEndMillis = endMillis;
       }
