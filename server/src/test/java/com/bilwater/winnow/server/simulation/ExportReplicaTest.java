@@ -106,12 +106,7 @@ class ExportReplicaTest extends ScriptedScenario {
   private void assertSecondReplicaBesideStoppedWorker(
       boolean hasInput, Consumer<SimulatedWorker> releaseInput) {
     startCluster(4, 2, LARGE_DISK_BYTES);
-    // The driver must notice the stop before it publishes, or the worker's count stays unknown.
-    cluster.attemptDelayMillis =
-        attempt ->
-            isPartWrite(attempt)
-                ? 600_000
-                : attempt.work() instanceof TaskWork.DigestTable ? 3000 : 0;
+    cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? 600_000 : 0;
     submitJob(new JobShape(1, 4, 16, 10, false, 8), 300_000, 0.99);
     job.spec = job.spec.toBuilder().output("s3://bucket/result.csv").build();
     waitForAcceptance();

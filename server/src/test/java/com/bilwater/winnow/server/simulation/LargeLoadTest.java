@@ -42,7 +42,7 @@ class LargeLoadTest extends ScriptedScenario {
     assertThat(copyCounts.values()).allMatch(counts -> counts.size() <= 3 && isBalanced(counts, 2));
     assertThat(copyCounts.values())
         .filteredOn(counts -> isBalanced(counts, 3))
-        .hasSizeGreaterThanOrEqualTo(MACHINE_COUNT * 2 / 3);
+        .hasSizeGreaterThanOrEqualTo(MACHINE_COUNT * 3 / 4);
     List<Attempt> loads =
         getStartedAttempts().stream()
             .filter(attempt -> attempt.work() instanceof TaskWork.LoadInput)
@@ -86,6 +86,9 @@ class LargeLoadTest extends ScriptedScenario {
         "the victim has fsynced its blocks",
         () -> countStoreRequests(fromVictim.and(LargeLoadTest::isLocal)) >= syncCount);
     assertThat(job.input.accepted).isFalse();
+    assertThat(job.blocks.values())
+        .as("a block whose only replica is on the victim")
+        .anyMatch(block -> getHolders(block).equals(List.of(victim)));
 
     if (destroyed) {
       faults.destroyWorker(victim);

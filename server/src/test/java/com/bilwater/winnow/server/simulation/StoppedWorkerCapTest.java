@@ -113,6 +113,25 @@ class StoppedWorkerCapTest extends ScriptedScenario {
     waitForSuccess();
   }
 
+  /** The fullest worker ran the load, so its files and the driver's fill two machines. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1500})
+  void successorKeepsTheCapUntilTheLoadingWorkerReturns(long killIntervalMillis) {
+    SimulatedWorker worker = killFullestWorkerAndDriver(MIN_FRACTION, killIntervalMillis);
+    loop.advanceTime(90_000);
+    cluster.restartWorker(worker);
+
+    waitForSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1500})
+  void successorFinishesWithoutTheLoadingWorkerAtALargerFraction(long killIntervalMillis) {
+    killFullestWorkerAndDriver(0.99, killIntervalMillis);
+
+    waitForSuccess();
+  }
+
   @Test
   void successorWaitsForUnknownCountsUntilTheWorkersAreRemoved() {
     startJob(SimulatedInput.Location.SHARED, MIN_FRACTION, 2000);
@@ -229,6 +248,17 @@ class StoppedWorkerCapTest extends ScriptedScenario {
             .filter(worker -> worker.disk.machineId.equals(host.disk.machineId))
             .map(worker -> worker.address)
             .toList());
+  }
+
+  /** Starts a job on a shared input, and returns the first of the two killed workers. */
+  private SimulatedWorker killFullestWorkerAndDriver(double fraction, long killIntervalMillis) {
+    startJob(SimulatedInput.Location.SHARED, fraction, 2000);
+    waitForAcceptance();
+    SimulatedWorker worker = findFullestWorker();
+    worker.killProcess();
+    loop.advanceTime(killIntervalMillis);
+    getDriverHost().killProcess();
+    return worker;
   }
 
   private void waitForSuccess() {
