@@ -72,6 +72,9 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [input-libraries](input-libraries.md) | Parquet, compression and S3 within a 256 MiB worker |
 | [wide-parquet](wide-parquet.md) | Parquet files with many columns, on disks and on S3 |
 | [s3-input](s3-input.md) | S3 and Parquet input under faults |
+| [s3-requests](s3-requests.md) | Merged ranges and reading ahead; nights from Parquet and S3 |
+| [s3-listing](s3-listing.md) | Parallel listings with pruning, 200,000 parts and expired tokens |
+| [shared-inputs](shared-inputs.md) | Why jobs on one input still load it separately |
 | [worker-parts](worker-parts.md) | Comparing copies of `worker://` parts, and when to skip a silent worker |
 | [listing-failover](listing-failover.md) | Listing worker parts again after a driver failover |
 | [changed-disks](changed-disks.md) | Worker parts that an empty disk or a missing mount has lost |

@@ -33,3 +33,17 @@ Thread CPU ns per row to read and parse 8M edges, with a small worker's JVM opti
 
 A plain 64-bit id compresses to a literal of 3 bytes and a copy of 5, or to one copy, in no predictable order. With the input and output in one segment, both are the same
 move, and the source is selected by a mask. Every access keeps its bounds check. The decoder still takes about 20 ns per row.
+
+Two literals are almost never adjacent, so a later version decodes a literal that may be empty and then a copy in each step. That halves the steps for plain ids, and needs no selection of a source.
+These are the same measure for other generated files, in three alternating runs:
+
+| Snappy Parquet | One element per step | A literal and a copy (**chosen**) |
+|---|---|---|
+| Weighted edges | 18.9, 26.8, 20.6 | 18.0, 21.9, 24.0 |
+| Unweighted edges | 21.7, 28.6, 22.5 | 15.8, 16.7, 21.8 |
+| 2-D points | 24.6, 27.5, 31.7 | 18.0, 17.9, 24.6 |
+| Weighted edges in row groups of 122,880 | 36.5, 39.3, 39.4 | 31.0, 23.3, 33.8 |
+| Host names | 85, 91, 118 | 91, 86, 125 |
+
+The first three files take 12, 7 and 12 ns as CSV, and 25, 26 and 28 ns with zstd, of which most is in libzstd. So Parquet still costs 1.5 to 4 times as much to decode as CSV, in half the bytes.
+The next largest cost is the dictionary lookup, at 3 ns per value with dictionaries of 800 KB. Narrowing their entries to 4 bytes was not tried.
