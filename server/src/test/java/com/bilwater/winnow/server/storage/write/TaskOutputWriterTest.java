@@ -277,6 +277,26 @@ class TaskOutputWriterTest extends StorageFixture {
   }
 
   @Test
+  void rejectsARemoteWriteUnderAStaleLease() throws IOException {
+    TestNode target = startNode();
+    var listing = new BlockMessage.ListBlocks(new JobLease(LEASE.jobId(), LEASE.epoch() + 1));
+    try (TaskOutputWriter output = openOutput(startNode(), target)) {
+      RecordWriter writer = output.startRun(OutputKind.ROUND_STATE, 0);
+      target.sendRequest(listing);
+
+      assertThrowsCode(
+          ErrorCode.STALE_EPOCH,
+          () -> {
+            writeRecords(writer, 0, 10, 10);
+            var _ = output.finishOutput(new byte[0]);
+          });
+    }
+    assertThat(target.sendRequest(listing))
+        .isEqualTo(new BlockMessage.BlockList(List.of(), Set.of()));
+    assertThat(target.listFiles()).isEmpty();
+  }
+
+  @Test
   void failsARemoteWriteWhoseTargetRestarts() throws IOException {
     TestNode target = startNode();
     try (TaskOutputWriter output = openOutput(startNode(), target)) {
