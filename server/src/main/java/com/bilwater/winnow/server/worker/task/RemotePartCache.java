@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.worker.task;
 
-import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -33,8 +32,12 @@ final class RemotePartCache {
   private final MemorySegment buffer;
   private final RpcClient<Message> client;
 
-  /** The parts of the latest fetch. A failed one is empty. */
-  private final Map<InputFile, Optional<MemorySegment>> contentsByFile = new ConcurrentHashMap<>();
+  /**
+   * The parts of the latest fetch. A failed one is empty. The key includes the holders, because
+   * distinct parts of two machines can have the same path, size and version.
+   */
+  private final Map<TaskWork.SourceFile, Optional<MemorySegment>> contentsByPart =
+      new ConcurrentHashMap<>();
 
   private int fetchCount;
 
@@ -77,17 +80,14 @@ final class RemotePartCache {
    * caller must read it. That read tries every copy, and reports why it fails.
    */
   @Nullable ByteSource openPart(TaskWork.SourceFile source) {
-    if (!contentsByFile.containsKey(source.file()) && parts.contains(source)) {
+    if (!contentsByPart.containsKey(source) && parts.contains(source)) {
       fetchParts(parts.subList(parts.indexOf(source), parts.size()));
     }
-    return contentsByFile
-        .getOrDefault(source.file(), Optional.empty())
-        .map(CachedPart::new)
-        .orElse(null);
+    return contentsByPart.getOrDefault(source, Optional.empty()).map(CachedPart::new).orElse(null);
   }
 
   private void fetchParts(List<TaskWork.SourceFile> nextParts) {
-    contentsByFile.clear();
+    contentsByPart.clear();
     List<Thread> threads = new ArrayList<>();
     long offset = 0;
     for (TaskWork.SourceFile part : nextParts) {
@@ -99,7 +99,7 @@ final class RemotePartCache {
       offset += byteCount;
       threads.add(
           NodeRuntime.getCurrent()
-              .startVirtualThread(() -> contentsByFile.put(part.file(), fetchPart(part, target))));
+              .startVirtualThread(() -> contentsByPart.put(part, fetchPart(part, target))));
     }
     fetchCount = Math.min(4 * fetchCount, MAX_CONCURRENT_FETCHES);
     joinThreads(threads);

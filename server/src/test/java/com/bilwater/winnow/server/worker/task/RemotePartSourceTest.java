@@ -25,6 +25,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -50,15 +51,21 @@ class RemotePartSourceTest {
   private final Map<String, Long> changeOffsetsByVersion = new ConcurrentHashMap<>();
 
   @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
+  private final TransportOptions options = TransportOptions.createDefault(false);
+  private ClusterCredentials credentials;
   private RpcClient<Message> client;
   private String address;
 
   @BeforeEach
-  void startHolder(@TempDir Path directory) throws IOException {
+  void startNodes(@TempDir Path directory) throws IOException {
     new Random(1).nextBytes(content);
-    ClusterCredentials credentials =
-        ClusterCredentials.generateWithCertificates(directory, List.of());
-    TransportOptions options = TransportOptions.createDefault(false);
+    credentials = ClusterCredentials.generateWithCertificates(directory, List.of());
+    address = startHolder(0);
+    client = resources.add(RpcClient.create(Message.class, credentials, options));
+  }
+
+  /** Returns the address of a holder whose files start at {@code contentOffset} of the content. */
+  private String startHolder(int contentOffset) throws IOException {
     RpcServer<Message> server =
         resources.add(RpcServer.bind("127.0.0.1:0", Message.class, credentials, options));
     server.start(
@@ -66,17 +73,16 @@ class RemotePartSourceTest {
           requests.add((TaskMessage.ReadPart) request);
           try {
             return RemotePartSource.readPart(
-                new MemoryStore(), calls, (TaskMessage.ReadPart) request);
+                new MemoryStore(contentOffset), calls, (TaskMessage.ReadPart) request);
           } catch (WinnowException e) {
             return Reply.of(new Message.Failure(e.getReason()));
           }
         });
-    address = "127.0.0.1:" + server.getPort();
-    client = resources.add(RpcClient.create(Message.class, credentials, options));
+    return "127.0.0.1:" + server.getPort();
   }
 
   @AfterEach
-  void stopHolder() {
+  void stopNodes() {
     resources.close();
   }
 
@@ -133,6 +139,27 @@ class RemotePartSourceTest {
     assertThat(requests).hasSameSizeAs(parts);
   }
 
+  @Test
+  void cacheSeparatesDistinctPartsWithEqualPathSizeAndVersion() throws IOException {
+    InputFile file = new InputFile("/part", 1000, "a");
+    List<TaskWork.SourceFile> parts = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      String holderAddress = startHolder(1000 * index);
+      parts.add(
+          new TaskWork.SourceFile(
+              file, null, true, List.of(new TaskWork.PartCopy(holderAddress, file.version()))));
+    }
+    try (Arena arena = Arena.ofShared()) {
+      MemorySegment buffer = arena.allocate(RemotePartCache.getBufferBytes(parts));
+      RemotePartCache cache = new RemotePartCache(parts, buffer, true, client);
+      for (int index = 0; index < parts.size(); index++) {
+        ByteSource source = cache.openPart(parts.get(index));
+        assertThat(new SourceInputStream(file, source, 0, 1000).readAllBytes())
+            .isEqualTo(Arrays.copyOfRange(content, 1000 * index, 1000 * (index + 1)));
+      }
+    }
+  }
+
   private RemotePartSource openSource(long endByte, String... versions) {
     List<TaskWork.PartCopy> copies =
         Stream.of(versions).map(version -> new TaskWork.PartCopy(address, version)).toList();
@@ -149,6 +176,12 @@ class RemotePartSourceTest {
   }
 
   private final class MemoryStore implements InputStore {
+    private final int contentOffset;
+
+    MemoryStore(int contentOffset) {
+      this.contentOffset = contentOffset;
+    }
+
     @Override
     public List<InputFile> listFiles(String location, long maxListingBytes) {
       throw new AssertionError("A read listed " + location);
@@ -167,7 +200,7 @@ class RemotePartSourceTest {
         @Override
         public int readBytes(long position, ByteBuffer target) {
           int byteCount = target.remaining();
-          target.put(content, (int) position, byteCount);
+          target.put(content, contentOffset + (int) position, byteCount);
           endByte = position + byteCount;
           return byteCount;
         }
