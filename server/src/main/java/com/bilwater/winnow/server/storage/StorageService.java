@@ -53,8 +53,8 @@ import org.jspecify.annotations.Nullable;
  * A worker's storage: its blocks, the requests for them, and the readers and writers of its tasks.
  * Thread-safe.
  *
- * <p>Native buffers are allocated on first use. With one slot they total at most 6 MiB, plus 512
- * KiB for each open output stream and each raw read in progress.
+ * <p>Native buffers are allocated on first use. With one slot they total at most 6 MiB, plus 1.5
+ * MiB for remote writers, and 512 KiB for each open output stream and each raw read in progress.
  */
 public final class StorageService implements FrameHandler<Message>, AutoCloseable {
   private static final int REQUEST_BUFFER_COUNT = 8;

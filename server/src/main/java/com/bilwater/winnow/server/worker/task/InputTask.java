@@ -46,7 +46,7 @@ final class InputTask {
   private final MemoryReservation memory;
   private final InputReader reader;
 
-  /** The files that are being read, by location. */
+  /** Distinct worker parts can have equal keys, so a source is registered just before its read. */
   private final Map<InputFile, TaskWork.SourceFile> sourcesByFile = new HashMap<>();
 
   private @Nullable MemorySegment uploadBuffer;
@@ -167,7 +167,7 @@ final class InputTask {
     long byteCount = 0;
     long recordCount = 0;
     for (TaskWork.SourceFile source : sources) {
-      InputFile file = source.file();
+      InputFile file = registerFile(source);
       // Parquet that is not filtered is counted from its metadata, without a workspace.
       long workspaceBytes =
           layout.text() == null && !layout.schema().skipsInvalidRows()
