@@ -50,14 +50,14 @@ I suspected that speculative store bypass was disabled, which would explain the 
 In a first night at scale 0.25, the interpreter and the JVM's own code had a fifth of the CPU time. No interpreted method stood out. About 3% went to matching methods against the `CompileThresholdScaling` patterns, which the JVM does
 at every notification from the interpreter. Eleven of those patterns only repeated the default, and are gone; small workers notify a quarter as often.
 
-Huge pages are on again. `smaps` shows that the JVM requests them only for the heap, which is resident anyway, and for the code cache, whose 11 MiB become 12 under the same limit of 16.
+Huge pages were tried again, and then switched off, as the end of this file explains. `smaps` shows that the JVM requests them only for the heap, which is resident anyway, and for the code cache, whose 11 MiB become 12 under the same limit of 16.
 Three clusters of two 256 MiB workers ran the same nights at the same time. CPU seconds of all nodes:
 
 | Variant | Warm-up | Night 1 | Night 2 | Night 3 | Highest `VmHWM`, MiB |
 |---|---|---|---|---|---|
 | Frequent notifications, fewer patterns | 79.6 | 31.5 | 23.7 | 22.2 | 228 |
 | Rarer notifications | 75.8 | 32.1 | 24.0 | 22.2 | 229 |
-| Also huge pages (**chosen**) | 76.2 | 31.2 | 22.9 | 20.2 | 234 |
+| Also huge pages (withdrawn) | 76.2 | 31.2 | 22.9 | 20.2 | 234 |
 
 In three more nights the last two took 25.4, 27.6 and 26.1 s against 25.8, 26.5 and 25.5, and peaked at 233 and 234 MiB. So about 3 to 5 of the 12 points are back, and equal clusters differ by as much.
 With TLS and 2 cores, two such workers peaked at 244 of 256 MiB in 14 nights at scale 0.2.
@@ -80,3 +80,8 @@ The single jobs ran on two warm workers of 3 GiB with TLS, and their results wer
 
 **Every target is missed.** The profiles are flat. Of a forest's 100 ns, the kernel takes 21, the sort 16, the filter scan 11 and parsing 9. In the night no Java method exceeds 3%.
 The 32-D distance kernel was left as it is, because its prototype needs the Vector API too.
+
+## Huge pages withdrawn
+
+Nights do not show the peak. Ten minutes of bug 46's mixed jobs and slow downloads, with TLS and four cores per worker, took the two workers to 259,532 and 259,860 of 262,144 KiB at 643ecbea.
+That is 0.9% to spare, and the peak grows with the duration. The new stream and read-ahead buffers have used the former slack, so workers under 512 MiB run without huge pages again.

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * @param heapBytes the Java heap: drivers, messages, connections and the batches of tasks
  * @param taskMemoryBytes the off-heap memory that tasks share, and so the largest reservation
  * @param shortLaneBytes off-heap memory that only short tasks may use
- * @param reserveScarce whether the budget is under 512 MiB, whose reserve has no room for faster C1
- *     code, a parallel collector or large compilations; see
+ * @param reserveScarce whether the budget is under 512 MiB, whose reserve has no room for huge
+ *     pages, faster C1 code, a parallel collector or large compilations; see
  *     journal/bugs/memory/bug-46-resident-memory.md
  */
 public record MemoryBudget(
@@ -110,8 +110,7 @@ public record MemoryBudget(
         coreCount > 2 && !reserveScarce ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:+UseCompactObjectHeaders",
-        // Only the heap and the code cache get them, and both have a limit of their own.
-        "-XX:+UseTransparentHugePages",
+        "-XX:" + (reserveScarce ? "-" : "+") + "UseTransparentHugePages",
         // By default, code that did not run for 3 s is unloaded, such as that of another job type.
         "-XX:NmethodSweepActivity=1",
         // C2 often fails to vectorize a loop after inlining it, and compiles it once per caller.

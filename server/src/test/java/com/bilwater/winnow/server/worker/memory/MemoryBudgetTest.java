@@ -32,6 +32,7 @@ class MemoryBudgetTest {
     assertThat(budget.taskMemoryBytes()).isEqualTo(taskMebibytes << 20);
     assertThat(budget.getJvmOptions())
         .contains(
+            "-XX:-UseTransparentHugePages",
             "-XX:+UseSerialGC",
             "-XX:CICompilerCount=2",
             "-XX:ReservedCodeCacheSize=16m",
