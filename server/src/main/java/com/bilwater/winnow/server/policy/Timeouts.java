@@ -19,6 +19,9 @@ public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDela
   /** A host of drivers is unreachable after this many unanswered probes in a row. */
   public static final int MAX_FAILED_HOST_PROBES = 2;
 
+  /** A reader's wait for the only holder of a block, before it asks for another location. */
+  public static final long READ_MILLIS = 2_000;
+
   /** The time in which workers find a new leader. */
   public static final long FAILOVER_GRACE_MILLIS = 1_000;
 

@@ -66,15 +66,17 @@ class RunningAttemptTest extends ScriptedScenario {
         4_000_000,
         1,
         attempt -> {
-          boolean inspection = attempt.work() instanceof TaskWork.InspectInput;
-          return LOAD.test(attempt) || (inspection && !firstAttempts.contains(attempt)) ? 3000 : 0;
+          boolean listing = attempt.work() instanceof TaskWork.ListInput;
+          return LOAD.test(attempt) || (listing && !firstAttempts.contains(attempt)) ? 3000 : 0;
         });
     waitUntilRunning(LOAD);
     stopDriver();
 
     assertJobSucceeds();
     assertThat(getMessages(AdoptionMessage.WorkerInventory.class))
-        .allMatch(inventory -> inventory.outputs().isEmpty() && inventory.attempts().size() == 1);
+        .allMatch(inventory -> inventory.attempts().size() == 1)
+        .flatMap(AdoptionMessage.WorkerInventory::outputs)
+        .allMatch(output -> output.blockIds().length == 0);
     assertThat(successorAttempts).noneMatch(LOAD);
   }
 

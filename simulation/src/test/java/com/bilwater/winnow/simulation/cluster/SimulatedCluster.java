@@ -52,6 +52,16 @@ final class SimulatedCluster {
   SimulatedCluster(
       Simulation simulation, int workerCount, IntFunction<Map<String, String>> inputsByIndex)
       throws Exception {
+    this(simulation, workerCount, 0, inputsByIndex);
+  }
+
+  /** Deals the workers to {@code rackCount} racks in turn, unless that is 0. */
+  SimulatedCluster(
+      Simulation simulation,
+      int workerCount,
+      int rackCount,
+      IntFunction<Map<String, String>> inputsByIndex)
+      throws Exception {
     NodeRuntime runtime = NodeRuntime.getCurrent();
     Path credentialsDirectory = runtime.getFileSystem().getPath("/credentials");
     coordinator =
@@ -71,7 +81,11 @@ final class SimulatedCluster {
           .apply(index)
           .forEach((name, text) -> files.put(INPUT_DIRECTORY + "/" + name, text));
       workers.add(
-          new WorkerHost(simulation.addMachine("worker" + index), coordinator.getAddress(), files));
+          new WorkerHost(
+              simulation.addMachine("worker" + index),
+              rackCount == 0 ? "" : "rack" + index % rackCount,
+              coordinator.getAddress(),
+              files));
     }
     while (!workers.stream().allMatch(WorkerHost::isReady)) {
       runtime.sleep(POLL_INTERVAL);
@@ -82,9 +96,22 @@ final class SimulatedCluster {
     return Stream.<SimulatedNode<?>>concat(Stream.of(coordinator), workers.stream()).toList();
   }
 
+  CoordinatorHost getCoordinator() {
+    return coordinator;
+  }
+
+  List<WorkerHost> getWorkers() {
+    return workers;
+  }
+
+  /** Returns the job as the coordinator last stored it. It does not block. */
+  @Nullable JobEntry findJob(String requestId) {
+    return coordinator.getCatalog().findJobByRequestId(requestId);
+  }
+
   /** Returns the host of an unfinished job's driver, if it has one. It does not block. */
-  @Nullable SimulatedNode<?> findDriverHost(String requestId) {
-    JobEntry job = coordinator.getCatalog().findJobByRequestId(requestId);
+  @Nullable WorkerHost findDriverHost(String requestId) {
+    JobEntry job = findJob(requestId);
     WorkerProcess host = job == null || job.isFinished() ? null : job.driver().host();
     return host == null
         ? null

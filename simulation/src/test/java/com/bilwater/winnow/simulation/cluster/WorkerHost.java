@@ -23,7 +23,10 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
    * Installs {@code textsByLocation}, which hold the credentials and inputs, and starts the worker.
    */
   WorkerHost(
-      SimulatedMachine machine, String coordinatorAddress, Map<String, String> textsByLocation)
+      SimulatedMachine machine,
+      String rack,
+      String coordinatorAddress,
+      Map<String, String> textsByLocation)
       throws IOException {
     super(machine);
     String name = machine.getHost().getName();
@@ -46,7 +49,7 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
             8000,
             false,
             name,
-            "",
+            rack,
             "",
             MEMORY_BYTES,
             1,
@@ -57,6 +60,10 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
             false,
             Duration.ofMinutes(10));
     startProcess();
+  }
+
+  String getRack() {
+    return configuration.rack();
   }
 
   boolean isReady() {

@@ -9,6 +9,7 @@ import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.policy.Topology;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ public final class WorkerTable {
   /** The draining workers that this driver treats as up, because the job stalled without them. */
   private final Set<String> requiredDrainingIds = new HashSet<>();
 
+  private final BitSet responsiveWorkers = new BitSet();
   private Map<String, WorkerInfo> membership = Map.of();
   private Set<String> degradedWorkerIds = Set.of();
   private DiskView disks = DiskView.EMPTY;
@@ -115,7 +117,9 @@ public final class WorkerTable {
           late ? overdueMillis / 2 : 2 * overdueMillis,
           now);
       degradedWorkerCount += worker.isDegraded() ? 1 : 0;
-      degradationCount += worker.isDegraded() && !wasDegraded ? 1 : 0;
+      boolean silenced = responsiveWorkers.get(worker.index) && !worker.isResponsive();
+      responsiveWorkers.set(worker.index, worker.isResponsive());
+      degradationCount += silenced || (worker.isDegraded() && !wasDegraded) ? 1 : 0;
       worker.setFallbackTarget(
           degraded
               && upMachineCount < ReplicaCounts.FULL_REPLICAS
@@ -292,7 +296,7 @@ public final class WorkerTable {
     return degradedWorkerCount;
   }
 
-  /** Returns how often a worker has become degraded. */
+  /** Returns how often a worker has become degraded or unresponsive. */
   public int getDegradationCount() {
     return degradationCount;
   }

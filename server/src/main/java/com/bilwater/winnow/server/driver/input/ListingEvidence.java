@@ -79,6 +79,12 @@ final class ListingEvidence {
     return logged != null && logged.sha256().equals(sha256);
   }
 
+  /** Returns whether {@code files} were the worker's list in the logged listing. */
+  boolean isLoggedList(String workerId, List<InputFile> files) {
+    return logged != null
+        && Objects.equals(logged.checksumsByHolderId().get(workerId), computeChecksum(files));
+  }
+
   /** Returns whether the logged listing has the digest {@code sha256} and covers the worker. */
   boolean isProvenByLog(String workerId, String sha256) {
     return logged != null

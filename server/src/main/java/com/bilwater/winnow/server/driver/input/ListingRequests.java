@@ -260,8 +260,8 @@ final class ListingRequests {
     }
   }
 
-  private void finishRequest(
-      WorkerState worker, List<InputFile> files, @Nullable MarkerIdentity marker) {
+  /** Passes on the list of {@code worker}, which is then no longer asked. */
+  void finishRequest(WorkerState worker, List<InputFile> files, @Nullable MarkerIdentity marker) {
     requests.remove(worker);
     context.recordProgress();
     consumer.addParts(worker, files, marker);

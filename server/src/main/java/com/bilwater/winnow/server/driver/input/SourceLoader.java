@@ -86,6 +86,14 @@ public final class SourceLoader {
 
   record LoadWork(LoadPlan plan, OutputKind kind, SketchOptions sketch, int firstTaskIndex) {}
 
+  record InspectionWork(
+      ListingFingerprint listing,
+      @Nullable TaskKey mainKey,
+      long columnBytes,
+      long workspaceBytes) {}
+
+  record SampleWork(TaskKey inspectionKey) {}
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final TaskScheduler scheduler;
@@ -97,6 +105,7 @@ public final class SourceLoader {
   private @Nullable SourceSet sources;
   private TaskWork.@Nullable Inspection inspection;
   private List<List<SourceSet.FileRange>> groups = List.of();
+  private @Nullable TaskKey inspectionKey;
   private @Nullable SourceTask sampleTask;
   private final List<Task> loadTasks = new ArrayList<>();
 
@@ -335,14 +344,32 @@ public final class SourceLoader {
   private void submitInspection() {
     List<SourcePart> parts = listInspectedParts();
     stage = new Stage("inspecting the input", Stage.Output.NONE);
-    stage.tasks.add(
+    SourceTask task =
         new SourceTask(
             stage,
             describeSource(List.of(new SourceSet.FileRange(parts.getFirst(), 0, 0)), 0),
             worker -> createInspectionWork(parts, worker),
-            null));
+            null);
+    inspectionKey = deriveInspectionKey();
+    task.setWorkKey(inspectionKey);
+    stage.tasks.add(task);
     scheduler.submitStage(stage);
     context.requestAdvance();
+  }
+
+  /**
+   * A successor adopts the inspection and the sample, which may read the parts of a failed host.
+   */
+  private @Nullable TaskKey deriveInspectionKey() {
+    return getUpload() != null
+        ? null
+        : TaskKey.ROOT.deriveKey(
+            InspectionWork.class,
+            new InspectionWork(
+                ListingFingerprint.create(getSources()),
+                mainLoader == null ? null : mainLoader.inspectionKey,
+                columnBytes,
+                inspectionWorkspaceBytes));
   }
 
   /**
@@ -432,6 +459,10 @@ public final class SourceLoader {
                   COUNTED_BYTES),
               worker -> new TaskWork.SampleFile(found, SourceSet.locateFile(part, worker, null)),
               null);
+      if (inspectionKey != null) {
+        sampleTask.setWorkKey(
+            TaskKey.ROOT.deriveKey(SampleWork.class, new SampleWork(inspectionKey)));
+      }
       stage.tasks.add(sampleTask);
     }
     double fraction = getCappingFraction();

@@ -10,6 +10,7 @@ import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -21,8 +22,10 @@ import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -43,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  *       until then the skip is <em>unproven</em>; see {@link LoadPhase}.
  * </ul>
  *
- * <p>{@link ListingEvidence} decides whether the lists of the workers that did answer suffice.
+ * <p>A silent worker's list may also come from an earlier driver's {@link RecordedLists}. {@link
+ * ListingEvidence} decides whether the lists suffice.
  */
 final class WorkerPartListing {
   /** A worker that is up gets at least this long for each step. */
@@ -68,6 +72,8 @@ final class WorkerPartListing {
   private final ListingEvidence evidence;
   private final Set<WorkerState> skippedWorkers = new LinkedHashSet<>();
   private final Set<String> unprovenWorkerIds = new TreeSet<>();
+  private final Map<String, RecordedLists.WorkerList> recordedLists = new TreeMap<>();
+  private long recordedListingBytes;
   private @Nullable CopyComparison comparison;
   private long stepStartMillis;
 
@@ -112,6 +118,44 @@ final class WorkerPartListing {
     table.addFiles(worker, files);
     evidence.addList(worker.getInfo().id(), worker.getInfo().diskChanges(), files);
     markers.addWorkerMarker(worker.getInfo(), marker);
+    if (!files.isEmpty()
+        && (!worker.isHealthy() || sharesFailureDomainWithHost(worker.getInfo()))) {
+      recordedListingBytes += InputFile.getListingBytes(files);
+      if (recordedListingBytes <= RecordedLists.MAX_LISTING_BYTES) {
+        recordedLists.put(worker.getInfo().id(), new RecordedLists.WorkerList(files, marker));
+      }
+    }
+  }
+
+  private boolean sharesFailureDomainWithHost(WorkerInfo worker) {
+    WorkerInfo host = context.environment.getHost();
+    return worker.machineId().equals(host.machineId())
+        || (!host.rack().isEmpty() && worker.rack().equals(host.rack()));
+  }
+
+  /** Takes the lists of silent workers from an earlier driver, if the log confirms them. */
+  private boolean addRecordedLists(List<PendingWorker> pendingWorkers) {
+    RecordedLists recorded =
+        scheduler.adoption.findPlan(
+            RecordedLists.Name.class, new RecordedLists.Name(location), RecordedLists.class);
+    if (recorded == null) {
+      return false;
+    }
+    boolean added = false;
+    for (PendingWorker pending : pendingWorkers) {
+      WorkerState worker = pending.worker();
+      RecordedLists.WorkerList list = recorded.listsByWorkerId().get(worker.getInfo().id());
+      if (list != null
+          && pending.failure() == null
+          && !worker.isHealthy()
+          && workers.isMember(worker)
+          && !isProvenRedundant(worker)
+          && evidence.isLoggedList(worker.getInfo().id(), list.files())) {
+        requests.finishRequest(worker, list.files(), list.marker());
+        added = true;
+      }
+    }
+    return added;
   }
 
   /** Ignores the workers that have not answered yet. */
@@ -125,6 +169,13 @@ final class WorkerPartListing {
     if (listed && !finished && finishComparison()) {
       finished = true;
       logDigest();
+      if (purpose != ListingPurpose.RELOAD && !recordedLists.isEmpty()) {
+        scheduler.adoption.publishPlan(
+            RecordedLists.Name.class,
+            new RecordedLists.Name(location),
+            RecordedLists.class,
+            new RecordedLists(recordedLists));
+      }
     }
     return finished && !logPending ? table.getSources() : null;
   }
@@ -133,6 +184,9 @@ final class WorkerPartListing {
     table.checkLists();
     markers.requireUnconsumed();
     List<PendingWorker> pendingWorkers = requests.findPendingWorkers();
+    if (pendingWorkers != null && addRecordedLists(pendingWorkers)) {
+      pendingWorkers = requests.findPendingWorkers();
+    }
     if (pendingWorkers == null || !skipWorkers(pendingWorkers, () -> true)) {
       return false;
     }

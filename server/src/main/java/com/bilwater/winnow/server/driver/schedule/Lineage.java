@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -153,11 +154,27 @@ public final class Lineage {
   }
 
   public List<TaskWork.LocatedRun> locateRuns(List<Run> runs) {
+    return locateRuns(runs, Block::getAddresses);
+  }
+
+  boolean isAnyReplaced(List<Run> runs) {
+    return runs.stream().anyMatch(run -> getProducer(run).outputReplaced);
+  }
+
+  /** Omits the holders of unavailable blocks, for each of which a reader would wait a timeout. */
+  List<TaskWork.LocatedRun> locateRecomputedRuns(List<Run> runs) {
+    return locateRuns(
+        runs.stream().filter(run -> getProducer(run).rerunRequested).toList(),
+        block -> block.isAvailable() ? block.getAddresses() : List.of());
+  }
+
+  private List<TaskWork.LocatedRun> locateRuns(
+      List<Run> runs, Function<Block, List<String>> addressFinder) {
     List<TaskWork.LocatedRun> locatedRuns = new ArrayList<>(runs.size());
     for (Run run : runs) {
       List<BlockSlice> slices = new ArrayList<>(1);
       for (BlockRange range : getRanges(run)) {
-        slices.add(range.toSlice(range.block().getAddresses()));
+        slices.add(range.toSlice(addressFinder.apply(range.block())));
       }
       locatedRuns.add(new TaskWork.LocatedRun(run, slices));
     }

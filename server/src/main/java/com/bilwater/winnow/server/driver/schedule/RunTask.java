@@ -84,6 +84,16 @@ public sealed class RunTask extends Task permits DigestTask {
   }
 
   @Override
+  boolean hasReplacedInput() {
+    return lineage.isAnyReplaced(inputs.unpackRuns());
+  }
+
+  @Override
+  List<TaskWork.LocatedRun> locateRecomputedRuns() {
+    return lineage.locateRecomputedRuns(inputs.unpackRuns());
+  }
+
+  @Override
   TaskWork.@Nullable LocatedRun locateAvailableRun(Run run) {
     return lineage.ensureAvailable(List.of(run))
         ? lineage.locateRuns(List.of(run)).getFirst()

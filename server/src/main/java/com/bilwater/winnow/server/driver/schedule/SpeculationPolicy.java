@@ -6,6 +6,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -79,8 +80,8 @@ final class SpeculationPolicy {
   }
 
   /**
-   * Recomputes the inputs that attempts of {@code tasks} read from degraded or silent workers, and
-   * then has those attempts duplicated.
+   * Recomputes the inputs that attempts of {@code tasks} read from degraded or silent workers. Then
+   * it has those attempts duplicated, unless they resume sooner.
    */
   void checkInputs(Collection<Task> tasks) {
     boolean checksAll = rerunStarted || checkedDegradationCount != workers.getDegradationCount();
@@ -96,12 +97,21 @@ final class SpeculationPolicy {
         continue;
       }
       boolean reliable = task.hasReliableInputs();
-      attempt.inputsReplaced |= attempt.readsFromDegradedWorker && reliable;
+      attempt.inputsReplaced |=
+          attempt.readsFromDegradedWorker
+              && reliable
+              && (workers.countDegradedWorkers() > 0 || isRestartFaster(attempt));
       attempt.readsFromDegradedWorker = !reliable;
       if (!reliable) {
         task.prepareInputs();
       }
     }
+  }
+
+  /** A reader of a silent worker resumes at the new location, but only after its timeout. */
+  private boolean isRestartFaster(TaskAttempt attempt) {
+    return attempt.estimateRunMillis(context.getTimeMillis()) < Timeouts.READ_MILLIS
+        && attempt.task.hasReplacedInput();
   }
 
   StageTimes getTimes(Stage stage) {

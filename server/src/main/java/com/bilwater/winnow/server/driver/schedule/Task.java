@@ -96,6 +96,12 @@ public abstract class Task {
   boolean rerunnable = true;
   boolean launched;
 
+  /** Whether its output has been unavailable, so that readers may have outdated locations. */
+  boolean rerunRequested;
+
+  /** Whether a rerun has finished. */
+  boolean outputReplaced;
+
   /** Whether its stage will wait for it alone, so that it gets a duplicate from its start. */
   boolean critical;
 
@@ -143,6 +149,16 @@ public abstract class Task {
   /** Returns where input {@code run} can be read, or null after it has requested its recovery. */
   TaskWork.@Nullable LocatedRun locateAvailableRun(Run run) {
     throw new IllegalStateException(getLabel() + " has no input " + run);
+  }
+
+  /** Returns the inputs whose producers have been rerun, with their responsive holders. */
+  List<TaskWork.LocatedRun> locateRecomputedRuns() {
+    return List.of();
+  }
+
+  /** Returns whether a rerun has replaced one of its inputs. */
+  boolean hasReplacedInput() {
+    return false;
   }
 
   /** Returns whether no input has to be read from a degraded or unresponsive worker. */

@@ -189,6 +189,7 @@ public final class TaskScheduler {
           Stream.concat(task.missingBlocks.stream(), Stream.of(missingBlock)).toList();
     }
     if (activeTasks.add(task)) {
+      task.rerunRequested = true;
       startedTasks.add(task);
       Optional.ofNullable(workers.findByIndex(task.localityGroup))
           .ifPresent(
@@ -498,6 +499,7 @@ public final class TaskScheduler {
     task.diskFailureCount = 0;
     task.output = task.acceptOutput(output);
     task.outputWorker = attempt.worker;
+    task.outputReplaced = !first;
     for (List<Block> stream : task.getStreams().values()) {
       stream.forEach(block -> block.limitReplicas(1));
       supersededBlocks.addAll(stream);

@@ -45,6 +45,7 @@ final class WaitingReaders {
     /** An id from the time of each answer. A failure says nothing about a later replica. */
     final Map<Run, Long> answerIdsByRun = new HashMap<>();
 
+    final Map<Run, TaskWork.LocatedRun> answersByRun = new HashMap<>();
     final List<TaskWork.LocatedRun> unsentRuns = new ArrayList<>();
   }
 
@@ -100,16 +101,30 @@ final class WaitingReaders {
     for (Map.Entry<TaskAttempt, Reader> entry : readers.entrySet()) {
       TaskAttempt attempt = entry.getKey();
       Reader reader = entry.getValue();
+      boolean answered = false;
       for (Run run : List.copyOf(reader.awaitedRuns)) {
         TaskWork.LocatedRun located = attempt.task.locateAvailableRun(run);
         if (located != null) {
           reader.awaitedRuns.remove(run);
-          reader.answerIdsByRun.put(run, context.createId());
-          reader.unsentRuns.add(located);
-          loads.getValue(attempt.worker).updateRequired = true;
+          addAnswer(reader, located);
+          answered = true;
         }
       }
+      if (answered) {
+        loads.getValue(attempt.worker).updateRequired = true;
+        // Otherwise it would wait for one timeout per lost worker.
+        attempt.task.locateRecomputedRuns().stream()
+            .filter(located -> !reader.awaitedRuns.contains(located.run()))
+            .filter(located -> !located.equals(reader.answersByRun.get(located.run())))
+            .forEach(located -> addAnswer(reader, located));
+      }
     }
+  }
+
+  private void addAnswer(Reader reader, TaskWork.LocatedRun located) {
+    reader.answerIdsByRun.put(located.run(), context.createId());
+    reader.answersByRun.put(located.run(), located);
+    reader.unsentRuns.add(located);
   }
 
   /**

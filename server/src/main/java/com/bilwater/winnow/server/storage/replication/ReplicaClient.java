@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.storage.store.BlockKey;
 import com.bilwater.winnow.server.storage.store.CorruptBlockException;
 import com.bilwater.winnow.server.storage.store.MissingBlockException;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaClient {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaClient.class);
   private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration NORMAL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration NORMAL_TIMEOUT = Duration.ofMillis(Timeouts.READ_MILLIS);
 
   /** In a large cluster, a peer that stops during a call is suspect only after the third pass. */
   private static final List<Duration> TIMEOUTS =

@@ -1,0 +1,25 @@
+package com.bilwater.winnow.simulation;
+
+import com.bilwater.winnow.runtime.NodeRuntime;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import org.junit.platform.launcher.LauncherSession;
+import org.junit.platform.launcher.LauncherSessionListener;
+
+/** Starts each line that a simulated node logs with the wall time of its machine. */
+public final class VirtualTimeLog implements LauncherSessionListener {
+  @Override
+  public void launcherSessionOpened(LauncherSession session) {
+    System.setErr(
+        new PrintStream(System.err, true, StandardCharsets.UTF_8) {
+          @Override
+          public void println(String line) {
+            Instant time = Instant.ofEpochMilli(NodeRuntime.getCurrent().getWallTimeMillis());
+            super.println(LocalTime.ofInstant(time, ZoneOffset.UTC) + " " + line);
+          }
+        });
+  }
+}
