@@ -28,7 +28,7 @@ def encode_job(state: str, **members: object) -> bytes:
 
 
 def create_chunk(file: Path, offset: int, url: str) -> dict[str, object]:
-    offered_files = cast(list[object], Upload([file], []).offer["files"])
+    offered_files = cast(list[object], Upload([file], {}).offer["files"])
     return {"location": str(file), "offset": offset, "length": 6, "url": url, "file": offered_files[0]}
 
 
@@ -208,8 +208,8 @@ class ClientTest(unittest.TestCase):
     def test_offers_a_file_again_whose_change_time_differs(self) -> None:
         input_file = self.directory / "input.csv"
         input_file.write_bytes(RESULT)
-        upload = Upload([input_file], [])
-        while Upload([input_file], []).offer == upload.offer:
+        upload = Upload([input_file], {})
+        while Upload([input_file], {}).offer == upload.offer:
             input_file.chmod(0o600)
         chunk = create_chunk(input_file, 7, self.start_server((204, b"")))
         url = self.start_server(
@@ -223,7 +223,7 @@ class ClientTest(unittest.TestCase):
             Client(url, self.directory).submit_job("msf", input_file)
         self.assertNotIn(b"target", self.request_bodies)
         offers = [json.loads(body)["upload"] for body in self.request_bodies if body]
-        self.assertEqual(offers, [upload.offer, Upload([input_file], []).offer])
+        self.assertEqual(offers, [upload.offer, Upload([input_file], {}).offer])
 
     def test_offers_only_the_change_times_of_too_many_files(self) -> None:
         input_file = self.directory / "input.csv"

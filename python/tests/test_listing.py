@@ -88,16 +88,16 @@ class ListingTest(unittest.TestCase):
     def test_ignores_a_marker_above_a_running_export(self) -> None:
         directory = self.create_directory("part-0", "_SUCCESS")
         (directory / "day=2/_temporary").mkdir(parents=True)
-        upload = LocalInput(str(directory), None, True).find_upload()
+        upload = LocalInput(str(directory), {}, True).find_upload()
         self.assertIsNone(upload)
 
     def test_leaves_an_awaited_input_without_a_marker_to_the_workers(self) -> None:
         directory = self.create_directory("part-0")
         for location in (directory, directory / "edges.csv"):
-            self.assertIsNone(LocalInput(str(location), None, True).find_upload())
+            self.assertIsNone(LocalInput(str(location), {}, True).find_upload())
 
     def test_announces_a_side_input_that_does_not_exist_yet(self) -> None:
-        upload = LocalInput("worker:///points", str(self.create_directory("part-0") / "centers.csv"), True).find_upload()
+        upload = LocalInput("worker:///points", {"initial_centers": str(self.create_directory("part-0") / "centers.csv")}, True).find_upload()
         self.assertEqual(upload and upload.offer["side_change_time_sum"], 0)
 
     def test_refuses_a_dangling_link_that_may_lead_to_parts(self) -> None:

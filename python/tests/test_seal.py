@@ -23,14 +23,14 @@ class SealTest(unittest.TestCase):
     def assert_incomplete(self, expected_text: str, suffix: str = "", input_version: str = "night 9") -> None:
         location = f"{self.directory}{suffix}"
         with self.assertRaisesRegex(WinnowError, f"INPUT_INCOMPLETE.*{expected_text}"):
-            LocalInput(location, None, False, input_version).find_upload()
-        self.assertIsNone(LocalInput(location, None, True, input_version).find_upload())
+            LocalInput(location, {}, False, input_version).find_upload()
+        self.assertIsNone(LocalInput(location, {}, True, input_version).find_upload())
 
     def test_offers_an_intact_export_with_any_file_times(self) -> None:
         os.utime(self.directory / "_SUCCESS", ns=(36, 36))
         seal = {"input_version": "night 9", "shard_index": 0, "shard_count": 0, "part_count": 2, "byte_count": 8}
         for waiting in (False, True):
-            upload = LocalInput(str(self.directory), None, waiting, "night 9").find_upload()
+            upload = LocalInput(str(self.directory), {}, waiting, "night 9").find_upload()
             self.assertEqual(upload and upload.offer["marker"], {"version": f"{len(SEAL)}:10", "seal": seal})
 
     def test_refuses_every_truncation(self) -> None:
@@ -46,7 +46,7 @@ class SealTest(unittest.TestCase):
         for suffix in ("", "/day=*"):
             self.assert_incomplete("the sealed part .*100%.csv", suffix)
         for suffix in ("/a.csv", "/*.csv"):
-            self.assertIsNotNone(LocalInput(f"{self.directory}{suffix}", None, False, "night 9").find_upload())
+            self.assertIsNotNone(LocalInput(f"{self.directory}{suffix}", {}, False, "night 9").find_upload())
 
     def test_refuses_another_version_a_further_part_and_a_missing_seal(self) -> None:
         self.assert_incomplete("which has 'night 9'", input_version="night 10")

@@ -59,7 +59,7 @@ class UploadTest(unittest.TestCase):
         self.transport = Transport([self.url], directory, 60)
 
     def send_chunk(self, timeout: float) -> bool:
-        upload = Upload([self.file], [])
+        upload = Upload([self.file], {})
         (file,) = cast(list[object], upload.offer["files"])
         chunk = {"location": str(self.file), "offset": 0, "length": self.file.stat().st_size, "url": self.url, "file": file}
         try:

@@ -30,6 +30,7 @@ MANIFEST_KEYS_BY_MEMBER = {
     "timeout_seconds": "timeout",
     "wait_for_input_seconds": "wait_for_input",
 }
+SIDE_INPUT_KEYS = ("candidates", "initial_centers", "previous", "vertex_table")
 UPLOAD_POLL_SECONDS = 0.02
 
 
@@ -113,11 +114,12 @@ class Client:
             if isinstance(spec["parameters"], Mapping) and isinstance(further_parameters, Mapping):
                 entry["parameter"] = {**spec["parameters"], **further_parameters}
             return self.submit_manifest_entry(entry, Path(), request_id=request_id, retry_failed=retry_failed)
-        side_location = None
-        if spec.get("side_input") is not None:
-            spec["side_input"] = side_location = resolve_location(spec["side_input"], Path())
+        side_inputs = {"initial_centers": spec.pop("side_input", None), **cast(Mapping[str, object], spec.pop("side_inputs", None) or {})}
+        side_locations = {key: resolve_location(value, Path()) for key, value in side_inputs.items() if value is not None}
+        if side_locations:
+            spec["side_inputs"] = side_locations
         waiting = spec.get("wait_for_input_seconds") is not None
-        local_input = LocalInput(location, side_location, waiting, _format_version(spec.get("input_version")))
+        local_input = LocalInput(location, side_locations, waiting, _format_version(spec.get("input_version")))
         return self._submit_single_job({"job": spec}, request_id, local_input, retry_failed)
 
     def submit_manifest_entry(
@@ -267,12 +269,12 @@ class Client:
         except WinnowError as error:
             # A job that starts from its own earlier result has changed its side input itself.
             job = self._find_job(str(request["request_id"])) if error.code == "INPUT_CHANGED" else None
-            if not job or not self._is_side_input_own_result(job):
+            names = [name for name, location in job.side_inputs.items() if self._is_own_result(job, Path(location))] if job else []
+            if not job or not names:
                 raise
-        return self._request_job("POST", "/v1/jobs", dict(request, side_input_result_job_id=job.id))
+        return self._request_job("POST", "/v1/jobs", dict(request, side_input_result_job_id=job.id, overwritten_side_inputs=names))
 
-    def _is_side_input_own_result(self, job: Job) -> bool:
-        side_file = Path(job.document.get("side_input_location") or "")
+    def _is_own_result(self, job: Job, side_file: Path) -> bool:
         if not job.tables or not side_file.is_file():
             return False
         with tempfile.TemporaryDirectory() as directory:
@@ -296,7 +298,7 @@ class Client:
                 raise
             upload, offer = None, {"files": [], "failure": _describe_failure(error)}
         request["files_withheld"] = (not (offer and offer["files"]) and _has_local_files(local_input.location)) or bool(
-            offer and "failure" in offer and _has_local_files(local_input.side_location or "")
+            offer and "failure" in offer and any(map(_has_local_files, local_input.side_locations.values()))
         )
         return dict(request, upload=offer), upload
 
@@ -311,7 +313,7 @@ class Client:
                 continue
             job = self._poll_next_status(job, "accepted", poll)
             # The workers may have found the marker first, and the side files may have changed before it.
-            if job.is_waiting_for_input or (job.state == "LOADING" and local_input.side_location):
+            if job.is_waiting_for_input or (job.state == "LOADING" and local_input.side_locations):
                 try:
                     upload = local_input.find_upload()
                 except WinnowError as error:
@@ -379,7 +381,7 @@ def _parse_entry(entry: Mapping[str, object], base_directory: str | Path) -> tup
     values = {key.replace("-", "_"): value for key, value in entry.items() if value is not None}
     local_input = LocalInput(
         resolve_location(values.get("input", ""), directory),
-        resolve_location(values.get("initial_centers", ""), directory),
+        {key: resolve_location(values[key], directory) for key in SIDE_INPUT_KEYS if key in values},
         "wait_for_input" in values,
         _format_version(values.get("input_version")),
     )
@@ -390,7 +392,8 @@ def _convert_to_entry(spec: Mapping[str, object]) -> dict[str, object]:
     """Returns the manifest entry that equals an API job object."""
     entry = {MANIFEST_KEYS_BY_MEMBER.get(member, member): _encode_value(value) for member, value in spec.items()}
     input_options = cast(Mapping[str, object], entry.pop("input_options", None) or {})
-    return {**entry, **input_options}
+    side_inputs = cast(Mapping[str, object], entry.pop("side_inputs", None) or {})
+    return {**entry, **input_options, **{key: _encode_value(location) for key, location in side_inputs.items()}}
 
 
 def _has_local_files(location: str) -> bool:

@@ -56,6 +56,12 @@ class Job:
     tables: dict[str, Table]
     document: dict[str, Any] = field(repr=False)
 
+    @property
+    def side_inputs(self) -> dict[str, str]:
+        """The locations of the side inputs by name. A cluster before release 4.0.0 reports only the initial centers."""
+        locations = {"initial_centers": self.document.get("side_input_location"), **(self.document.get("side_input_locations") or {})}
+        return {name: location for name, location in locations.items() if location}
+
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Job:
         reason = document["reason"]

@@ -28,7 +28,7 @@ def replace_tables(job: Job, primary_file: Path, download_table: Callable[[Path,
     files = [_get_file(primary_file, name) for name in names]
     targets = [resolve_target(file) for file in files]
     # A job may start from its own earlier result, which stays in place until it is replaced.
-    matchers = [require_outside_input(job, files), require_outside_input(job, files[:-1], "side_input_location")]
+    matchers = [require_outside_input(job, files), *(require_outside_input(job, files[:-1], location) for location in job.side_inputs.values())]
 
     def is_movable(file: Path) -> bool:
         return file.is_file() and not any(matcher.can_select(list_aliases(file)) for matcher in matchers)
@@ -71,15 +71,15 @@ def _get_file(primary_file: Path, table_name: str) -> Path:
     return primary_file if table_name == "result" else primary_file.with_suffix(f".{table_name}{primary_file.suffix}")
 
 
-def require_outside_input(job: Job, files: list[Path], member_name: str = "input_location") -> InputMatcher:
-    """Raises WinnowError if the job's input would select one of files, and returns its matcher."""
-    location = job.document.get(member_name)
+def require_outside_input(job: Job, files: list[Path], side_location: str | None = None) -> InputMatcher:
+    """Raises WinnowError if the job's input, or else side_location, would select one of files, and returns its matcher."""
+    location = side_location or job.document.get("input_location")
     job_input = InputMatcher(location)
     for file in files:
         if job_input.can_select(list_aliases(file)):
             message = f"{file} is an input of job {job.id}, which reads {location}; choose another output_file"
             raise WinnowError("INVALID_PARAMETER", message)
-        if member_name == "input_location" and _may_be_former_target(job, job_input, file):
+        if side_location is None and _may_be_former_target(job, job_input, file):
             message = f"{file} may have been an input of job {job.id}, because a link of {location} was replaced after that job started"
             raise WinnowError("INVALID_PARAMETER", f"{message}; choose another output_file, or delete the file")
     return job_input

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import string
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -24,20 +24,30 @@ MAX_CONCURRENT_CHUNKS = 4
 class Upload:
     """The files that a client offers, with the sizes and versions that they must keep."""
 
-    def __init__(self, paths: list[Path], side_paths: list[Path], marker: dict[str, object] | None = None) -> None:
-        self._files = {str(path): _describe_file(path) for path in paths + side_paths}
+    def __init__(self, paths: list[Path], side_paths: Mapping[str, list[Path]], marker: dict[str, object] | None = None) -> None:
+        """side_paths has the files of each side input by name."""
+        all_side_paths = [path for listed_paths in side_paths.values() for path in listed_paths]
+        self._files = {str(path): _describe_file(path) for path in paths + all_side_paths}
         # A copy or a rewrite can keep the size and the modification time, but not the change time.
-        self._change_times = {str(path): path.stat().st_ctime_ns for path in paths + side_paths}
+        self._change_times = {str(path): path.stat().st_ctime_ns for path in paths + all_side_paths}
         self._paths, self._side_paths, self._marker = paths, side_paths, marker
         self.offer: dict[str, object] = {
             # Only the workers can read more files, and the sum shows whether they see these.
-            "files": [self._files[str(path)] for path in paths] if len(paths + side_paths) <= MAX_OFFERED_FILES else [],
-            "side_files": [self._files[str(path)] for path in side_paths],
+            "files": [self._files[str(path)] for path in paths] if len(paths + all_side_paths) <= MAX_OFFERED_FILES else [],
+            "side_files": [self._files[str(path)] for path in all_side_paths],
             "forced": False,
             "change_time_sum": self._sum_change_times(paths),
-            "side_change_time_sum": self._sum_change_times(side_paths),
+            "side_change_time_sum": self._sum_change_times(all_side_paths),
             "marker": marker,
         }
+        if len(side_paths) > 1:
+            self.offer["side_ranges"] = dict(self._list_side_ranges())
+
+    def _list_side_ranges(self) -> Iterator[tuple[str, dict[str, int]]]:
+        first_index = 0
+        for name, paths in self._side_paths.items():
+            yield name, {"first_index": first_index, "file_count": len(paths), "change_time_sum": self._sum_change_times(paths)}
+            first_index += len(paths)
 
     def renew_offer(self) -> Upload | None:
         """Returns an upload that starts again if only change times differ, and otherwise None."""
@@ -101,7 +111,7 @@ class LocalInput:
     """The locations of a job, which are absolute."""
 
     location: str
-    side_location: str | None
+    side_locations: Mapping[str, str]
     waiting: bool
     input_version: str | None = None
 
@@ -109,15 +119,10 @@ class LocalInput:
         """Returns None if there is nothing to offer. Until an awaited export is complete, only side files are offered."""
         try:
             paths, marker = self._list_export()
-            try:
-                side_paths = _list_visible_parts(self.side_location or "")
-            except WinnowError as error:
-                if paths or not self.waiting or error.code != "INPUT_INCOMPLETE":
-                    raise
-                side_paths = []
+            side_paths = {name: _list_side_parts(location, self.waiting and not paths) for name, location in self.side_locations.items()}
             # An empty offer gives this client time for side files that appear with the marker.
-            awaits_side_files = self.waiting and (self.side_location or "").startswith("/")
-            return Upload(paths, side_paths, marker) if paths or side_paths or awaits_side_files else None
+            awaits_side_files = self.waiting and any(location.startswith("/") for location in self.side_locations.values())
+            return Upload(paths, side_paths, marker) if paths or any(side_paths.values()) or awaits_side_files else None
         except OSError as error:
             # Without an offer, the workers would read whatever they have at that path.
             raise WinnowError("INPUT_UNREADABLE", f"Cannot list input {self.location}: {error}") from error
@@ -177,6 +182,16 @@ def _is_visible(location: str) -> bool:
         return False
     nearest = next(path for path in (Path(location), *Path(location).parents) if os.path.exists(path))
     return not nearest.is_dir() or os.access(nearest, os.R_OK | os.X_OK)
+
+
+def _list_side_parts(location: str, waiting: bool) -> list[Path]:
+    """While the job waits for its main input, a side input may be incomplete too."""
+    try:
+        return _list_visible_parts(location)
+    except WinnowError as error:
+        if not waiting or error.code != "INPUT_INCOMPLETE":
+            raise
+        return []
 
 
 def _list_visible_parts(location: str) -> list[Path]:

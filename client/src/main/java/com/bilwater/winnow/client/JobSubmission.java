@@ -12,6 +12,7 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -48,7 +49,6 @@ final class JobSubmission {
             offer,
             batchRunId,
             UUID.randomUUID().toString(),
-            null,
             SubmissionEvidence.hasWithheldFiles(spec, offer));
   }
 
@@ -79,10 +79,12 @@ final class JobSubmission {
   private JobStatus handleRefusal(WinnowException refusal) throws InterruptedException {
     JobStatus job =
         refusal.getCode() == ErrorCode.INPUT_CHANGED ? client.findJob(request.requestId()) : null;
-    if (job == null || !SubmissionEvidence.isSideInputOwnResult(client, job)) {
+    List<String> names =
+        job == null ? List.of() : SubmissionEvidence.listOverwrittenSideInputs(client, job);
+    if (job == null || names.isEmpty()) {
       throw refusal;
     }
-    return client.sendSubmission(request.withSideInputResult(job.id()));
+    return client.sendSubmission(request.withSideInputResult(job.id(), names));
   }
 
   /** Offers and uploads the input as required, and returns the first status after LOADING. */

@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What only the client can tell a coordinator that compares a submission with an earlier one. */
@@ -22,13 +25,14 @@ final class SubmissionEvidence {
    */
   static boolean hasWithheldFiles(JobSpec spec, @Nullable UploadOffer offer) {
     return ((offer == null || offer.files().isEmpty()) && hasFiles(spec.input()))
-        || (offer != null && offer.failure() != null && hasFiles(spec.sideInput()));
+        || (offer != null
+            && offer.failure() != null
+            && spec.getSideInputs().values().stream().anyMatch(SubmissionEvidence::hasFiles));
   }
 
-  private static boolean hasFiles(@Nullable String location) {
+  private static boolean hasFiles(String location) {
     try {
-      return location != null
-          && !location.contains("://")
+      return !location.contains("://")
           && !LocalInputFiles.listFiles(location, 0, _ -> {}).isEmpty();
     } catch (WinnowException failure) {
       return failure.getCode() == ErrorCode.INPUT_LIMIT_EXCEEDED
@@ -36,11 +40,24 @@ final class SubmissionEvidence {
     }
   }
 
-  /** Returns whether the side input of {@code job} is now a file with the bytes of its result. */
-  static boolean isSideInputOwnResult(WinnowClient client, JobStatus job)
+  /**
+   * Returns the names of the side inputs of {@code job} that are now files with the bytes of its
+   * result.
+   */
+  static List<String> listOverwrittenSideInputs(WinnowClient client, JobStatus job)
       throws InterruptedException {
-    String location = job.sideInputLocation();
-    if (location == null || job.result() == null || !Files.isRegularFile(Path.of(location))) {
+    List<String> names = new ArrayList<>();
+    for (Map.Entry<String, String> side : job.getSideInputs().entrySet()) {
+      if (isOwnResult(client, job, side.getValue())) {
+        names.add(side.getKey());
+      }
+    }
+    return names;
+  }
+
+  private static boolean isOwnResult(WinnowClient client, JobStatus job, String location)
+      throws InterruptedException {
+    if (job.result() == null || !Files.isRegularFile(Path.of(location))) {
       return false;
     }
     try {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
@@ -16,7 +17,6 @@ import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.parquet.WorkspaceExceededException;
 import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
-import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.RoleAmbiguityException;
@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,12 +133,17 @@ public final class InputReader {
   }
 
   /**
-   * Detects the layout of points, such as a k-means result, with the coordinates of {@code
-   * mainLayout}. Its schema has those columns in the same order, and no weight.
+   * Detects the layout of a side input. Its schema has the declared columns, with the coordinates
+   * or the id type of {@code mainLayout}.
    */
-  public InputLayout inspectSideInput(List<InputFile> files, InputLayout mainLayout) {
+  public InputLayout inspectSideInput(
+      List<InputFile> files, InputLayout mainLayout, SideDeclaration declaration) {
     return inspectFiles(
-        files, new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, mainLayout.selection()));
+        files,
+        new InputRequest(
+            InputShape.POINTS,
+            InputOptions.DEFAULTS,
+            new InputRequest.Side(declaration, mainLayout.selection(), mainLayout.hasRecords())));
   }
 
   /** Reads the header of a result table, which {@code hasStrings} or only numbers. */
@@ -427,18 +433,24 @@ public final class InputReader {
 
   /** Returns the default columns, for an input that has neither a header nor a record. */
   private static InputLayout createEmptyLayout(InputRequest request) {
-    ColumnSelection mainSelection = request.mainSelection();
+    InputRequest.Side side = request.side();
     List<String> names = Collections.nCopies(request.isGraph() ? 3 : 1, "");
-    if (mainSelection != null) {
-      InputSchema schema = mainSelection.schema();
+    if (side != null) {
+      InputSchema schema = side.mainSelection().schema();
       names =
-          schema.columns().stream().limit(schema.getCoordinateCount()).map(Column::name).toList();
+          Stream.concat(
+                  schema.columns().stream()
+                      .limit(side.declaration().hasCoordinates() ? schema.getCoordinateCount() : 0)
+                      .map(Column::name),
+                  side.declaration().listNamedColumns().stream()
+                      .map(column -> column.names().getFirst()))
+              .toList();
     }
     List<SourceField> fields =
         names.stream()
             .map(name -> new SourceField(name, SourceField.Kind.NUMBER, false, () -> ""))
             .toList();
-    InputRequest defaults = new InputRequest(request.shape(), InputOptions.DEFAULTS, mainSelection);
+    InputRequest defaults = new InputRequest(request.shape(), InputOptions.DEFAULTS, side);
     TextDialect dialect = new TextDialect(InputFormat.TEXT, ',');
     return new InputLayout(
         new ColumnResolver("", defaults, fields).resolveColumns(),

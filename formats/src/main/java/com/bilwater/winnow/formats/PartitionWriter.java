@@ -37,7 +37,7 @@ final class PartitionWriter implements RecordWriter {
     for (int column = 0; column < types.size(); column++) {
       if (!selection.isStored(column)) {
         String key = selection.describeColumn(column);
-        String value = values.get(key);
+        String value = values.getOrDefault(key, selection.schema().isOptional(column) ? "" : null);
         if (value == null) {
           throw InputErrors.createMalformed(
               location,
@@ -81,6 +81,7 @@ final class PartitionWriter implements RecordWriter {
   /** Refuses a directory weight=VALUE if a first part without one made the graph unweighted. */
   private static void checkUnusedWeight(String location, ColumnSelection selection) {
     if (selection.hasLegacyRules()
+        || selection.schema().side() != null
         || !selection.evidence().columnsInferred()
         || selection.schema().weighted()
         || selection.schema().getTypes().getFirst() == ColumnType.FLOAT64) {

@@ -7,6 +7,8 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
@@ -108,7 +110,14 @@ final class MemoryInput {
   }
 
   InputLayout inspectSideInput(MemoryInput mainInput) {
-    return reader.inspectSideInput(List.copyOf(parts.keySet()), mainInput.inspectInput());
+    return inspectSideInput(mainInput, List.of(SideColumn.createCoordinates()));
+  }
+
+  InputLayout inspectSideInput(MemoryInput mainInput, List<SideColumn> columns) {
+    return reader.inspectSideInput(
+        List.copyOf(parts.keySet()),
+        mainInput.inspectInput(),
+        new SideDeclaration("vertex_table", 1, columns));
   }
 
   List<List<Object>> readRows() {

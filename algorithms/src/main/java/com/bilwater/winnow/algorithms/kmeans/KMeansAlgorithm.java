@@ -5,6 +5,7 @@ import com.bilwater.winnow.algorithms.kmeans.planning.KMeansPlanner;
 import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
 import com.bilwater.winnow.algorithms.kmeans.points.CenterRuns;
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobPlan;
@@ -48,6 +49,11 @@ public final class KMeansAlgorithm implements Algorithm {
   @Override
   public List<Parameter> getParameters() {
     return KMeansParameters.PARAMETERS;
+  }
+
+  @Override
+  public List<SideColumn> listSideColumns(JobSpec spec, String name) {
+    return List.of(SideColumn.createCoordinates());
   }
 
   @Override

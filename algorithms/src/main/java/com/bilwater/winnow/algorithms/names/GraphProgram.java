@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -17,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the wrapped algorithm's program as {@link GraphTask}s, and keeps the dictionary stored. */
 final class GraphProgram implements JobProgram {
+  /** What converts the vertex names of side inputs. */
+  record Ids(NameHash hash, List<SideNames> sideNames) {}
+
   private final JobProgram program;
   private final @Nullable DictionaryPlan plan;
   private final List<Run> collidingNames;
   private final Map<Integer, Run> bindingsByLoadTask;
   private final List<Run> retained;
+  private final Ids ids;
   private int broadcastRunCount;
 
   /** Wraps {@code program}. If the stored ids need no conversion, {@code plan} is null. */
@@ -30,7 +35,9 @@ final class GraphProgram implements JobProgram {
       @Nullable DictionaryPlan plan,
       List<Run> collidingNames,
       List<Run> bindings,
-      List<Run> retained) {
+      List<Run> retained,
+      Ids ids) {
+    this.ids = ids;
     this.program = program;
     this.plan = plan;
     this.collidingNames = collidingNames;
@@ -86,7 +93,13 @@ final class GraphProgram implements JobProgram {
         .map(
             task ->
                 new TaskPlan(
-                    new GraphTask(task.arguments(), plan, task.inputs().size(), broadcastRunCount)
+                    new GraphTask(
+                            task.arguments(),
+                            plan,
+                            task.inputs().size(),
+                            broadcastRunCount,
+                            ids.hash(),
+                            ids.sideNames())
                         .encodeArguments(),
                     appendBindings(task.inputs()),
                     task.memoryBytes() + (plan == null ? 0 : GraphTask.EXTRA_MEMORY_BYTES),

@@ -1,7 +1,9 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param plan null if the stored ids are the job's integer ids
  * @param inputRunCount the wrapped task's inputs; the bindings of their load tasks follow them
  * @param broadcastRunCount the wrapped algorithm's broadcast runs; the colliding names follow them
+ * @param sideNames the side inputs whose vertex ids are stored as text
  */
 record GraphTask(
-    byte[] arguments, @Nullable DictionaryPlan plan, int inputRunCount, int broadcastRunCount)
+    byte[] arguments,
+    @Nullable DictionaryPlan plan,
+    int inputRunCount,
+    int broadcastRunCount,
+    NameHash hash,
+    List<SideNames> sideNames)
     implements NameTask {
   /** Enlarges one reader buffer to hold a page of names. */
   static final int EXTRA_MEMORY_BYTES = TaskContext.MIN_READ_BUFFER_BYTES;
@@ -21,8 +29,8 @@ record GraphTask(
   public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
     return graphAlgorithm.runTask(
         arguments,
-        plan == null
+        plan == null && sideNames.isEmpty()
             ? context
-            : IntegerIdContext.wrapContext(context, plan, inputRunCount, broadcastRunCount));
+            : IntegerIdContext.wrapContext(context, this));
   }
 }

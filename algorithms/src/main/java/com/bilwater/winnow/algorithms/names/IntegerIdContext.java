@@ -3,78 +3,114 @@ package com.bilwater.winnow.algorithms.names;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.names.StringIdHasher;
 import com.bilwater.winnow.core.round.DelegatingTaskContext;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a job's input to the wrapped algorithm with {@link NameIds}, where the stored ids differ
- * from those: if names collide, or if the blocks hold text.
+ * from those: if names collide, or if the blocks hold text, as those of a side input do.
  */
 final class IntegerIdContext extends DelegatingTaskContext {
+  private static final int EDGES = 0;
+  private static final int TASK_OUTPUT = -1;
+
   private final List<Run> inputs;
   private final List<Run> broadcast;
-  private final UnaryOperator<RecordReader> readerConverter;
+
+  /**
+   * By the partition of a side input, or {@link #EDGES}; absent where the stored ids are the job's.
+   */
+  private final Map<Integer, UnaryOperator<RecordReader>> converters;
 
   private IntegerIdContext(
       TaskContext context,
       List<Run> inputs,
       List<Run> broadcast,
-      UnaryOperator<RecordReader> readerConverter) {
+      Map<Integer, UnaryOperator<RecordReader>> converters) {
     super(context);
     this.inputs = inputs;
     this.broadcast = broadcast;
-    this.readerConverter = readerConverter;
+    this.converters = converters;
   }
 
-  /**
-   * Returns a context that hides the runs after the first {@code inputRunCount} and {@code
-   * broadcastRunCount}.
-   */
-  static TaskContext wrapContext(
-      TaskContext context, DictionaryPlan plan, int inputRunCount, int broadcastRunCount) {
-    NameIds ids = new NameIds(plan.hash(), context, broadcastRunCount);
-    List<ColumnType> textTypes = plan.inputTypes();
-    UnaryOperator<RecordReader> converter;
-    if (textTypes == null) {
-      CollidingBindings bindings = new CollidingBindings(plan.hash(), ids, context, inputRunCount);
-      converter = source -> new CorrectingReader(source, bindings);
-    } else {
-      converter = source -> new TextIdReader(source, textTypes, ids, plan.hash());
+  /** Returns a context that hides the runs that the wrapped algorithm has not planned. */
+  static TaskContext wrapContext(TaskContext context, GraphTask task) {
+    NameHash hash = task.hash();
+    NameIds ids = new NameIds(hash, context, task.broadcastRunCount());
+    Map<Integer, UnaryOperator<RecordReader>> converters = new HashMap<>();
+    DictionaryPlan plan = task.plan();
+    if (plan != null) {
+      List<ColumnType> textTypes = plan.inputTypes();
+      if (textTypes == null) {
+        CollidingBindings bindings =
+            new CollidingBindings(hash, ids, context, task.inputRunCount());
+        converters.put(EDGES, source -> new CorrectingReader(source, bindings));
+      } else {
+        converters.put(
+            EDGES, source -> new TextIdReader(source, textTypes, List.of(0, 1), ids, hash));
+      }
+    }
+    for (SideNames side : task.sideNames()) {
+      converters.put(
+          side.partition(),
+          source -> new TextIdReader(source, side.storedTypes(), side.vertexColumns(), ids, hash));
     }
     return new IntegerIdContext(
         context,
-        context.getInputs().subList(0, inputRunCount),
-        context.getBroadcast().subList(0, broadcastRunCount),
-        converter);
+        context.getInputs().subList(0, task.inputRunCount()),
+        context.getBroadcast().subList(0, task.broadcastRunCount()),
+        converters);
   }
 
   @Override
   public RecordReader openInputs(
       int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords) {
-    List<Run> runs = inputs.subList(fromIndex, toIndex);
-    if (runs.stream().allMatch(run -> run.stage() > 0)) {
-      return super.openInputs(fromIndex, toIndex, bufferBytes, maxBufferedRecords);
-    }
-    if (runs.stream().anyMatch(run -> run.stage() > 0)) {
+    UnaryOperator<RecordReader> converter = findConverter(inputs.subList(fromIndex, toIndex));
+    return converter == null
+        ? super.openInputs(fromIndex, toIndex, bufferBytes, maxBufferedRecords)
+        : converter.apply(
+            super.openInputs(
+                fromIndex,
+                toIndex,
+                Math.max(bufferBytes, MIN_READ_BUFFER_BYTES),
+                maxBufferedRecords));
+  }
+
+  @Override
+  public RecordReader openBroadcast(int fromIndex, int toIndex, int bufferBytes) {
+    UnaryOperator<RecordReader> converter = findConverter(broadcast.subList(fromIndex, toIndex));
+    RecordReader reader = super.openBroadcast(fromIndex, toIndex, bufferBytes);
+    return converter == null ? reader : converter.apply(reader);
+  }
+
+  private @Nullable UnaryOperator<RecordReader> findConverter(List<Run> runs) {
+    List<Integer> sources =
+        runs.stream()
+            .map(
+                run ->
+                    run.stage() > 0 ? TASK_OUTPUT : run.kind().isCapped() ? EDGES : run.partition())
+            .distinct()
+            .toList();
+    if (sources.size() > 1 && sources.stream().anyMatch(converters::containsKey)) {
       throw new IllegalArgumentException(
-          "Inputs %d to %d mix the job's named input with task output"
-              .formatted(fromIndex, toIndex));
+          "The runs of one reader mix an input that has names with other records: " + sources);
     }
-    return readerConverter.apply(
-        super.openInputs(
-            fromIndex, toIndex, Math.max(bufferBytes, MIN_READ_BUFFER_BYTES), maxBufferedRecords));
+    return sources.isEmpty() ? null : converters.get(sources.getFirst());
   }
 
   @Override
   public TaskContext withMemory(TaskMemory memory) {
-    return new IntegerIdContext(
-        getDelegate().withMemory(memory), inputs, broadcast, readerConverter);
+    return new IntegerIdContext(getDelegate().withMemory(memory), inputs, broadcast, converters);
   }
 
   @Override
@@ -126,30 +162,44 @@ final class IntegerIdContext extends DelegatingTaskContext {
   private static final class TextIdReader extends ConvertingReader {
     private final NameIds ids;
     private final StringIdHasher hasher;
-    private RecordBatch namedEdges;
+    private final List<Integer> idColumns;
+    private RecordBatch namedRows;
 
-    TextIdReader(RecordReader source, List<ColumnType> types, NameIds ids, NameHash hash) {
+    TextIdReader(
+        RecordReader source,
+        List<ColumnType> types,
+        List<Integer> idColumns,
+        NameIds ids,
+        NameHash hash) {
       super(source);
+      this.idColumns = idColumns;
       hasher = new StringIdHasher(hash);
       this.ids = ids;
-      namedEdges = new RecordBatch(types, 0);
+      namedRows = new RecordBatch(types, 0);
     }
 
     @Override
     public boolean readBatch(RecordBatch batch) {
-      List<ColumnType> types = namedEdges.getTypes();
-      if (namedEdges.getCapacity() != batch.getCapacity()) {
-        namedEdges = new RecordBatch(types, batch.getCapacity());
+      List<ColumnType> types = namedRows.getTypes();
+      if (namedRows.getCapacity() != batch.getCapacity()) {
+        namedRows = new RecordBatch(types, batch.getCapacity());
       }
-      if (!source.readBatch(namedEdges)) {
+      if (!source.readBatch(namedRows)) {
         return false;
       }
-      int rowCount = namedEdges.getRowCount();
+      int rowCount = namedRows.getRowCount();
       for (int column = 0; column < types.size(); column++) {
-        if (types.get(column) == ColumnType.STRING) {
-          ids.computeIds(hasher, namedEdges.getStrings(column), rowCount, batch.getLongs(column));
+        if (idColumns.contains(column)) {
+          ids.computeIds(hasher, namedRows.getStrings(column), rowCount, batch.getLongs(column));
+        } else if (types.get(column) == ColumnType.STRING) {
+          StringColumn values = namedRows.getStrings(column);
+          for (int row = 0; row < rowCount; row++) {
+            batch
+                .getStrings(column)
+                .setValue(row, values.getBytes(), values.getOffset(row), values.getLength(row));
+          }
         } else {
-          System.arraycopy(namedEdges.getDoubles(column), 0, batch.getDoubles(column), 0, rowCount);
+          System.arraycopy(namedRows.getDoubles(column), 0, batch.getDoubles(column), 0, rowCount);
         }
       }
       batch.setRowCount(rowCount);

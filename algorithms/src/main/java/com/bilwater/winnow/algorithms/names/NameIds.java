@@ -31,6 +31,9 @@ final class NameIds {
   /** Reads the colliding names: the task's broadcast runs from {@code firstRun} on. */
   NameIds(NameHash hash, TaskContext context, int firstRun) {
     this.hash = hash;
+    if (firstRun == context.getBroadcast().size()) {
+      return;
+    }
     RecordBatch batch = new RecordBatch(NAME_TYPES, 1);
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     try (RecordReader reader =

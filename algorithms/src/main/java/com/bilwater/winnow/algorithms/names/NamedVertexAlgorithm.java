@@ -18,7 +18,9 @@ import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Adds string vertex ids to a graph algorithm on integer ids. Jobs with integer ids run unchanged.
@@ -214,29 +216,37 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
       List<Run> sideInput) {
     InputStatistics graphStatistics = getGraphStatistics(statistics, hasNames);
     ClusterLimits graphLimits = hasNames(statistics) ? getGraphLimits(limits) : limits;
+    Map<Boolean, List<Run>> runsByIsBinding =
+        sideInput.stream().collect(Collectors.partitioningBy(run -> run.partition() == 0));
+    List<Run> sideRuns = Objects.requireNonNull(runsByIsBinding.get(false));
+    GraphProgram.Ids ids =
+        new GraphProgram.Ids(
+            NameHash.createHash(spec.seed(), hashBits), SideNames.listTables(statistics));
     if (!hasNames) {
       // Addresses that are stored as text have the plan of names, which converts them.
       JobProgram program =
           new GraphProgram(
-              graphAlgorithm.createProgram(spec, graphStatistics, graphLimits, input, sideInput),
+              graphAlgorithm.createProgram(spec, graphStatistics, graphLimits, input, sideRuns),
               hasNames(statistics) ? planDictionary(spec, statistics, limits) : null,
               List.of(),
               List.of(),
-              List.of());
+              List.of(),
+              ids);
       return statistics.schema().hasStringIds() ? new AddressProgram(program) : program;
     }
     return new NamedVertexProgram(
         planLimits -> planDictionary(spec, statistics, planLimits),
         limits,
         graphAlgorithm.createProgram(
-            getGraphSpec(spec, false), graphStatistics, graphLimits, input, List.of()),
+            getGraphSpec(spec, false), graphStatistics, graphLimits, input, sideRuns),
         () -> {
           planGraphRounds(spec, statistics, limits, true);
           return graphAlgorithm.createProgram(
-              getGraphSpec(spec, true), graphStatistics, graphLimits, input, List.of());
+              getGraphSpec(spec, true), graphStatistics, graphLimits, input, sideRuns);
         },
         input,
-        sideInput);
+        Objects.requireNonNull(runsByIsBinding.get(true)),
+        ids);
   }
 
   @Override
@@ -282,7 +292,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
   private static InputStatistics getGraphStatistics(InputStatistics statistics, boolean hasNames) {
     InputSchema schema = statistics.schema();
     if (!schema.hasStringIds()) {
-      return statistics;
+      return statistics.withSideTables(SideNames.convertTables(statistics));
     }
     return new InputStatistics(
         new InputSchema(
@@ -304,6 +314,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         statistics.omittedRows(),
         0,
         0,
-        0);
+        0,
+        SideNames.convertTables(statistics));
   }
 }

@@ -44,6 +44,7 @@ final class NamedVertexProgram implements JobProgram {
   private final Supplier<JobProgram> restartedProgram;
   private final List<Run> input;
   private final List<Run> bindings;
+  private final GraphProgram.Ids ids;
   private final List<PendingTable> pendingTables = new ArrayList<>();
   private DictionaryPlan plan;
   private JobProgram graphProgram;
@@ -68,7 +69,9 @@ final class NamedVertexProgram implements JobProgram {
       JobProgram wrappedProgram,
       Supplier<JobProgram> restartedProgram,
       List<Run> input,
-      List<Run> bindings) {
+      List<Run> bindings,
+      GraphProgram.Ids ids) {
+    this.ids = ids;
     this.planner = planner;
     plan = planner.apply(limits);
     this.wrappedProgram = wrappedProgram;
@@ -85,7 +88,8 @@ final class NamedVertexProgram implements JobProgram {
         collides || plan.inputTypes() != null ? plan : null,
         collidingNames,
         collides ? bindings : List.of(),
-        dictionary);
+        dictionary,
+        ids);
   }
 
   @Override

@@ -5,8 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
 import com.bilwater.winnow.algorithms.testing.JobInput;
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.core.statistics.SideTable;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class InitialCenterScaleTest {
@@ -16,7 +23,7 @@ class InitialCenterScaleTest {
   void limitsTheScaleOfTinyValuesByTheInitialCenters() {
     InputStatistics statistics = computeStatistics(1e-200, 1, 2);
 
-    PointSpace space = PointSpace.create(statistics.withSideInput(computeStatistics(1, -1e30)));
+    PointSpace space = PointSpace.create(addCenters(statistics, -1e30, 1));
 
     assertThat(PointSpace.create(statistics).removeScale(MAX_SCALED_COORDINATE)).isLessThan(1e30);
     assertThat(space.removeScale(MAX_SCALED_COORDINATE)).isGreaterThan(1e30);
@@ -34,8 +41,20 @@ class InitialCenterScaleTest {
   private static JobPlan planWithInitialCenter(double coordinate) {
     return KMeansJobs.ALGORITHM.planJob(
         KMeansJobs.addInitialCenters(KMeansJobs.createSpec(2, 0)),
-        computeStatistics(0, 1, 2).withSideInput(computeStatistics(1, coordinate)),
+        addCenters(computeStatistics(0, 1, 2), Math.min(1, coordinate), Math.max(1, coordinate)),
         KMeansJobs.LIMITS);
+  }
+
+  private static InputStatistics addCenters(InputStatistics statistics, double min, double max) {
+    SideDeclaration side =
+        new SideDeclaration(JobSpec.DEFAULT_SIDE_INPUT, 1, List.of(SideColumn.createCoordinates()));
+    return statistics.withSideTables(
+        Map.of(
+            side.name(),
+            new SideTable(
+                InputSchema.createSideSchema(statistics.schema().columns(), false, side),
+                2,
+                List.of(new SideTable.ColumnSummary(0, 0, min, max, 0, 0)))));
   }
 
   private static InputStatistics computeStatistics(double... values) {

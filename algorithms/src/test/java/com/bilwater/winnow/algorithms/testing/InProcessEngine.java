@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,20 @@ public final class InProcessEngine {
                 0,
                 !statistics.schema().hasStringIds()));
       }
+    }
+    long sideRowCount = 0;
+    for (Map.Entry<String, RecordTable> side : input.sideTables().entrySet()) {
+      int partition =
+          Objects.requireNonNull(statistics.sideTables().get(side.getKey())).getPartition();
+      sideRuns.addAll(
+          engine.loadTable(
+              input.tasks().size() + partition,
+              OutputKind.ROUND_STATE,
+              sideRowCount,
+              side.getValue(),
+              partition,
+              true));
+      sideRowCount += side.getValue().getRowCount();
     }
     JobProgram program =
         new ReplayedProgram(

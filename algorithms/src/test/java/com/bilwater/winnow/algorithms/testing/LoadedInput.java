@@ -1,22 +1,61 @@
 package com.bilwater.winnow.algorithms.testing;
 
+import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.names.LoadWriter;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.page.WeightSorter;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
+import com.bilwater.winnow.core.statistics.SideTable;
+import com.bilwater.winnow.core.statistics.SideTableCollector;
 import com.bilwater.winnow.core.statistics.SketchOptions;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The output of a job's load tasks. */
-public record LoadedInput(List<Task> tasks, InputStatistics statistics) {
+public record LoadedInput(
+    List<Task> tasks, InputStatistics statistics, Map<String, RecordTable> sideTables) {
+  public LoadedInput(List<Task> tasks, InputStatistics statistics) {
+    this(tasks, statistics, Map.of());
+  }
+
+  /** Adds a side input, whose {@code records} have the stored types of the declared columns. */
+  public LoadedInput withSideTable(SideDeclaration declaration, RecordTable records) {
+    List<Column> columns =
+        new ArrayList<>(
+            statistics
+                .schema()
+                .columns()
+                .subList(0, records.getTypes().size() - declaration.listNamedColumns().size()));
+    for (SideColumn column : declaration.listNamedColumns()) {
+      columns.add(new Column(column.names().getFirst(), records.getTypes().get(columns.size())));
+    }
+    SideTableCollector collector =
+        new SideTableCollector(
+            InputSchema.createSideSchema(columns, statistics.schema().geographic(), declaration));
+    RecordBatch batch = new RecordBatch(records.getTypes());
+    for (int row = 0; row < records.getRowCount(); row += batch.getCapacity()) {
+      records.copyRows(row, Math.min(batch.getCapacity(), records.getRowCount() - row), batch);
+      collector.addBatch(batch);
+    }
+    Map<String, SideTable> summaries = new TreeMap<>(statistics.sideTables());
+    summaries.put(declaration.name(), collector.getTable());
+    Map<String, RecordTable> tables = new TreeMap<>(sideTables);
+    tables.put(declaration.name(), records);
+    return new LoadedInput(tasks, statistics.withSideTables(summaries), tables);
+  }
+
   /** The records of one task, and its side input or name bindings. */
   public record Task(RecordTable records, @Nullable RecordTable state, int partition) {
     public Task(RecordTable records, @Nullable RecordTable state) {

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -88,12 +89,6 @@ public final class JobOptions {
       description = "The machines that store the input before acceptance; at least the cluster's.")
   private @Nullable Integer inputReplicas;
 
-  @Option(
-      names = "--initial-centers",
-      paramLabel = "PATH",
-      description = "k-means: start from these k centers, such as an earlier result.")
-  private @Nullable String initialCenters;
-
   @Mixin private final ParameterOptions parameters = new ParameterOptions();
 
   @Mixin private final ReaderOptions reader = new ReaderOptions();
@@ -109,10 +104,12 @@ public final class JobOptions {
     } catch (WinnowException e) {
       throw new UsageException(e.getReason().message(), e);
     }
+    Map<String, String> sideInputs = parameters.collectSideInputs();
+    sideInputs.replaceAll((_, location) -> resolveLocation(location, baseDirectory));
     return JobSpec.builder(type, resolveLocation(input, baseDirectory))
         .name(name)
         .inputOptions(reader.toInputOptions())
-        .sideInput(initialCenters == null ? null : resolveLocation(initialCenters, baseDirectory))
+        .sideInputs(sideInputs)
         .seed(seed)
         .maxRounds(maxRounds)
         .taskMemoryBytes(taskMemoryBytes)

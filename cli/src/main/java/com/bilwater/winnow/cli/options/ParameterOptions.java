@@ -12,6 +12,7 @@ import picocli.CommandLine.Spec;
 /** One option for each parameter that an algorithm declares. */
 final class ParameterOptions {
   private final Map<String, OptionSpec> optionsByParameter = new TreeMap<>();
+  private final Map<String, OptionSpec> optionsBySideInput = new TreeMap<>();
 
   @Option(
       names = "--parameter",
@@ -32,19 +33,32 @@ final class ParameterOptions {
                     case FLAG -> Boolean.class;
                     case INTEGER -> Long.class;
                     case NUMBER -> Double.class;
-                    case TEXT -> String.class;
+                    case TEXT, TABLE -> String.class;
                   })
               .build();
-      optionsByParameter.put(parameter.name(), option);
+      (parameter.type() == Parameter.Type.TABLE ? optionsBySideInput : optionsByParameter)
+          .put(parameter.name(), option);
       command.addOption(option);
     }
   }
 
-  /** Returns the parameters of the latest parse. A flag that is false is omitted. */
+  /** Returns the parameters of the latest parse. */
   Map<String, String> collectParameters() {
     Map<String, String> parameters =
         new TreeMap<>(otherParameters == null ? Map.of() : otherParameters);
-    optionsByParameter.forEach(
+    parameters.putAll(collectValues(optionsByParameter));
+    return parameters;
+  }
+
+  /** Returns the locations of the side inputs of the latest parse, as they were typed. */
+  Map<String, String> collectSideInputs() {
+    return collectValues(optionsBySideInput);
+  }
+
+  /** Omits a flag that is false. */
+  private static Map<String, String> collectValues(Map<String, OptionSpec> optionsByName) {
+    Map<String, String> parameters = new TreeMap<>();
+    optionsByName.forEach(
         (name, option) -> {
           Object value = option.getValue();
           if (value != null && !value.equals(false)) {

@@ -18,7 +18,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which output locations the jobs of one command read, or would read once they exist. */
@@ -28,7 +27,12 @@ public final class JobInputs {
   private final List<Reader> readers = new CopyOnWriteArrayList<>();
   private final BiPredicate<InputMatcher, Set<String>> selector;
 
-  private record Reader(JobSpec job, boolean sideInput, InputMatcher matcher) {}
+  /** {@code sideInputName} is null for the main input. */
+  private record Reader(JobSpec job, @Nullable String sideInputName, InputMatcher matcher) {
+    boolean isSideInput() {
+      return sideInputName != null;
+    }
+  }
 
   /** An input that {@code matcherFactory} leaves unresolved is compared by its name alone. */
   public JobInputs(List<JobSpec> jobs, Function<String, InputMatcher> matcherFactory) {
@@ -42,8 +46,7 @@ public final class JobInputs {
     this.selector = selector;
     Map<String, InputMatcher> matchersByLocation =
         jobs.stream()
-            .flatMap(
-                job -> Stream.concat(Stream.of(job.input()), Stream.ofNullable(job.sideInput())))
+            .flatMap(job -> job.listInputLocations().stream())
             .distinct()
             .gather(
                 Gatherers.mapConcurrent(
@@ -52,11 +55,13 @@ public final class JobInputs {
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     for (JobSpec job : jobs) {
       readers.add(
-          new Reader(job, false, Objects.requireNonNull(matchersByLocation.get(job.input()))));
-      if (job.sideInput() != null) {
-        readers.add(
-            new Reader(job, true, Objects.requireNonNull(matchersByLocation.get(job.sideInput()))));
-      }
+          new Reader(job, null, Objects.requireNonNull(matchersByLocation.get(job.input()))));
+      job.getSideInputs()
+          .forEach(
+              (name, location) ->
+                  readers.add(
+                      new Reader(
+                          job, name, Objects.requireNonNull(matchersByLocation.get(location)))));
     }
   }
 
@@ -66,7 +71,7 @@ public final class JobInputs {
         List.of(
             JobSpec.builder(job.type(), job.inputLocation())
                 .name(job.name())
-                .sideInput(job.sideInputLocation())
+                .sideInputs(job.getSideInputs())
                 .build()),
         InputMatcher::createWithTimeout,
         InputMatcher::canSelect);
@@ -94,7 +99,7 @@ public final class JobInputs {
   /** Returns whether a job reads {@code location}, except as the side input of {@code jobName}. */
   boolean hasOtherReader(String location, @Nullable String jobName) {
     return listReaders(location).stream()
-        .anyMatch(reader -> !reader.sideInput() || !reader.job().name().equals(jobName));
+        .anyMatch(reader -> !reader.isSideInput() || !reader.job().name().equals(jobName));
   }
 
   /** Such a side input may be the job's own earlier result. */
@@ -102,7 +107,7 @@ public final class JobInputs {
     return readers.stream()
         .anyMatch(
             reader ->
-                reader.sideInput() && !reader.matcher().isResolved() && reader.job().equals(job));
+                reader.isSideInput() && !reader.matcher().isResolved() && reader.job().equals(job));
   }
 
   /** Returns {@code files} without the existing ones that a job reads. */
@@ -143,15 +148,16 @@ public final class JobInputs {
   /** Throws if a job reads {@code location}, except as the side input of {@code allowedReader}. */
   void requireUnread(String location, @Nullable JobSpec allowedReader) {
     for (Reader reader : listReaders(location)) {
-      if (!reader.sideInput()) {
+      String sideInputName = reader.sideInputName();
+      if (sideInputName == null) {
         throw new UsageException(
             "Output %s is an input of job '%s', which reads %s; choose another --output"
                 .formatted(location, reader.job().name(), reader.job().input()));
       }
       if (!reader.job().equals(allowedReader)) {
         throw new UsageException(
-            "Output %s may be replaced before job '%s' has read it as its initial centers; give that job a copy, or choose another --output"
-                .formatted(location, reader.job().name()));
+            "Output %s may be replaced before job '%s' has read it as its %s; give that job a copy, or choose another --output"
+                .formatted(location, reader.job().name(), sideInputName.replace('_', ' ')));
       }
     }
   }

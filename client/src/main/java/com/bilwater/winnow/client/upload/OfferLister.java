@@ -18,9 +18,11 @@ import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the local files that a job's client offers to upload. */
@@ -64,22 +66,34 @@ public final class OfferLister {
     try {
       ExportLister.Export export = listExport();
       List<InputFile> files = export.files();
-      List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
+      List<InputFile> sideFiles = new ArrayList<>();
+      Map<String, UploadOffer.SideRange> sideRanges = new TreeMap<>();
+      spec.getSideInputs()
+          .forEach(
+              (name, location) -> {
+                List<InputFile> listed = listSideFiles(location, waiting && files.isEmpty());
+                sideRanges.put(
+                    name,
+                    new UploadOffer.SideRange(
+                        sideFiles.size(), listed.size(), recordChangeTimes(listed)));
+                sideFiles.addAll(listed);
+              });
       // Only the workers can read more files, and changeTimeSum shows whether they see these.
       boolean offered = forced || files.size() + sideFiles.size() <= UploadOffer.MAX_FILE_COUNT;
       return files.isEmpty()
               && sideFiles.isEmpty()
               && !(forced && isLocal(spec.input()))
-              && !(waiting && spec.sideInput() != null && isLocal(spec.sideInput()))
+              && !(waiting && spec.getSideInputs().values().stream().anyMatch(OfferLister::isLocal))
           ? null
           : new UploadOffer(
-              offered ? files : List.of(),
-              sideFiles,
-              forced,
-              null,
-              recordChangeTimes(files),
-              recordChangeTimes(sideFiles),
-              export.marker());
+                  offered ? files : List.of(),
+                  sideFiles,
+                  forced,
+                  null,
+                  recordChangeTimes(files),
+                  recordChangeTimes(sideFiles),
+                  export.marker())
+              .withSideRanges(sideRanges.size() > 1 ? sideRanges : Map.of());
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());
@@ -133,10 +147,10 @@ public final class OfferLister {
     }
   }
 
-  /** While the job waits for its main input, the side input may not have been written either. */
-  private List<InputFile> listSideFiles(boolean waiting) {
+  /** While the job waits for its main input, a side input may not have been written either. */
+  private List<InputFile> listSideFiles(String location, boolean waiting) {
     try {
-      return spec.sideInput() == null ? List.of() : listFiles(spec.sideInput());
+      return listFiles(location);
     } catch (WinnowException failure) {
       if (waiting
           && (failure.getCode() == ErrorCode.INPUT_NOT_FOUND

@@ -5,8 +5,12 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.statistics.InputStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param input an absolute file, directory or glob; {@code s3://BUCKET/PREFIX}; or {@code
  *     worker:///PATH} for parts on the workers' own disks
- * @param sideInput a small second input, such as initial centers, that counts against memory only
+ * @param sideInput the location of the side input {@link #DEFAULT_SIDE_INPUT}
  * @param priority higher values run first; 0 by default
  * @param parameters the algorithm's own options by snake-case name, such as {@code k}
  * @param waitForInputSeconds how long to wait for the {@code SuccessMarker} of the input; null to
@@ -25,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param reuseInput whether a wait for input accepts an export that another batch has consumed
  * @param inputReplicas the machines that store the input before it is accepted, unless the cluster
  *     requires more; null for the cluster's setting
+ * @param sideInputs the locations of the other side inputs by snake-case name; {@link
+ *     #getSideInputs} has all
  */
 public record JobSpec(
     String name,
@@ -45,7 +51,14 @@ public record JobSpec(
     @Nullable String inputVersion,
     boolean strictInput,
     boolean reuseInput,
-    @Nullable Integer inputReplicas) {
+    @Nullable Integer inputReplicas,
+    Map<String, String> sideInputs) {
+  /**
+   * The name of the side input that {@link #sideInput} locates, as it did before there were
+   * several.
+   */
+  public static final String DEFAULT_SIDE_INPUT = "initial_centers";
+
   public static final int DEFAULT_MAX_ROUNDS = 6;
   public static final int DEFAULT_INPUT_REPLICAS = 2;
 
@@ -61,6 +74,21 @@ public record JobSpec(
   /** Returns a builder of a job that is named after its type and has the default options. */
   public static JobSpecBuilder builder(String type, String input) {
     return new JobSpecBuilder(type, input);
+  }
+
+  /** Returns the locations of all side inputs by name, in the order in which they are loaded. */
+  public Map<String, String> getSideInputs() {
+    Map<String, String> locations = new LinkedHashMap<>();
+    if (sideInput != null) {
+      locations.put(DEFAULT_SIDE_INPUT, sideInput);
+    }
+    locations.putAll(new TreeMap<>(sideInputs));
+    return locations;
+  }
+
+  /** Returns the locations of the input and of the side inputs. */
+  public List<String> listInputLocations() {
+    return Stream.concat(Stream.of(input), getSideInputs().values().stream()).toList();
   }
 
   /** Returns a builder that starts from this job. */

@@ -12,9 +12,10 @@ public final class JobSpecBuilder {
   private final String type;
   private final String input;
   private final Map<String, String> parameters = new TreeMap<>();
+  private final Map<String, String> sideInputs = new TreeMap<>();
   private String name;
   private InputOptions inputOptions = InputOptions.DEFAULTS;
-  private @Nullable String sideInput;
+
   private long seed;
   private int maxRounds = JobSpec.DEFAULT_MAX_ROUNDS;
   private @Nullable Long taskMemoryBytes;
@@ -39,7 +40,7 @@ public final class JobSpecBuilder {
     this(spec.type(), spec.input());
     name = spec.name();
     inputOptions = spec.inputOptions();
-    sideInput = spec.sideInput();
+    sideInputs.putAll(spec.getSideInputs());
     seed = spec.seed();
     maxRounds = spec.maxRounds();
     taskMemoryBytes = spec.taskMemoryBytes();
@@ -68,9 +69,20 @@ public final class JobSpecBuilder {
     return this;
   }
 
-  /** Sets the location of a small second input, such as the initial centers of k-means. */
-  public JobSpecBuilder sideInput(@Nullable String sideInput) {
-    this.sideInput = sideInput;
+  /** Sets the location of the initial centers of k-means. */
+  public JobSpecBuilder sideInput(@Nullable String location) {
+    return sideInput(JobSpec.DEFAULT_SIDE_INPUT, location);
+  }
+
+  /** Sets the location of a side input by its snake-case name, such as {@code vertex_table}. */
+  public JobSpecBuilder sideInput(String key, @Nullable String location) {
+    sideInputs.compute(key, (_, _) -> location);
+    return this;
+  }
+
+  /** Sets the locations of several side inputs. */
+  public JobSpecBuilder sideInputs(Map<String, String> locationsByKey) {
+    sideInputs.putAll(locationsByKey);
     return this;
   }
 
@@ -177,6 +189,8 @@ public final class JobSpecBuilder {
 
   /** Returns the job. The cluster validates it on submission. */
   public JobSpec build() {
+    Map<String, String> otherSideInputs = new TreeMap<>(sideInputs);
+    String sideInput = otherSideInputs.remove(JobSpec.DEFAULT_SIDE_INPUT);
     return new JobSpec(
         name,
         type,
@@ -196,7 +210,8 @@ public final class JobSpecBuilder {
         inputVersion,
         strictInput,
         reuseInput,
-        inputReplicas);
+        inputReplicas,
+        Collections.unmodifiableMap(otherSideInputs));
   }
 
   private static @Nullable Long roundUpToSeconds(@Nullable Duration duration) {

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.core.round;
 
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobPlan;
@@ -7,6 +9,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.WeightLimits;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,24 @@ public interface Algorithm {
             parameter -> parameter.tableName() != null && parameter.parseFlag(spec.parameters()))
         .map(parameter -> Objects.requireNonNull(parameter.tableName()))
         .toList();
+  }
+
+  /** Returns the columns that a valid job reads from its side input {@code name}. */
+  default List<SideColumn> listSideColumns(JobSpec spec, String name) {
+    throw new IllegalArgumentException(getType() + " declares no side input " + name);
+  }
+
+  /**
+   * Returns the declarations of a valid job's side inputs, in the order of {@link
+   * JobSpec#getSideInputs}.
+   */
+  default List<SideDeclaration> listSideDeclarations(JobSpec spec) {
+    List<SideDeclaration> declarations = new ArrayList<>();
+    for (String name : spec.getSideInputs().keySet()) {
+      declarations.add(
+          new SideDeclaration(name, declarations.size() + 1, listSideColumns(spec, name)));
+    }
+    return declarations;
   }
 
   /** Returns whether each vertex occurs at most once in the primary result table. */
@@ -81,9 +102,9 @@ public interface Algorithm {
    *
    * @param input the loaded input, in row order unless {@link #acceptsSortedInput}; empty if it has
    *     no record
-   * @param sideInput the loaded side input as ROUND_STATE runs, which a round may broadcast. It has
-   *     the input's columns without the weight. A graph has no side input; these runs are the name
-   *     bindings of its load tasks.
+   * @param sideInput the loaded side inputs as ROUND_STATE runs, which a round may broadcast; see
+   *     {@link Runs#selectTable}. The runs of partition 0 are the name bindings of a graph's load
+   *     tasks.
    */
   JobProgram createProgram(
       JobSpec spec,

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.core.round;
 
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -44,6 +45,11 @@ public abstract class DelegatingAlgorithm implements Algorithm {
   @Override
   public List<String> listExtraTables(JobSpec spec) {
     return delegate.listExtraTables(spec);
+  }
+
+  @Override
+  public List<SideColumn> listSideColumns(JobSpec spec, String name) {
+    return delegate.listSideColumns(spec, name);
   }
 
   @Override

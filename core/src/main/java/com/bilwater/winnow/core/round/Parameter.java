@@ -1,9 +1,9 @@
 package com.bilwater.winnow.core.round;
 
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.ParameterChecks;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A parameter that an {@link Algorithm} declares. The command line and manifests derive their
  * options from these declarations.
  *
- * @param name the key in {@link JobSpec#parameters}, in snake case
+ * @param name the key in {@link JobSpec#parameters} or {@link JobSpec#getSideInputs}, in snake case
  * @param valueLabel stands for the value in help text; empty for a flag
  * @param description the help text
  * @param tableName the result table that this flag adds, if any
@@ -26,7 +26,9 @@ public record Parameter(
     FLAG,
     INTEGER,
     NUMBER,
-    TEXT
+    TEXT,
+    /** The location of a side input. */
+    TABLE
   }
 
   public static Parameter createValue(
@@ -36,6 +38,11 @@ public record Parameter(
 
   public static Parameter createFlag(String name, String description) {
     return new Parameter(name, Type.FLAG, "", description, null);
+  }
+
+  /** Returns a side input, whose columns {@link Algorithm#listSideColumns} declares. */
+  public static Parameter createTable(String name, String description) {
+    return new Parameter(name, Type.TABLE, "FILE", description, null);
   }
 
   /** Returns the flag {@code list_TABLE}, which adds a result table. */
@@ -55,11 +62,15 @@ public record Parameter(
   }
 
   /**
-   * Refuses a job with a parameter that {@code algorithm} does not declare, an invalid flag, or a
-   * side input for a graph.
+   * Refuses a job with a parameter or a side input that {@code algorithm} does not declare, or with
+   * an invalid flag.
    */
   public static void checkDeclarations(Algorithm algorithm, JobSpec spec) {
-    List<String> names = algorithm.getParameters().stream().map(Parameter::name).toList();
+    List<String> names =
+        algorithm.getParameters().stream()
+            .filter(parameter -> parameter.type != Type.TABLE)
+            .map(Parameter::name)
+            .toList();
     for (String name : new TreeSet<>(spec.parameters().keySet())) {
       if (!names.contains(name)) {
         throw new WinnowException(
@@ -73,11 +84,18 @@ public record Parameter(
         parameter.parseFlag(spec.parameters());
       }
     }
-    if (spec.sideInput() != null && algorithm.getInputShape() == InputShape.EDGES) {
-      throw new WinnowException(
-          ErrorCode.INVALID_PARAMETER,
-          "Side input '%s' does not apply to %s; remove it"
-              .formatted(spec.sideInput(), algorithm.getType()));
-    }
+    spec.getSideInputs()
+        .forEach(
+            (name, location) -> {
+              if (algorithm.getParameters().stream()
+                  .noneMatch(
+                      parameter -> parameter.type == Type.TABLE && parameter.name.equals(name))) {
+                throw new WinnowException(
+                    ErrorCode.INVALID_PARAMETER,
+                    "Side input '%s' does not apply to %s; remove %s"
+                        .formatted(
+                            location, algorithm.getType(), SideDeclaration.formatOption(name)));
+              }
+            });
   }
 }

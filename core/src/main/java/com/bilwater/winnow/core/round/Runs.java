@@ -1,5 +1,6 @@
 package com.bilwater.winnow.core.round;
 
+import com.bilwater.winnow.core.statistics.SideTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -86,6 +87,11 @@ public final class Runs {
       groups.add(group);
     }
     return groups;
+  }
+
+  /** Returns the runs of {@code table}, in row order, from those of all side inputs. */
+  public static List<Run> selectTable(List<Run> sideInput, SideTable table) {
+    return sideInput.stream().filter(run -> run.partition() == table.getPartition()).toList();
   }
 
   /** Groups {@code runs} by partition, in ascending order, and keeps their order within each. */

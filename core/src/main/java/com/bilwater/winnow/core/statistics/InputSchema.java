@@ -2,6 +2,8 @@ package com.bilwater.winnow.core.statistics;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param weightBits 16 or 32 if the source stores weights as floats of that size, else 0
  * @param skipsInvalidRows whether readers skip a row with a missing or non-numeric value instead of
  *     refusing it
+ * @param side null for a main input, and for the initial centers of releases before 4.0.0
  */
 public record InputSchema(
     List<Column> columns,
@@ -25,7 +28,8 @@ public record InputSchema(
     boolean geographic,
     long declaredVertexCount,
     int weightBits,
-    boolean skipsInvalidRows) {
+    boolean skipsInvalidRows,
+    @Nullable SideDeclaration side) {
   /**
    * The weight of a skipped edge. It is outside every weight range, so the row only adds its
    * vertices.
@@ -37,13 +41,29 @@ public record InputSchema(
     this(columns, weighted, geographic, declaredVertexCount, 0, false);
   }
 
+  public InputSchema(
+      List<Column> columns,
+      boolean weighted,
+      boolean geographic,
+      long declaredVertexCount,
+      int weightBits,
+      boolean skipsInvalidRows) {
+    this(columns, weighted, geographic, declaredVertexCount, weightBits, skipsInvalidRows, null);
+  }
+
+  public static InputSchema createSideSchema(
+      List<Column> columns, boolean geographic, SideDeclaration side) {
+    return new InputSchema(columns, false, geographic, 0, 0, false, side);
+  }
+
   public InputSchema withWeightBits(int bits) {
     return new InputSchema(
-        columns, weighted, geographic, declaredVertexCount, bits, skipsInvalidRows);
+        columns, weighted, geographic, declaredVertexCount, bits, skipsInvalidRows, side);
   }
 
   public InputSchema withSkipping(boolean skips) {
-    return new InputSchema(columns, weighted, geographic, declaredVertexCount, weightBits, skips);
+    return new InputSchema(
+        columns, weighted, geographic, declaredVertexCount, weightBits, skips, side);
   }
 
   /**
@@ -70,14 +90,21 @@ public record InputSchema(
 
   /** Returns the column that identifies each point, if there is one. It is the last. */
   public @Nullable Column getRowIdColumn() {
-    return columns.getFirst().type() == ColumnType.FLOAT64
+    return side == null
+            && columns.getFirst().type() == ColumnType.FLOAT64
             && columns.getLast().type() != ColumnType.FLOAT64
         ? columns.getLast()
         : null;
   }
 
-  /** Returns the number of columns before the row id. A weight is the last of them. */
+  /**
+   * Returns the number of columns before the row id, or before the named columns of a side input. A
+   * weight is the last of them.
+   */
   public int getValueColumnCount() {
+    if (side != null) {
+      return columns.size() - side.listNamedColumns().size();
+    }
     return columns.size() - (getRowIdColumn() == null ? 0 : 1);
   }
 
@@ -88,7 +115,26 @@ public record InputSchema(
 
   /** Returns whether the vertex ids of edges are strings. */
   public boolean hasStringIds() {
-    return columns.getFirst().type() == ColumnType.STRING;
+    return side == null && columns.getFirst().type() == ColumnType.STRING;
+  }
+
+  /** Returns the declaration of a named column of a side input, and otherwise null. */
+  private @Nullable SideColumn findSideColumn(int column) {
+    return side == null || column < getValueColumnCount()
+        ? null
+        : side.listNamedColumns().get(column - getValueColumnCount());
+  }
+
+  /** Returns whether {@code column} is a named column of a side input, of {@code kind}. */
+  public boolean isSideColumn(int column, SideColumn.Kind kind) {
+    SideColumn declared = findSideColumn(column);
+    return declared != null && declared.kind() == kind;
+  }
+
+  /** Returns whether a reader marks the missing values of {@code column} in a row that it keeps. */
+  public boolean isOptional(int column) {
+    SideColumn declared = findSideColumn(column);
+    return declared != null && declared.optional();
   }
 
   public List<ColumnType> getTypes() {

@@ -1,8 +1,9 @@
 package com.bilwater.winnow.core.statistics;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param rowIdBytes the total length of the points' string ids
  * @param minMagnitude the smallest absolute value of a nonzero coordinate; 0 if there is none, and
  *     before release 3.0.0
- * @param maxSideMagnitude the largest absolute value in the side input; 0 without one, and before
- *     release 3.0.0
+ * @param maxSideMagnitude the largest absolute value of a coordinate in the side inputs; 0 without
+ *     one, and before release 3.0.0
+ * @param sideTables the side inputs by name; empty before release 4.0.0
  */
 public record InputStatistics(
     InputSchema schema,
@@ -42,7 +44,8 @@ public record InputStatistics(
     @Nullable OmittedRows omittedRows,
     long rowIdBytes,
     double minMagnitude,
-    double maxSideMagnitude) {
+    double maxSideMagnitude,
+    Map<String, SideTable> sideTables) {
   /**
    * The number of stored name bindings, which is 0 if all ids are addresses, and the total length
    * of their names. The histograms are empty if unknown, as before release 3.0.0.
@@ -86,6 +89,40 @@ public record InputStatistics(
         0);
   }
 
+  /** Creates the statistics of a job without {@link #sideTables}. */
+  public InputStatistics(
+      InputSchema schema,
+      long recordCount,
+      long byteCount,
+      long minId,
+      long maxId,
+      long maxVertexCount,
+      List<Double> minValues,
+      List<Double> maxValues,
+      long unseededVertexCount,
+      @Nullable Bindings bindings,
+      @Nullable OmittedRows omittedRows,
+      long rowIdBytes,
+      double minMagnitude,
+      double maxSideMagnitude) {
+    this(
+        schema,
+        recordCount,
+        byteCount,
+        minId,
+        maxId,
+        maxVertexCount,
+        minValues,
+        maxValues,
+        unseededVertexCount,
+        bindings,
+        omittedRows,
+        rowIdBytes,
+        minMagnitude,
+        maxSideMagnitude,
+        Map.of());
+  }
+
   /** Returns these statistics with another range of ids and other vertex counts. */
   public InputStatistics withVertices(
       long minId, long maxId, long maxVertexCount, long unseededVertexCount) {
@@ -103,16 +140,14 @@ public record InputStatistics(
         omittedRows,
         rowIdBytes,
         minMagnitude,
-        maxSideMagnitude);
+        maxSideMagnitude,
+        sideTables);
   }
 
-  /** Returns these statistics with the {@code maxSideMagnitude} of {@code sideInput}. */
-  public InputStatistics withSideInput(InputStatistics sideInput) {
+  /** Returns these statistics with other side inputs. */
+  public InputStatistics withSideTables(Map<String, SideTable> tablesByName) {
     double magnitude =
-        Stream.concat(sideInput.minValues.stream(), sideInput.maxValues.stream())
-            .mapToDouble(Math::abs)
-            .max()
-            .orElse(0);
+        tablesByName.values().stream().mapToDouble(SideTable::getMaxMagnitude).max().orElse(0);
     return new InputStatistics(
         schema,
         recordCount,
@@ -127,7 +162,8 @@ public record InputStatistics(
         omittedRows,
         rowIdBytes,
         minMagnitude,
-        magnitude);
+        magnitude,
+        Collections.unmodifiableMap(new TreeMap<>(tablesByName)));
   }
 
   /** Returns the rows of the source files, skipped ones included. */

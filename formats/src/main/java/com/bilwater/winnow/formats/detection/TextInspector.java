@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.detection;
 
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Detects the layout and the columns of a text file from its first 200 rows or 32 KiB. */
@@ -273,7 +275,13 @@ public final class TextInspector {
     AscendingFields ascendingFields = resolver.checkRoles(selection, valueChecks);
     valueChecks.checkIdType(idFields, sample.complete());
     List<Integer> numberFields =
-        listStoredFields(selection, idCount, selection.schema().getValueColumnCount());
+        IntStream.range(0, selection.fieldIndexes().size())
+            .filter(
+                column ->
+                    selection.isStored(column)
+                        && selection.schema().columns().get(column).type() == ColumnType.FLOAT64)
+            .mapToObj(selection.fieldIndexes()::get)
+            .toList();
     TextDialect resolvedDialect =
         dialect.withDecimalComma(DialectDetector.hasDecimalComma(request, records, numberFields));
     return new Inspection(

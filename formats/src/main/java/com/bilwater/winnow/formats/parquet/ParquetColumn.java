@@ -51,6 +51,10 @@ record ParquetColumn(
     return getType() == Type.BYTE_ARRAY || (getType() == Type.FIXED_LEN_BYTE_ARRAY && !isFloat16());
   }
 
+  boolean isBoolean() {
+    return getType() == Type.BOOLEAN && nesting == Nesting.NONE;
+  }
+
   boolean isFloat16() {
     return hasLogicalType(LogicalType::isSetFLOAT16) && getValueBytes() == Short.BYTES;
   }

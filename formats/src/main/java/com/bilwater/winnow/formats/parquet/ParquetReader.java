@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.parquet;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.schema.AscendingFields;
@@ -200,7 +201,8 @@ public final class ParquetReader {
     List<ParquetColumn> columns =
         part.getStoredFields().stream().map(footer.getColumns()::get).toList();
     boolean interleaved =
-        (columns.size() <= MAX_INTERLEAVED_COLUMN_COUNT
+        ((columns.size() <= MAX_INTERLEAVED_COLUMN_COUNT
+                    || part.schema().getValueColumnCount() == 0)
                 && columns.stream().noneMatch(ParquetColumn::isList))
             || SelectedChunk.hasVectors(footer.getColumns(), part);
     source.applyPlan(() -> planFetch(footer, part, split, interleaved));
@@ -281,7 +283,8 @@ public final class ParquetReader {
           hasPoints
               && fields.get(field).kind() != SourceField.Kind.TEXT
               && !idFields.contains(field);
-      if (!column.isReadable() || (column.isList() && !coordinates)) {
+      if (!(column.isReadable() || isTextOfBooleans(selection, field, column))
+          || (column.isList() && !coordinates)) {
         throw InputErrors.createMalformed(
             file.getLocation(),
             "column %s cannot be read, because %s; export it as numbers or strings, or for points as lists of numbers with one length"
@@ -289,6 +292,15 @@ public final class ParquetReader {
                     InputErrors.quoteText(column.name()), fields.get(field).example().get()));
       }
     }
+  }
+
+  /** Returns whether a side input reads the booleans of {@code field} as true and false. */
+  private static boolean isTextOfBooleans(
+      ColumnSelection selection, int field, ParquetColumn column) {
+    return column.isBoolean()
+        && selection
+            .schema()
+            .isSideColumn(selection.fieldIndexes().indexOf(field), SideColumn.Kind.TEXT);
   }
 
   /** Refuses a UUID beside raw bytes, because one id would have two spellings. */

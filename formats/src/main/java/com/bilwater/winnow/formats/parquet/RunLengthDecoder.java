@@ -22,6 +22,16 @@ final class RunLengthDecoder implements ValueDecoder.Words {
     this.bitWidth = bitWidth;
   }
 
+  /**
+   * Returns a decoder of single bits that are packed without a run header, as PLAIN booleans are.
+   */
+  static RunLengthDecoder createBitReader(PageInput input) {
+    RunLengthDecoder decoder = new RunLengthDecoder(input, 1);
+    decoder.packed = true;
+    decoder.remainingCount = Long.MAX_VALUE & -GROUP_SIZE;
+    return decoder;
+  }
+
   /** Consumes the remaining repetitions of the last value, and returns their count. */
   long skipRun() {
     long skippedCount = packed ? 0 : remainingCount;

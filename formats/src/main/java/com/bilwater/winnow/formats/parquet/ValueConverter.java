@@ -47,7 +47,7 @@ final class ValueConverter {
     unsigned = source.isUnsigned();
     plainText = !source.isDecimal() && !source.isUuid();
     scale = source.getScale();
-    skipsInvalidRows = schema.skipsInvalidRows();
+    skipsInvalidRows = schema.skipsInvalidRows() || schema.isOptional(column);
     floatIdLimit =
         targetType == ColumnType.STRING && chunk.hasLegacyRules()
             ? Double.POSITIVE_INFINITY
@@ -154,6 +154,9 @@ final class ValueConverter {
   }
 
   String formatWord(long word) {
+    if (storedType == Type.BOOLEAN) {
+      return Boolean.toString(word != 0);
+    }
     return source.isFloatingPoint()
         ? Double.toString(toDouble(word))
         : toDecimal(word).toPlainString();

@@ -5,6 +5,7 @@ import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the decoders of the encodings that need no dictionary. */
@@ -17,6 +18,12 @@ final class ValueDecoders {
   /** Decodes the values in [startOffset, endOffset) of {@code body}. */
   static ValueDecoder createDecoder(
       ParquetColumn column, Encoding encoding, PageBody body, long startOffset, long endOffset) {
+    if (column.getType() == Type.BOOLEAN && encoding == Encoding.RLE) {
+      return new RunLengthDecoder(body.openInputAt(startOffset + Integer.BYTES), 1);
+    }
+    if (column.getType() == Type.BOOLEAN && encoding == Encoding.PLAIN) {
+      return RunLengthDecoder.createBitReader(body.openInputAt(startOffset));
+    }
     int valueBytes = column.getValueBytes();
     if (encoding == Encoding.PLAIN) {
       PageInput input = body.openInputAt(startOffset);

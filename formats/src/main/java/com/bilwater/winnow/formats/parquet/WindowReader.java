@@ -15,7 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Reads wide points and lists, whose pages and dictionaries would not fit the workspace together.
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * crosses the end of a window is read again, and so is a dictionary that is still in use. Windows
  * therefore end with a page of the first column, where the other columns' pages usually end too.
  *
- * <p>Row ids have no window. Their reader keeps a quarter of the workspace, and fills each batch.
+ * <p>Row ids and the named columns of a side input have no window. Their readers share a quarter of
+ * the workspace, and fill each batch.
  */
 final class WindowReader implements RowGroupReader {
   /** Holds the buffers of a streamed page, and the offsets of a small dictionary. */
@@ -122,35 +123,36 @@ final class WindowReader implements RowGroupReader {
   @Override
   public void readRowGroup(
       List<SelectedChunk> chunks, long rowCount, long readAheadEndByte, MemorySegment workspace) {
-    SelectedChunk idChunk =
+    List<SelectedChunk> idChunks =
         chunks.stream()
-            .filter(chunk -> chunk.batchColumn() == schema.getValueColumnCount())
-            .findAny()
-            .orElse(null);
-    if (idChunk == null) {
-      readWindows(chunks, null, rowCount, readAheadEndByte, workspace);
-      return;
-    }
-    long idBytes = (workspace.byteSize() / 4) & -Long.BYTES;
-    try (ColumnReader ids =
-        new ColumnReader(
-            split,
-            idChunk,
-            ColumnReader.Position.createStart(idChunk),
-            new ValueConverter(idChunk, schema, batch, idChunk.batchColumn()),
-            workspace.asSlice(0, idBytes))) {
+            .filter(chunk -> chunk.batchColumn() >= schema.getValueColumnCount())
+            .toList();
+    long idBytes = (workspace.byteSize() / 4 / Math.max(1, idChunks.size())) & -Long.BYTES;
+    List<ColumnReader> ids = new ArrayList<>();
+    try {
+      for (SelectedChunk chunk : idChunks) {
+        ids.add(
+            new ColumnReader(
+                split,
+                chunk,
+                ColumnReader.Position.createStart(chunk),
+                new ValueConverter(chunk, schema, batch, chunk.batchColumn()),
+                workspace.asSlice(ids.size() * idBytes, idBytes)));
+      }
       readWindows(
-          chunks.stream().filter(chunk -> !chunk.equals(idChunk)).toList(),
+          chunks.stream().filter(chunk -> !idChunks.contains(chunk)).toList(),
           ids,
           rowCount,
-          0,
-          workspace.asSlice(idBytes));
+          ids.isEmpty() ? readAheadEndByte : 0,
+          workspace.asSlice(ids.size() * idBytes));
+    } finally {
+      ids.forEach(ColumnReader::close);
     }
   }
 
   private void readWindows(
       List<SelectedChunk> chunks,
-      @Nullable ColumnReader ids,
+      List<ColumnReader> ids,
       long rowCount,
       long readAheadEndByte,
       MemorySegment workspace) {
@@ -257,12 +259,12 @@ final class WindowReader implements RowGroupReader {
   }
 
   private void writeRows(
-      List<ChunkWindow> windows, @Nullable ColumnReader ids, long firstRow, long rowCount) {
+      List<ChunkWindow> windows, List<ColumnReader> ids, long firstRow, long rowCount) {
     for (long row = 0; row < rowCount; ) {
       int count = (int) Math.min(rowCount - row, (long) batch.getCapacity() - batch.getRowCount());
-      if (ids != null) {
-        count = Math.min(count, countFittingIds());
-        ids.readRows(batch.getRowCount(), batch.getRowCount() + count);
+      count = Math.min(count, countFittingIds());
+      for (ColumnReader reader : ids) {
+        reader.readRows(batch.getRowCount(), batch.getRowCount() + count);
       }
       for (ChunkWindow window : windows) {
         window.copyRows(row, count, batch);
@@ -270,7 +272,7 @@ final class WindowReader implements RowGroupReader {
       }
       batch.setRowCount(batch.getRowCount() + count);
       row += count;
-      if (batch.getRowCount() == batch.getCapacity() || (ids != null && countFittingIds() == 0)) {
+      if (batch.getRowCount() == batch.getCapacity() || countFittingIds() == 0) {
         flushBatch();
       }
     }
@@ -278,11 +280,15 @@ final class WindowReader implements RowGroupReader {
 
   /** Returns how many more rows fit the batch, even with the longest ids. */
   private int countFittingIds() {
-    int column = schema.getValueColumnCount();
-    return batch.getTypes().get(column) == ColumnType.STRING
-        ? (RecordBatch.MAX_STRING_BYTES - batch.getStrings(column).getOffset(batch.getRowCount()))
-            / InputLimits.MAX_ID_BYTES
-        : Integer.MAX_VALUE;
+    return IntStream.range(schema.getValueColumnCount(), batch.getTypes().size())
+        .filter(column -> batch.getTypes().get(column) == ColumnType.STRING)
+        .map(
+            column ->
+                (RecordBatch.MAX_STRING_BYTES
+                        - batch.getStrings(column).getOffset(batch.getRowCount()))
+                    / InputLimits.MAX_ID_BYTES)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   /** Checks the latitudes, longitudes and weights among the rows that were just appended. */

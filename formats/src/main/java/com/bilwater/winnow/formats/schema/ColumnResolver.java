@@ -28,9 +28,9 @@ public final class ColumnResolver {
 
   /** Resolves the columns of a table. */
   public ColumnSelection resolveColumns() {
-    ColumnSelection mainSelection = request.mainSelection();
-    if (mainSelection != null) {
-      return new SideInputResolver(table, request, mainSelection).resolvePoints();
+    InputRequest.Side side = request.side();
+    if (side != null) {
+      return new SideInputResolver(table, request, side).resolveColumns();
     }
     return request.isGraph()
         ? resolveEdges(fieldCount, 0)

@@ -50,7 +50,16 @@ final class FieldTable {
                 entry::toString));
       }
     }
-    names = fields.stream().map(SourceField::name).toList();
+    names = fields.stream().map(SourceField::name).collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /**
+   * Appends a field for an optional column that neither the file nor its path has, and returns it.
+   */
+  int addAbsentField(String name) {
+    fields.add(new SourceField(name, SourceField.Kind.TEXT, false, () -> ""));
+    names.add(name);
+    return fields.size() - 1;
   }
 
   String getLocation() {

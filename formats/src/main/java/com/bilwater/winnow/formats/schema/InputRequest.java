@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.stores.source.InputErrors;
@@ -12,11 +13,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a job expects of an input.
  *
- * @param mainSelection for a side input, the columns of the main input, whose coordinates it must
- *     have
+ * @param side null for a main input
  */
-public record InputRequest(
-    InputShape shape, InputOptions options, @Nullable ColumnSelection mainSelection) {
+public record InputRequest(InputShape shape, InputOptions options, @Nullable Side side) {
+  /**
+   * The columns of a side input, and those of the main input, whose coordinates or id type it must
+   * have.
+   *
+   * @param mainHasRecords false if the id type of {@code mainSelection} is only a default
+   */
+  public record Side(
+      SideDeclaration declaration, ColumnSelection mainSelection, boolean mainHasRecords) {}
+
   /** Validates the options that have a fixed set of values. */
   public InputRequest {
     checkChoice("--id-type", options.idType(), List.of("integer", "string"));
@@ -49,7 +57,7 @@ public record InputRequest(
   public InputRequest withTextRowIds() {
     return options.idColumn() == null || options.idType() != null
         ? this
-        : new InputRequest(shape, options.toBuilder().idType("string").build(), mainSelection);
+        : new InputRequest(shape, options.toBuilder().idType("string").build(), side);
   }
 
   public boolean isGraph() {
@@ -65,6 +73,7 @@ public record InputRequest(
   public boolean isRecognizedHeader(List<String> names) {
     List<String> requested = getRequestedColumns();
     return ColumnRole.containsKnownPair(names)
+        || (side != null && SideInputResolver.hasRequiredNames(names, side.declaration()))
         || (!requested.isEmpty()
             && requested.stream()
                 .allMatch(column -> names.stream().anyMatch(column.strip()::equalsIgnoreCase)));
@@ -91,6 +100,6 @@ public record InputRequest(
 
   /** Returns whether {@code names} are the header of a side input, even if they are numbers. */
   public boolean isSideInputHeader(List<String> names) {
-    return mainSelection != null && SideInputResolver.isHeader(names, mainSelection);
+    return side != null && SideInputResolver.isHeader(names, side);
   }
 }

@@ -77,7 +77,7 @@ public final class RoleChecks {
   /** Returns whether sampled values can refuse {@code selection}. */
   public static boolean hasInferredRoles(InputRequest request, ColumnSelection selection) {
     return request.getRequestedColumns().isEmpty()
-        && request.mainSelection() == null
+        && request.side() == null
         && !selection.schema().geographic()
         && !selection.fieldIndexes().contains(ColumnSelection.NOT_STORED);
   }

@@ -1,6 +1,9 @@
 package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
@@ -9,39 +12,131 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the coordinates of the main input in a side input: by name, or by position if names and
- * column order allow no other reading.
+ * Finds the declared columns of a side input. The coordinates of the main input are found by name,
+ * or by position if names and column order allow no other reading. Other columns are found only by
+ * name.
  */
 final class SideInputResolver {
   private static final String COUNT_NAME = "point_count";
 
   private final FieldTable table;
   private final InputRequest request;
+  private final InputRequest.Side side;
   private final ColumnSelection mainSelection;
   private final List<Column> coordinates;
   private final List<String> coordinateNames;
 
-  SideInputResolver(FieldTable table, InputRequest request, ColumnSelection mainSelection) {
+  SideInputResolver(FieldTable table, InputRequest request, InputRequest.Side side) {
     this.table = table;
     this.request = request;
-    this.mainSelection = mainSelection;
+    this.side = side;
+    mainSelection = side.mainSelection();
     InputSchema schema = mainSelection.schema();
-    coordinates = List.copyOf(schema.columns().subList(0, schema.getCoordinateCount()));
+    coordinates =
+        List.copyOf(
+            schema
+                .columns()
+                .subList(0, side.declaration().hasCoordinates() ? schema.getCoordinateCount() : 0));
     coordinateNames = coordinates.stream().map(column -> column.name().strip()).toList();
   }
 
   /** Returns whether {@code names} are those of a k-means result or of the main coordinates. */
-  static boolean isHeader(List<String> names, ColumnSelection mainSelection) {
-    InputSchema schema = mainSelection.schema();
+  static boolean isHeader(List<String> names, InputRequest.Side side) {
+    if (!side.declaration().hasCoordinates()) {
+      return hasRequiredNames(names, side.declaration());
+    }
+    InputSchema schema = side.mainSelection().schema();
     return (names.getFirst().equals("center") && names.contains(COUNT_NAME))
         || schema.columns().stream()
             .limit(schema.getCoordinateCount())
             .allMatch(column -> names.contains(column.name().strip()));
   }
 
-  ColumnSelection resolvePoints() {
+  /**
+   * Returns whether {@code declaration} requires a named column, and {@code names} include all of
+   * those.
+   */
+  static boolean hasRequiredNames(List<String> names, SideDeclaration declaration) {
+    List<SideColumn> required =
+        declaration.listNamedColumns().stream().filter(column -> !column.optional()).toList();
+    return !required.isEmpty()
+        && required.stream()
+            .allMatch(
+                column ->
+                    names.stream()
+                        .anyMatch(
+                            name ->
+                                column.names().stream().anyMatch(name.strip()::equalsIgnoreCase)));
+  }
+
+  ColumnSelection resolveColumns() {
+    List<SideColumn> namedColumns = side.declaration().listNamedColumns();
+    List<Integer> namedFields = namedColumns.stream().map(this::findNamedField).toList();
+    List<Integer> fields =
+        new ArrayList<>(coordinates.isEmpty() ? List.of() : findCoordinates(namedFields));
+    List<Column> columns = new ArrayList<>(coordinates);
+    for (int index = 0; index < namedColumns.size(); index++) {
+      SideColumn declared = namedColumns.get(index);
+      String name = declared.names().getFirst();
+      int field = namedFields.get(index);
+      fields.add(field == FieldTable.ABSENT ? table.addAbsentField(name) : field);
+      table.checkSingleValue(fields.getLast());
+      columns.add(new Column(name, chooseType(declared)));
+    }
+    return table.createSelection(
+        InputSchema.createSideSchema(
+            List.copyOf(columns),
+            !coordinates.isEmpty() && mainSelection.schema().geographic(),
+            side.declaration()),
+        fields);
+  }
+
+  private ColumnType chooseType(SideColumn column) {
+    return switch (column.kind()) {
+      case COORDINATES, NUMBER -> ColumnType.FLOAT64;
+      case TEXT -> ColumnType.STRING;
+      case VERTEX ->
+          side.mainHasRecords() ? mainSelection.schema().getTypes().getFirst() : ColumnType.STRING;
+    };
+  }
+
+  /**
+   * Returns the field with the first of the names that occurs, or {@code ABSENT} for an optional
+   * column.
+   */
+  private int findNamedField(SideColumn column) {
+    List<Integer> candidates =
+        FieldTable.joinFields(table.listStoredFields(), table.listPartitionFields());
+    for (String name : column.names()) {
+      List<Integer> matches = table.filterNames(candidates, other -> other.strip().equals(name));
+      if (matches.isEmpty()) {
+        matches = table.filterNames(candidates, other -> other.strip().equalsIgnoreCase(name));
+      }
+      if (matches.size() > 1) {
+        throw InputErrors.createAmbiguous(
+            table.getLocation(),
+            "the file has %s, of which %d are named %s; rename all but one"
+                .formatted(table.describeFields(), matches.size(), InputErrors.quoteText(name)));
+      }
+      if (matches.size() == 1) {
+        return matches.getFirst();
+      }
+    }
+    if (column.optional()) {
+      return FieldTable.ABSENT;
+    }
+    throw InputErrors.createMalformed(
+        table.getLocation(),
+        "the file has %s, but %s needs a header with the column %s"
+            .formatted(
+                table.describeFields(),
+                SideDeclaration.formatOption(side.declaration().name()),
+                InputErrors.quoteText(column.names().getFirst())));
+  }
+
+  private List<Integer> findCoordinates(List<Integer> namedFields) {
     List<Integer> storedFields = table.listStoredFields();
-    List<Integer> candidates = storedFields;
+    List<Integer> candidates = FieldTable.excludeFields(storedFields, namedFields);
     List<Integer> countFields = table.filterNames(candidates, COUNT_NAME::equals);
     boolean isResult =
         candidates.size() > coordinates.size()
@@ -87,7 +182,7 @@ final class SideInputResolver {
           "the file has %s, so the order of its coordinates is unknown; give it a header that has the main input's names %s in the order of its own columns"
               .formatted(table.describeFields(), describeCoordinates()));
     }
-    return table.createSelection(new InputSchema(coordinates, false, geographic, 0), fields);
+    return fields;
   }
 
   private String describeCoordinates() {

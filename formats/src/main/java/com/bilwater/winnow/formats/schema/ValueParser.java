@@ -13,6 +13,7 @@ public final class ValueParser {
   private final NumberParser numbers;
   private final boolean idTypeInferred;
   private final boolean skipsInvalidRows;
+  private final boolean optional;
 
   /** Creates a parser for typed input, which takes every id of the column's type literally. */
   public ValueParser(InputSchema schema, int column, byte decimalPoint) {
@@ -24,6 +25,7 @@ public final class ValueParser {
     this.idTypeInferred = idTypeInferred;
     this.column = column;
     skipsInvalidRows = schema.skipsInvalidRows();
+    optional = schema.isOptional(column);
     type = schema.columns().get(column).type();
     range = ValueRange.forColumn(schema, column);
     numbers = new NumberParser(decimalPoint);
@@ -51,9 +53,16 @@ public final class ValueParser {
     return valid && !(skipsInvalidRows && numbers.getIntegerValue() == MissingValues.MISSING_ID);
   }
 
-  /** Marks a value that {@link #storeValue} refused as missing, if its row may be skipped. */
+  /**
+   * Marks a value that {@link #storeValue} refused as missing, if it is optional or its row may be
+   * skipped.
+   */
   public boolean skipValue(byte[] bytes, int start, int end, RecordBatch batch, int row) {
-    if (!skipsInvalidRows || !isSkippable(bytes, start, end)) {
+    boolean allowed =
+        optional
+            ? SourceField.isMissing(new String(bytes, start, end - start, StandardCharsets.UTF_8))
+            : skipsInvalidRows && isSkippable(bytes, start, end);
+    if (!allowed) {
       return false;
     }
     MissingValues.storeMissing(batch, column, row);

@@ -29,12 +29,15 @@ final class JobSpecDeserializer implements JsonDeserializer<JobSpec> {
     if (job.get("parameters") instanceof JsonObject parameters) {
       parameters.asMap().replaceAll((_, value) -> convertToString(value));
     }
+    if (job.get("side_inputs") instanceof JsonObject locations) {
+      locations.asMap().values().removeIf(JsonElement::isJsonNull);
+    }
     if (job.get("input_options") instanceof JsonObject options
         && options.get("columns") instanceof JsonArray columns) {
       columns.asList().replaceAll(JobSpecDeserializer::convertToString);
     }
     // Parsed from text, because Gson's tree reader truncates fractions and out-of-range integers.
-    return gson.fromJson(job.toString(), JobSpec.class);
+    return gson.fromJson(job.toString(), JobSpec.class).toBuilder().build();
   }
 
   /** A parameter or a column index may be written without quotes. */

@@ -2,9 +2,11 @@ package com.bilwater.winnow.protocol.api;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     and while a wait of unknown duration blocks it
  * @param late whether it takes or took much longer than its previous run
  * @param inputWaitSeconds the part of {@code loadSeconds} in which it waited for its input
+ * @param sideInputLocations all side inputs by name; null from a cluster before release 4.0.0
  */
 public record JobStatus(
     String id,
@@ -51,7 +54,19 @@ public record JobStatus(
     boolean late,
     double inputWaitSeconds,
     String inputLocation,
-    @Nullable String sideInputLocation) {
+    @Nullable String sideInputLocation,
+    @Nullable Map<String, String> sideInputLocations) {
+  /** Returns the locations of the side inputs by name. */
+  public Map<String, String> getSideInputs() {
+    return Objects.requireNonNullElseGet(
+        sideInputLocations,
+        () ->
+            JobSpec.builder(type, inputLocation)
+                .sideInput(sideInputLocation)
+                .build()
+                .getSideInputs());
+  }
+
   /** Returns whether the job succeeded, but a block of its result has no replica left. */
   public boolean isResultLost() {
     return state == JobState.SUCCEEDED && reason != null && reason.code() == ErrorCode.RESULT_LOST;

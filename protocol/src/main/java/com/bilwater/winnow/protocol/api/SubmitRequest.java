@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.api;
 
 import com.bilwater.winnow.core.job.JobSpec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  * @param batchRunId the {@link BatchRun} whose cancellation prevents the creation of this job
  * @param submissionId equal in the retries of one submission, which skip the comparison of the
  *     input
- * @param sideInputResultJobId the job whose result the client has written over the side input
+ * @param sideInputResultJobId the job whose result the client has written over a side input
  * @param filesWithheld whether the client has input files that {@code upload} lacks
+ * @param overwrittenSideInputs the names of the side inputs that are the result of {@code
+ *     sideInputResultJobId}; empty for all
  */
 public record SubmitRequest(
     String requestId,
@@ -35,10 +38,21 @@ public record SubmitRequest(
     @Nullable String batchRunId,
     @Nullable String submissionId,
     @Nullable String sideInputResultJobId,
-    boolean filesWithheld) {
+    boolean filesWithheld,
+    List<String> overwrittenSideInputs) {
+  public SubmitRequest(
+      String requestId,
+      JobSpec job,
+      @Nullable UploadOffer upload,
+      @Nullable String batchRunId,
+      @Nullable String submissionId,
+      boolean filesWithheld) {
+    this(requestId, job, upload, batchRunId, submissionId, null, filesWithheld, List.of());
+  }
+
   public SubmitRequest(
       String requestId, JobSpec job, @Nullable UploadOffer upload, @Nullable String batchRunId) {
-    this(requestId, job, upload, batchRunId, null, null, false);
+    this(requestId, job, upload, batchRunId, null, false);
   }
 
   public SubmitRequest(String requestId, JobSpec job, @Nullable UploadOffer upload) {
@@ -47,12 +61,19 @@ public record SubmitRequest(
 
   public SubmitRequest withUpload(@Nullable UploadOffer offer) {
     return new SubmitRequest(
-        requestId, job, offer, batchRunId, submissionId, sideInputResultJobId, filesWithheld);
+        requestId,
+        job,
+        offer,
+        batchRunId,
+        submissionId,
+        sideInputResultJobId,
+        filesWithheld,
+        overwrittenSideInputs);
   }
 
-  public SubmitRequest withSideInputResult(String jobId) {
+  public SubmitRequest withSideInputResult(String jobId, List<String> sideInputNames) {
     return new SubmitRequest(
-        requestId, job, upload, batchRunId, submissionId, jobId, filesWithheld);
+        requestId, job, upload, batchRunId, submissionId, jobId, filesWithheld, sideInputNames);
   }
 
   /** Returns B if {@code requestId} is {@code B/NAME} with {@code jobName}. */

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param changeTimeSum the {@link ChangeTimes} of {@code files}, which the workers' must equal too
  * @param unfinishedExport ignored; it keeps the component order of release 3.0.0
  * @param marker the marker of {@code files}, with its seal if they equal that
+ * @param sideRanges the part of {@code sideFiles} of each side input by name; empty if the job has
+ *     only one
  */
 public record UploadOffer(
     List<InputFile> files,
@@ -26,7 +29,14 @@ public record UploadOffer(
     @Nullable Long changeTimeSum,
     @Nullable Long sideChangeTimeSum,
     @Nullable Reserved unfinishedExport,
-    @Nullable MarkerIdentity marker) {
+    @Nullable MarkerIdentity marker,
+    Map<String, SideRange> sideRanges) {
+  /** Consecutive side files, and their {@link ChangeTimes}. */
+  public record SideRange(int firstIndex, int fileCount, @Nullable Long changeTimeSum) {}
+
+  /** The offered files of one side input. The sum is 0 if the client has found none. */
+  public record SideOffer(List<InputFile> files, @Nullable Long changeTimeSum) {}
+
   /** Stands for a stored value whose components are skipped. */
   public record Reserved() {}
 
@@ -47,12 +57,42 @@ public record UploadOffer(
       @Nullable Long changeTimeSum,
       @Nullable Long sideChangeTimeSum,
       @Nullable MarkerIdentity marker) {
-    this(files, sideFiles, forced, failure, changeTimeSum, sideChangeTimeSum, null, marker);
+    this(
+        files,
+        sideFiles,
+        forced,
+        failure,
+        changeTimeSum,
+        sideChangeTimeSum,
+        null,
+        marker,
+        Map.of());
+  }
+
+  public UploadOffer withSideRanges(Map<String, SideRange> ranges) {
+    return new UploadOffer(
+        files, sideFiles, forced, failure, changeTimeSum, sideChangeTimeSum, null, marker, ranges);
+  }
+
+  /** Returns the offer for the side input {@code name}. */
+  public SideOffer getSideOffer(String name) {
+    SideRange range =
+        sideRanges.getOrDefault(
+            name,
+            sideRanges.isEmpty()
+                ? new SideRange(0, sideFiles.size(), sideChangeTimeSum)
+                : new SideRange(0, 0, null));
+    return new SideOffer(
+        range.fileCount == sideFiles.size()
+            ? sideFiles
+            : sideFiles.stream().skip(range.firstIndex).limit(range.fileCount).toList(),
+        range.changeTimeSum);
   }
 
   public UploadOffer withFailure(Reason newFailure) {
     return new UploadOffer(
-        files, sideFiles, forced, newFailure, changeTimeSum, sideChangeTimeSum, marker);
+            files, sideFiles, forced, newFailure, changeTimeSum, sideChangeTimeSum, marker)
+        .withSideRanges(sideRanges);
   }
 
   /** Returns whether the names, sizes and versions are equal; the change times may differ. */
@@ -66,7 +106,8 @@ public record UploadOffer(
 
   /** Returns the offer of a client that sees {@code marker} but offers no main file. */
   public UploadOffer withoutFiles() {
-    return new UploadOffer(List.of(), sideFiles, forced, failure, 0L, sideChangeTimeSum, marker);
+    return new UploadOffer(List.of(), sideFiles, forced, failure, 0L, sideChangeTimeSum, marker)
+        .withSideRanges(sideRanges);
   }
 
   public long getListingBytes() {

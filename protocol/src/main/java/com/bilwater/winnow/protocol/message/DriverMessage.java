@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.message;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -116,9 +117,9 @@ public sealed interface DriverMessage extends Message {
   /** From the coordinator, which compares a repeated submission with a LOADING job. */
   record GetSources(JobLease lease) implements Request {}
 
-  /** The reply to {@link GetSources}. A component is null until that input has been listed. */
-  record ListedSources(@Nullable SourceIdentity mainSource, @Nullable SourceIdentity sideSource)
+  /** The reply to {@link GetSources}. An input is absent until it has been listed. */
+  record ListedSources(@Nullable SourceIdentity mainSource, Map<String, SourceIdentity> sideSources)
       implements DriverMessage {
-    public static final ListedSources NONE = new ListedSources(null, null);
+    public static final ListedSources NONE = new ListedSources(null, Map.of());
   }
 }

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.InputObservations;
 import com.bilwater.winnow.core.input.MarkerRequirement;
@@ -67,6 +68,7 @@ public sealed interface TaskWork {
    * InspectionSummary}.
    *
    * @param mainInspection set for a side input, whose columns must match the main input's
+   * @param side set for a side input
    * @param maxColumnBytes the {@link ColumnHeap} estimate that the driver is prepared for
    * @param workspaceBytes the task memory that an earlier summary requested, or 0
    * @param counted whether to count the records of the first files, up to a remote worker part
@@ -76,6 +78,7 @@ public sealed interface TaskWork {
       InputShape shape,
       InputOptions options,
       @Nullable Inspection mainInspection,
+      @Nullable SideDeclaration side,
       long maxColumnBytes,
       long workspaceBytes,
       boolean counted)
@@ -209,7 +212,8 @@ public sealed interface TaskWork {
   }
 
   /**
-   * {@code statisticsState} is that of an {@code InputStatisticsCollector} with the task's sketch.
+   * {@code statisticsState} is that of an {@code InputStatisticsCollector} with the task's sketch,
+   * or of a {@code SideTableCollector}.
    */
   record LoadSummary(byte[] statisticsState, InputObservations observations) {}
 

@@ -120,7 +120,6 @@ class BatchSubmissionTest {
                     null,
                     null,
                     "x".repeat(65),
-                    null,
                     false),
                 createRequest("new", 0, null)));
 

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.simulation;
 
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -60,6 +61,11 @@ final class SyntheticAlgorithm implements Algorithm {
   @Override
   public InputShape getInputShape() {
     return InputShape.POINTS;
+  }
+
+  @Override
+  public List<SideColumn> listSideColumns(JobSpec spec, String name) {
+    return List.of(SideColumn.createCoordinates());
   }
 
   @Override

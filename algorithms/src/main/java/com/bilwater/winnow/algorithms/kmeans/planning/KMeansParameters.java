@@ -32,6 +32,9 @@ public record KMeansParameters(int centerCount, boolean reportDistances, boolean
       List.of(
           Parameter.createValue(
               CENTER_COUNT, Parameter.Type.INTEGER, "K", "k-means: the number of centers."),
+          Parameter.createTable(
+              JobSpec.DEFAULT_SIDE_INPUT,
+              "k-means: start from these k centers, such as an earlier result."),
           DISTANCES,
           LIST_ASSIGNMENTS);
 

@@ -30,10 +30,12 @@ import com.bilwater.winnow.server.node.CallFailures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -65,10 +67,10 @@ final class AttachmentCheck {
       long jobId,
       String submissionId,
       FileSetDigest mainOffer,
-      FileSetDigest sideOffer,
+      Map<String, FileSetDigest> sideOffers,
       @Nullable Reason offerFailure,
       boolean filesWithheld,
-      boolean sideInputOverwritten) {
+      Set<String> overwrittenSideInputs) {
     /** Returns empty if {@code request} has created {@code job}, or is a retry of that one. */
     static Optional<Attachment> find(SubmitRequest request, JobEntry job) {
       String submissionId = Objects.requireNonNull(request.submissionId());
@@ -76,15 +78,31 @@ final class AttachmentCheck {
         return Optional.empty();
       }
       UploadOffer offer = Objects.requireNonNullElse(request.upload(), UploadOffer.EMPTY);
+      Map<String, FileSetDigest> sideOffers = new HashMap<>();
+      for (String name : request.job().getSideInputs().keySet()) {
+        UploadOffer.SideOffer side = offer.getSideOffer(name);
+        sideOffers.put(name, FileSetDigest.ofOffer(side.files(), side.changeTimeSum()));
+      }
+      Set<String> overwrittenNames =
+          Set.copyOf(
+              request.overwrittenSideInputs().isEmpty()
+                  ? sideOffers.keySet()
+                  : request.overwrittenSideInputs());
       return Optional.of(
           new Attachment(
               job.id(),
               submissionId,
               FileSetDigest.ofOffer(offer.files(), offer.changeTimeSum()),
-              FileSetDigest.ofOffer(offer.sideFiles(), offer.sideChangeTimeSum()),
+              sideOffers,
               offer.failure(),
               request.filesWithheld(),
-              Long.toString(job.id()).equals(request.sideInputResultJobId())));
+              Long.toString(job.id()).equals(request.sideInputResultJobId())
+                  ? overwrittenNames
+                  : Set.of()));
+    }
+
+    FileSetDigest getSideOffer(String name) {
+      return sideOffers.getOrDefault(name, FileSetDigest.EMPTY);
     }
   }
 
@@ -142,7 +160,7 @@ final class AttachmentCheck {
       if (job.getState() != JobState.LOADING) {
         JobOrigin origin = job.submission().origin();
         return compareInputs(
-            attachment, job, new ListedSources(origin.mainSource(), origin.sideSource()));
+            attachment, job, new ListedSources(origin.mainSource(), origin.sideSources()));
       }
       WorkerProcess host = job.driver().host();
       firstEpoch = Math.min(firstEpoch, job.driver().epoch());
@@ -186,8 +204,11 @@ final class AttachmentCheck {
     return stored != null
         && !stored.files().isEmpty()
         && attachment.mainOffer().fileCount() > 0
-        && (job.submission().spec().sideInput() == null
-            || (!stored.sideFiles().isEmpty() && attachment.sideOffer().fileCount() > 0));
+        && job.submission().spec().getSideInputs().keySet().stream()
+            .allMatch(
+                name ->
+                    !stored.getSideOffer(name).files().isEmpty()
+                        && attachment.getSideOffer(name).fileCount() > 0);
   }
 
   private Optional<Reason> compareInputs(
@@ -196,18 +217,24 @@ final class AttachmentCheck {
     SourceComparison main =
         compareInput(attachment, spec, spec.input(), sources.mainSource(), attachment.mainOffer());
     Optional<Reason> refusal = describeRefusal(job, spec.input(), main);
-    String side = spec.sideInput();
-    if (refusal.isPresent()
-        || side == null
-        || (job.getState() == JobState.LOADING && sources.sideSource() == null)
-        || (job.getPublishedResult() != null
-            && (attachment.sideInputOverwritten() || side.equals(spec.output())))) {
-      return refusal;
+    for (Map.Entry<String, String> side : spec.getSideInputs().entrySet()) {
+      String location = side.getValue();
+      SourceIdentity recorded = sources.sideSources().get(side.getKey());
+      boolean unlisted = job.getState() == JobState.LOADING && recorded == null;
+      boolean overwritten =
+          job.getPublishedResult() != null
+              && (attachment.overwrittenSideInputs().contains(side.getKey())
+                  || location.equals(spec.output()));
+      if (refusal.isEmpty() && !unlisted && !overwritten) {
+        refusal =
+            describeRefusal(
+                job,
+                location,
+                compareInput(
+                    attachment, spec, location, recorded, attachment.getSideOffer(side.getKey())));
+      }
     }
-    return describeRefusal(
-        job,
-        side,
-        compareInput(attachment, spec, side, sources.sideSource(), attachment.sideOffer()));
+    return refusal;
   }
 
   private SourceComparison compareInput(

@@ -15,8 +15,12 @@ import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.google.gson.JsonElement;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +38,8 @@ record Submission(
     @Nullable String batchRunId,
     @Nullable String submissionId,
     @Nullable String sideInputResultJobId,
-    boolean filesWithheld) {
+    boolean filesWithheld,
+    @Nullable List<String> overwrittenSideInputs) {
   private static final int MAX_FAILURE_LENGTH = 1000;
   private static final int MAX_MARKER_VERSION_LENGTH = 200;
 
@@ -73,17 +78,57 @@ record Submission(
             ? null
             : CatalogHeap.packOffer(
                 new UploadOffer(
-                    completeFiles(upload.files()),
-                    completeFiles(upload.sideFiles()),
-                    upload.forced(),
-                    checkFailure(upload.failure()),
-                    upload.changeTimeSum(),
-                    upload.sideChangeTimeSum(),
-                    checkMarker(upload.marker()))),
+                        completeFiles(upload.files()),
+                        completeFiles(upload.sideFiles()),
+                        upload.forced(),
+                        checkFailure(upload.failure()),
+                        upload.changeTimeSum(),
+                        upload.sideChangeTimeSum(),
+                        checkMarker(upload.marker()))
+                    .withSideRanges(checkSideRanges(upload, spec))),
         runId,
         Objects.requireNonNullElse(submissionId, defaultSubmissionId),
         sideInputResultJobId,
-        filesWithheld);
+        filesWithheld,
+        checkSideNames(
+            "overwritten_side_inputs",
+            Objects.requireNonNullElse(overwrittenSideInputs, List.of()),
+            spec));
+  }
+
+  private static List<String> checkSideNames(
+      String memberName, Collection<String> names, JobSpec spec) {
+    Set<String> declaredNames = spec.getSideInputs().keySet();
+    requireValid(
+        declaredNames.containsAll(names),
+        memberName,
+        "a name of no side input",
+        "among " + declaredNames);
+    return names.stream().distinct().toList();
+  }
+
+  private static Map<String, UploadOffer.SideRange> checkSideRanges(
+      UploadOffer offer, JobSpec spec) {
+    Map<String, UploadOffer.SideRange> ranges =
+        Objects.requireNonNullElse(offer.sideRanges(), Map.of());
+    var _ = checkSideNames("upload.side_ranges", ranges.keySet(), spec);
+    int fileCount = completeFiles(offer.sideFiles()).size();
+    requireValid(
+        !ranges.isEmpty() || fileCount == 0 || spec.getSideInputs().size() <= 1,
+        "upload.side_ranges",
+        "absent",
+        "present in a job with several side inputs");
+    ranges.forEach(
+        (name, range) ->
+            requireValid(
+                range != null
+                    && range.firstIndex() >= 0
+                    && range.fileCount() >= 0
+                    && range.fileCount() <= fileCount - range.firstIndex(),
+                "upload.side_ranges." + name,
+                range,
+                "within the " + fileCount + " side_files"));
+    return new TreeMap<>(ranges);
   }
 
   private JobSpec resolveJob(ManifestEntryParser entryParser) {

@@ -62,13 +62,14 @@ public final class CatalogHeap {
   /** Returns an equal offer whose file lists are compressed. */
   public static UploadOffer packOffer(UploadOffer offer) {
     return new UploadOffer(
-        PackedList.packElements(InputFile.class, offer.files()),
-        PackedList.packElements(InputFile.class, offer.sideFiles()),
-        offer.forced(),
-        offer.failure(),
-        offer.changeTimeSum(),
-        offer.sideChangeTimeSum(),
-        offer.marker());
+            PackedList.packElements(InputFile.class, offer.files()),
+            PackedList.packElements(InputFile.class, offer.sideFiles()),
+            offer.forced(),
+            offer.failure(),
+            offer.changeTimeSum(),
+            offer.sideChangeTimeSum(),
+            offer.marker())
+        .withSideRanges(offer.sideRanges());
   }
 
   /**

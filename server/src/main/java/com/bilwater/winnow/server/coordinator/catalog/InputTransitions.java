@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The transitions that keep a LOADING job on one listing of its input. */
@@ -25,8 +24,8 @@ final class InputTransitions {
   /** Returns why a new job cannot get a complete listing, or null. */
   static @Nullable Reason findRefusal(SubmitRequest request, boolean workersUnconfirmed) {
     if (workersUnconfirmed
-        && Stream.of(request.job().input(), request.job().sideInput())
-            .anyMatch(location -> location != null && location.startsWith(WorkerPartMode.SCHEME))) {
+        && request.job().listInputLocations().stream()
+            .anyMatch(location -> location.startsWith(WorkerPartMode.SCHEME))) {
       return new Reason(
           ErrorCode.INPUT_INCOMPLETE,
           "The catalog was restored or recovered, so it may lack workers that hold parts of this"

@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.coordinator.catalog;
 
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,27 +13,28 @@ import org.jspecify.annotations.Nullable;
 public record JobOrigin(
     @Nullable String submissionId,
     @Nullable SourceIdentity mainSource,
-    @Nullable SourceIdentity sideSource) {
-  static final JobOrigin UNKNOWN = new JobOrigin(null, null, null);
+    Map<String, SourceIdentity> sideSources) {
+  static final JobOrigin UNKNOWN = new JobOrigin(null, null, Map.of());
 
   public JobOrigin {
-    mainSource = packListings(mainSource);
-    sideSource = packListings(sideSource);
+    mainSource = mainSource == null ? null : packListings(mainSource);
+    if (!sideSources.isEmpty()) {
+      sideSources = new TreeMap<>(sideSources);
+      sideSources.replaceAll((_, source) -> packListings(source));
+    }
   }
 
-  private static @Nullable SourceIdentity packListings(@Nullable SourceIdentity source) {
-    return source == null
-        ? null
-        : new SourceIdentity(
-            PackedList.packElements(SourceIdentity.Listing.class, source.listings()),
-            source.uploaded(),
-            source.minCopyCount(),
-            source.skippedWorkerIds());
+  private static SourceIdentity packListings(SourceIdentity source) {
+    return new SourceIdentity(
+        PackedList.packElements(SourceIdentity.Listing.class, source.listings()),
+        source.uploaded(),
+        source.minCopyCount(),
+        source.skippedWorkerIds());
   }
 
   JobOrigin withSources(DriverMessage.@Nullable ListedSources sources) {
     return sources == null
         ? this
-        : new JobOrigin(submissionId, sources.mainSource(), sources.sideSource());
+        : new JobOrigin(submissionId, sources.mainSource(), sources.sideSources());
   }
 }

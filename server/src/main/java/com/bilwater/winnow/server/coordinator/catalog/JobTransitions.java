@@ -44,7 +44,7 @@ final class JobTransitions {
                     fraction,
                     time,
                     null,
-                    new JobOrigin(request.submissionId(), null, null)),
+                    new JobOrigin(request.submissionId(), null, Map.of())),
                 new Execution(
                     request.upload(),
                     null,

@@ -170,11 +170,12 @@ public final class InputMonitor {
   /** The sum of no files is 0, so the client has looked for them. */
   private static boolean awaitsSideOffer(JobEntry job) {
     UploadOffer offer = job.execution().upload();
-    String sideInput = job.submission().spec().sideInput();
-    return sideInput != null
-        && !sideInput.contains("://")
-        && offer != null
-        && Objects.equals(offer.sideChangeTimeSum(), 0L);
+    return offer != null
+        && job.submission().spec().getSideInputs().entrySet().stream()
+            .anyMatch(
+                side ->
+                    !side.getValue().contains("://")
+                        && Objects.equals(offer.getSideOffer(side.getKey()).changeTimeSum(), 0L));
   }
 
   private static boolean isUploadForced(JobEntry job) {

@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,11 @@ final class SideInputProbe {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final int MAX_CONCURRENT_CALLS = 32;
 
+  private record Probe(String workerId, String sideInputName) {}
+
   private final LeaderEnvironment environment;
   private final RecordAppender appender;
-  private final Set<String> confirmedWorkerIds = new HashSet<>();
+  private final Set<Probe> confirmedProbes = new HashSet<>();
   private @Nullable Long changeTimeSum;
   private int pendingCount;
   private boolean refuted;
@@ -39,9 +42,8 @@ final class SideInputProbe {
 
   void sendProbes(JobEntry job, List<WorkerInfo> workers) {
     UploadOffer offer = job.execution().upload();
-    String location = job.submission().spec().sideInput();
+
     if (pendingCount > 0
-        || location == null
         || offer == null
         || offer.forced()
         || offer.sideFiles().isEmpty()
@@ -51,38 +53,50 @@ final class SideInputProbe {
     long offeredSum = offer.sideChangeTimeSum();
     if (!Objects.equals(changeTimeSum, offeredSum)) {
       changeTimeSum = offeredSum;
-      confirmedWorkerIds.clear();
+      confirmedProbes.clear();
       refuted = false;
     }
-    List<WorkerInfo> unconfirmedWorkers =
-        workers.stream()
-            .filter(worker -> !confirmedWorkerIds.contains(worker.id()))
-            .limit(MAX_CONCURRENT_CALLS)
-            .toList();
     if (refuted || workers.isEmpty()) {
       return;
     }
-    if (unconfirmedWorkers.isEmpty()) {
-      appender.proposeRecord(new CatalogRecord.ShareSideInput(job.id(), offeredSum));
+    for (Map.Entry<String, String> side : job.submission().spec().getSideInputs().entrySet()) {
+      UploadOffer.SideOffer sideOffer = offer.getSideOffer(side.getKey());
+      List<WorkerInfo> unconfirmedWorkers =
+          workers.stream()
+              .filter(worker -> !confirmedProbes.contains(new Probe(worker.id(), side.getKey())))
+              .limit(MAX_CONCURRENT_CALLS)
+              .toList();
+      if (!sideOffer.files().isEmpty() && !unconfirmedWorkers.isEmpty()) {
+        probeWorkers(unconfirmedWorkers, side, sideOffer, () -> sendProbes(job, workers));
+        return;
+      }
     }
-    pendingCount = unconfirmedWorkers.size();
-    int expectedCount = confirmedWorkerIds.size() + pendingCount;
-    for (WorkerInfo worker : unconfirmedWorkers) {
+    appender.proposeRecord(new CatalogRecord.ShareSideInput(job.id(), offeredSum));
+  }
+
+  private void probeWorkers(
+      List<WorkerInfo> workers,
+      Map.Entry<String, String> side,
+      UploadOffer.SideOffer offer,
+      Runnable onConfirmed) {
+    pendingCount = workers.size();
+    int expectedCount = confirmedProbes.size() + pendingCount;
+    for (WorkerInfo worker : workers) {
       environment.callWorker(
           worker,
-          new TaskMessage.ListParts(location, null, worker.incarnation()),
+          new TaskMessage.ListParts(side.getValue(), null, worker.incarnation()),
           TIMEOUT_MILLIS,
           reply -> {
             pendingCount--;
             if (reply instanceof TaskMessage.PartList(List<InputFile> files, var _)
-                && offer.sideFiles().equals(ChangeTimes.removeFromVersions(files))
-                && Objects.equals(ChangeTimes.computeSum(files), offeredSum)) {
-              confirmedWorkerIds.add(worker.id());
+                && offer.files().equals(ChangeTimes.removeFromVersions(files))
+                && Objects.equals(ChangeTimes.computeSum(files), offer.changeTimeSum())) {
+              confirmedProbes.add(new Probe(worker.id(), side.getKey()));
             } else if (!(reply instanceof Message.Unreachable)) {
               refuted = true;
             }
-            if (confirmedWorkerIds.size() == expectedCount) {
-              sendProbes(job, workers);
+            if (confirmedProbes.size() == expectedCount) {
+              onConfirmed.run();
             }
           });
     }

@@ -91,7 +91,8 @@ public final class JobReporter {
         FinishEstimator.isLate(timeline, previousRun),
         timeline.waitMillis() / 1e3,
         submission.spec().input(),
-        submission.spec().sideInput());
+        submission.spec().sideInput(),
+        submission.spec().getSideInputs());
   }
 
   /** Returns the batches that have retained or unsubmitted jobs, oldest first. */

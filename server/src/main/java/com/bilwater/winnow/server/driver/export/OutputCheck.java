@@ -54,7 +54,7 @@ public final class OutputCheck {
   }
 
   private boolean isInput(String location) {
-    return InputSelection.canSelect(spec.input(), location)
-        || (spec.sideInput() != null && InputSelection.canSelect(spec.sideInput(), location));
+    return spec.listInputLocations().stream()
+        .anyMatch(input -> InputSelection.canSelect(input, location));
   }
 }

@@ -1,11 +1,11 @@
 package com.bilwater.winnow.server.driver.input;
 
-import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Determines the load tasks of one input. It depends on the workers that answered, on the cluster's
@@ -27,8 +27,11 @@ record LoadPlan(
     int machineCount,
     long countedRecords,
     int sortedRunRows) {
-  /** Distinguishes the plans of the main and the side input. */
-  record Name(OutputKind kind) {}
+  /**
+   * Distinguishes the plans of the main input, whose {@code sideInput} is null, and of the side
+   * inputs.
+   */
+  record Name(@Nullable String sideInput) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   record Layout(InputSchema schema, byte[] layout) {}

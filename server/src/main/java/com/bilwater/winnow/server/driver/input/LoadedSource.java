@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How consecutive load tasks read the main or the side input.
+ * How consecutive load tasks read the main input or a side input.
  *
  * @param location null for an upload, which cannot be read again
  */

@@ -17,24 +17,28 @@ import org.jspecify.annotations.Nullable;
 public final class SourceIdentifier {
   private final UploadOffer offer;
   private @Nullable SourceIdentity mainSource;
-  private @Nullable SourceIdentity sideSource;
+  private final Map<String, SourceIdentity> sideSources = new TreeMap<>();
 
   public SourceIdentifier(UploadOffer offer) {
     this.offer = offer;
   }
 
   /** Adds the listings that have finished since the last call. */
-  public void addListings(SourceLoader mainLoader, @Nullable SourceLoader sideLoader) {
+  public void addListings(SourceLoader mainLoader, Map<String, SourceLoader> sideLoaders) {
     if (mainSource == null && mainLoader.isListed()) {
       mainSource = identifySource(mainLoader, offer.changeTimeSum());
     }
-    if (sideSource == null && sideLoader != null && sideLoader.isListed()) {
-      sideSource = identifySource(sideLoader, offer.sideChangeTimeSum());
-    }
+    sideLoaders.forEach(
+        (name, loader) -> {
+          if (loader.isListed()) {
+            sideSources.computeIfAbsent(
+                name, _ -> identifySource(loader, offer.getSideOffer(name).changeTimeSum()));
+          }
+        });
   }
 
   public DriverMessage.ListedSources getSources() {
-    return new DriverMessage.ListedSources(mainSource, sideSource);
+    return new DriverMessage.ListedSources(mainSource, new TreeMap<>(sideSources));
   }
 
   private static SourceIdentity identifySource(

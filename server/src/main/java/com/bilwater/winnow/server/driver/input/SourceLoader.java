@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputObservations;
@@ -101,6 +102,7 @@ public final class SourceLoader {
   private final InputShape shape;
   private final SourceLocator locator;
   private final @Nullable SourceLoader mainLoader;
+  private final @Nullable SideDeclaration side;
   private Stage stage;
   private @Nullable SourceSet sources;
   private TaskWork.@Nullable Inspection inspection;
@@ -128,6 +130,7 @@ public final class SourceLoader {
    * Creates a loader.
    *
    * @param mainLoader for a side input, the loader of the input whose columns it must match
+   * @param side null for the main input
    */
   public SourceLoader(
       DriverContext context,
@@ -136,7 +139,8 @@ public final class SourceLoader {
       Lineage lineage,
       InputShape shape,
       SourceLocator locator,
-      @Nullable SourceLoader mainLoader) {
+      @Nullable SourceLoader mainLoader,
+      @Nullable SideDeclaration side) {
     this.context = context;
     this.workers = workers;
     this.scheduler = scheduler;
@@ -144,6 +148,7 @@ public final class SourceLoader {
     this.shape = shape;
     this.locator = locator;
     this.mainLoader = mainLoader;
+    this.side = side;
     stage = locator.getStage();
     machineCount = workers.getClusterLimits().machineCount();
   }
@@ -392,6 +397,7 @@ public final class SourceLoader {
         shape,
         context.assignment.spec().inputOptions(),
         mainLoader == null ? null : mainLoader.getInspection(),
+        side,
         columnBytes,
         inspectionWorkspaceBytes,
         inspection == null
@@ -403,8 +409,7 @@ public final class SourceLoader {
    */
   private void restorePlan(TaskWork.Inspection found) {
     LoadPlan earlier =
-        scheduler.adoption.findPlan(
-            LoadPlan.Name.class, new LoadPlan.Name(getOutputKind()), LoadPlan.class);
+        scheduler.adoption.findPlan(LoadPlan.Name.class, getPlanName(), LoadPlan.class);
     if (earlier == null || !earlier.matchesInput(getSources(), found)) {
       plan = null;
       scheduler.adoption.discardEarlierOutputs();
@@ -630,8 +635,7 @@ public final class SourceLoader {
               countedRecords,
               getInspection().sortedRunRows());
     }
-    scheduler.adoption.publishPlan(
-        LoadPlan.Name.class, new LoadPlan.Name(getOutputKind()), LoadPlan.class, plan);
+    scheduler.adoption.publishPlan(LoadPlan.Name.class, getPlanName(), LoadPlan.class, plan);
     return TaskKey.ROOT.deriveKey(
         LoadWork.class, new LoadWork(plan, getOutputKind(), sketch, firstTaskIndex));
   }
@@ -697,6 +701,10 @@ public final class SourceLoader {
   /** Returns the input fraction, or 1 for a side input, whose records no cap counts. */
   private double getCappingFraction() {
     return mainLoader == null ? context.assignment.maxInputFraction() : 1;
+  }
+
+  private LoadPlan.Name getPlanName() {
+    return new LoadPlan.Name(side == null ? null : side.name());
   }
 
   OutputKind getOutputKind() {

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
+import com.bilwater.winnow.core.statistics.SideTable;
 import com.bilwater.winnow.formats.schema.LatencyCheck;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -23,6 +24,7 @@ import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -61,7 +63,7 @@ final class Acceptance implements CommitQueue.Commit {
   /**
    * Prepares plans for at most the {@code machineCount} that its blocks were sized for.
    *
-   * @param loaders the main input's, then the side input's
+   * @param loaders the main input's, then those of the side inputs
    * @throws WinnowException if the job is refused
    */
   Acceptance(
@@ -71,7 +73,7 @@ final class Acceptance implements CommitQueue.Commit {
       List<SourceLoader> loaders,
       DriverMessage.ListedSources listedSources,
       InputStatisticsCollector collector,
-      @Nullable InputStatisticsCollector sideCollector,
+      Map<String, SideTable> sideTables,
       int machineCount) {
     this.job = job;
     this.loadStage = loadStage;
@@ -83,7 +85,8 @@ final class Acceptance implements CommitQueue.Commit {
     notes = loader.listNotes();
     fileCount = loader.getSources().parts().size();
     uploadBytes = loader.getUploadBytes();
-    statistics = combineStatistics(collector, sideCollector, loader.getSources().countBytes());
+    statistics =
+        collector.getStatistics(loader.getSources().countBytes()).withSideTables(sideTables);
     replicaCount = job.context.assignment.inputPolicy().replicaCount();
     job.storage.replicator.setMinDurableCount(replicaCount);
     JobSpec spec = job.context.assignment.spec();
@@ -97,19 +100,10 @@ final class Acceptance implements CommitQueue.Commit {
         WidthPolicy.widenToWriters(loader.getMaxSlotCount(), statistics.byteCount(), writerCount);
     // The size of compressed files does not bound that of the blocks.
     InputStatistics loadedStatistics =
-        combineStatistics(
-            collector, sideCollector, Math.max(statistics.byteCount(), countLoadedBytes()));
+        collector
+            .getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()))
+            .withSideTables(sideTables);
     planner = new Planner(algorithm, spec, loadedStatistics, machineCount, maxSlotCount);
-  }
-
-  private static InputStatistics combineStatistics(
-      InputStatisticsCollector collector,
-      @Nullable InputStatisticsCollector sideCollector,
-      long byteCount) {
-    InputStatistics statistics = collector.getStatistics(byteCount);
-    return sideCollector == null
-        ? statistics
-        : statistics.withSideInput(sideCollector.getStatistics(0));
   }
 
   /**

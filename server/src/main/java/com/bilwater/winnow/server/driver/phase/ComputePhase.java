@@ -116,8 +116,8 @@ final class ComputePhase implements Phase {
   }
 
   /**
-   * Numbers the rows of the main or the side input. Name bindings take the offset of their task's
-   * rows.
+   * Numbers the rows of the main input or of all side inputs. Name bindings take the offset of
+   * their task's rows.
    */
   private void assignRowNumbers(OutputKind kind) {
     long rowCount = 0;

@@ -1,10 +1,12 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
+import com.bilwater.winnow.core.statistics.SideTableCollector;
 import com.bilwater.winnow.core.statistics.SketchOptions;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -17,10 +19,14 @@ import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +47,7 @@ public final class LoadPhase implements Phase {
   private SourceLoader mainLoader;
   private LoadCapacity capacity;
   private SourceIdentifier identifier;
-  private @Nullable SourceLoader sideLoader;
+  private final Map<String, SourceLoader> sideLoaders = new LinkedHashMap<>();
 
   /** The second listing, which waits for the workers that the first one skipped without a proof. */
   private @Nullable SourceLocator completeLocator;
@@ -49,7 +55,7 @@ public final class LoadPhase implements Phase {
   private @Nullable Stage loadStage;
   private @Nullable LoadBalance balance;
   private @Nullable InputStatisticsCollector collector;
-  private @Nullable InputStatisticsCollector sideCollector;
+  private final Map<String, SideTableCollector> sideCollectors = new HashMap<>();
   private @Nullable Acceptance acceptance;
   private @Nullable DiskReservation reservation;
   private @Nullable Phase computePhase;
@@ -99,11 +105,12 @@ public final class LoadPhase implements Phase {
                     offer.changeTimeSum(),
                     offer.forced(),
                     ListingPurpose.LOAD),
+            null,
             null);
     mainLoader.getLocator().addClientMarker(offer.marker());
     capacity = new LoadCapacity(job, mainLoader);
     identifier = new SourceIdentifier(offer);
-    sideLoader = null;
+    sideLoaders.clear();
     completeLocator = null;
     loadStage = null;
     balance = null;
@@ -124,13 +131,11 @@ public final class LoadPhase implements Phase {
   }
 
   private List<SourceLoader> listLoaders() {
-    return sideLoader == null ? List.of(mainLoader) : List.of(mainLoader, sideLoader);
+    return Stream.concat(Stream.of(mainLoader), sideLoaders.values().stream()).toList();
   }
 
   private List<Upload> getUploads() {
-    return Stream.of(mainLoader.getUpload(), sideLoader == null ? null : sideLoader.getUpload())
-        .filter(Objects::nonNull)
-        .toList();
+    return listLoaders().stream().map(SourceLoader::getUpload).filter(Objects::nonNull).toList();
   }
 
   @Override
@@ -138,7 +143,7 @@ public final class LoadPhase implements Phase {
     getActiveUploads().forEach(Upload::refreshChunks);
     if (acceptance == null) {
       Stage loaded = advanceLoad();
-      long columnBytes = (spec.sideInput() == null ? 1 : 2) * mainLoader.getColumnBytes();
+      long columnBytes = spec.listInputLocations().size() * mainLoader.getColumnBytes();
       if (!ColumnQueuePhase.tryReserve(job, columnBytes)) {
         return new ColumnQueuePhase(job, columnBytes, createFactory(job, algorithm, offer));
       }
@@ -159,7 +164,9 @@ public final class LoadPhase implements Phase {
               listLoaders(),
               getSources(),
               Objects.requireNonNull(collector),
-              sideCollector,
+              sideCollectors.entrySet().stream()
+                  .collect(
+                      Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getTable())),
               mainLoader.getMachineCount());
       reservation = null;
     }
@@ -238,8 +245,8 @@ public final class LoadPhase implements Phase {
   private @Nullable Stage advanceLoad() {
     try {
       boolean prepared = loadStage == null && mainLoader.prepareLoad();
-      boolean ready = admitLoad() && prepared && prepareSideInput();
-      identifier.addListings(mainLoader, sideLoader);
+      boolean ready = admitLoad() && prepared && prepareSideInputs();
+      identifier.addListings(mainLoader, sideLoaders);
       if (ready) {
         startLoad();
       }
@@ -294,36 +301,47 @@ public final class LoadPhase implements Phase {
     return loadAdmitted;
   }
 
-  private boolean prepareSideInput() {
-    if (sideLoader == null && spec.sideInput() != null) {
-      // The side input must match the records' schema, and a skipped worker may hold all records.
+  private boolean prepareSideInputs() {
+    if (sideLoaders.isEmpty() && !spec.getSideInputs().isEmpty()) {
+      // A side input must match the records' schema, and a skipped worker may hold all records.
       if (!mainLoader.hasRecords()
           && !mainLoader.getLocator().isProvenComplete()
           && !confirmListing()) {
         return false;
       }
-      SourceLocator locator =
-          new SourceLocator(
-              job.context,
-              job.workers,
-              job.storage,
-              job.scheduler,
-              spec.sideInput(),
-              offer.sideFiles(),
-              offer.sideChangeTimeSum(),
-              offer.forced(),
-              ListingPurpose.LOAD_COMPLETE);
-      sideLoader =
-          new SourceLoader(
-              job.context,
-              job.workers,
-              job.scheduler,
-              job.lineage,
-              algorithm.getInputShape(),
-              locator,
-              mainLoader);
+      algorithm
+          .listSideDeclarations(spec)
+          .forEach(side -> sideLoaders.put(side.name(), createSideLoader(side)));
     }
-    return sideLoader == null || sideLoader.prepareLoad();
+    boolean prepared = true;
+    for (SourceLoader loader : sideLoaders.values()) {
+      prepared &= loader.prepareLoad();
+    }
+    return prepared;
+  }
+
+  private SourceLoader createSideLoader(SideDeclaration side) {
+    UploadOffer.SideOffer sideOffer = offer.getSideOffer(side.name());
+    SourceLocator locator =
+        new SourceLocator(
+            job.context,
+            job.workers,
+            job.storage,
+            job.scheduler,
+            Objects.requireNonNull(spec.getSideInputs().get(side.name())),
+            sideOffer.files(),
+            sideOffer.changeTimeSum(),
+            offer.forced(),
+            ListingPurpose.LOAD_COMPLETE);
+    return new SourceLoader(
+        job.context,
+        job.workers,
+        job.scheduler,
+        job.lineage,
+        algorithm.getInputShape(),
+        locator,
+        mainLoader,
+        side);
   }
 
   private void startLoad() {
@@ -338,10 +356,12 @@ public final class LoadPhase implements Phase {
       mainLoader.allowSortedRuns();
     }
     mainLoader.addLoadTasks(stage, sketch, collector::mergeState);
-    if (sideLoader != null) {
-      sideCollector = new InputStatisticsCollector(sideLoader.getSchema(), sketch);
-      sideLoader.addLoadTasks(stage, sketch, sideCollector::mergeState);
-    }
+    sideLoaders.forEach(
+        (name, loader) -> {
+          SideTableCollector sideCollector = new SideTableCollector(loader.getSchema());
+          sideCollectors.put(name, sideCollector);
+          loader.addLoadTasks(stage, sketch, sideCollector::mergeState);
+        });
     long inputBytes = mainLoader.getSources().countBytes();
 
     job.scheduler.setInputBytes(inputBytes);

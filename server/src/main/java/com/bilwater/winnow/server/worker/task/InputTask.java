@@ -3,6 +3,8 @@ package com.bilwater.winnow.server.worker.task;
 import static com.bilwater.winnow.server.worker.task.InspectionCodec.decodeLayout;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.InputObservations;
 import com.bilwater.winnow.core.memory.MemoryReservation;
@@ -11,6 +13,7 @@ import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.page.WeightSorter;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
+import com.bilwater.winnow.core.statistics.SideTableCollector;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.InputSampler;
@@ -30,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +137,8 @@ final class InputTask {
       layout =
           mainInspection == null
               ? reader.inspectInput(files, work.shape(), work.options())
-              : reader.inspectSideInput(files, decodeLayout(mainInspection));
+              : reader.inspectSideInput(
+                  files, decodeLayout(mainInspection), Objects.requireNonNull(work.side()));
     } catch (WorkspaceExceededException e) {
       if (work.workspaceBytes() > 0) {
         throw e;
@@ -228,6 +233,28 @@ final class InputTask {
     createCache(
         listWholeFiles(work.splits()), getReaderBytes(work.inspection(), work.splits()), true);
     output.setSkippedRanges(work.skippedRanges());
+    SideDeclaration side = work.inspection().schema().side();
+    return RecordCodec.encode(
+        TaskWork.LoadSummary.class,
+        side == null
+            ? loadMainInput(work, output)
+            : loadSideInput(work, output.startRun(work.kind(), side.partition())));
+  }
+
+  private TaskWork.LoadSummary loadSideInput(TaskWork.LoadInput work, RecordWriter writer) {
+    SideTableCollector statistics = new SideTableCollector(work.inspection().schema());
+    readSplits(
+        work,
+        reader,
+        _ -> {},
+        batch -> {
+          statistics.addBatch(batch);
+          writer.writeBatch(batch);
+        });
+    return new TaskWork.LoadSummary(statistics.encodeState(), InputObservations.NONE);
+  }
+
+  private TaskWork.LoadSummary loadMainInput(TaskWork.LoadInput work, TaskOutputWriter output) {
     InputStatisticsCollector statistics =
         new InputStatisticsCollector(work.inspection().schema(), work.sketch());
     int runRows = work.inspection().sortedRunRows();
@@ -244,9 +271,32 @@ final class InputTask {
             work.inspection().nameCacheBytes(),
             work.kind(),
             kind -> sorter == null ? output.startRun(kind, 0) : sorter);
+    InputObservations.Collector observer =
+        new InputObservations.Collector(work.inspection().schema());
+    readSplits(
+        work,
+        reader.withSkipConsumer(statistics::addOmittedRows),
+        observer::addUnterminatedFile,
+        batch -> {
+          observer.addBatch(batch);
+          writer.writeBatch(batch);
+        });
+    if (sorter != null) {
+      sorter.finishRun();
+    }
+    return new TaskWork.LoadSummary(writer.finishLoad(), observer.getObservations());
+  }
+
+  /**
+   * Passes the location of each file without a final line terminator to {@code
+   * unterminatedListener}.
+   */
+  private void readSplits(
+      TaskWork.LoadInput work,
+      InputReader loadReader,
+      Consumer<String> unterminatedListener,
+      RecordWriter writer) {
     InputLayout layout = decodeLayout(work.inspection());
-    InputReader loadReader = reader.withSkipConsumer(statistics::addOmittedRows);
-    InputObservations.Collector observer = new InputObservations.Collector(layout.schema());
     for (TaskWork.SourceSplit split : work.splits()) {
       splitEndByte = split.end();
       InputFile file = registerFile(split.source());
@@ -254,7 +304,7 @@ final class InputTask {
           split.source().workerPart()
               ? loadReader.withRequiredTerminators()
               : loadReader.withUnterminatedLineListener(
-                  () -> observer.addUnterminatedFile(file.location()));
+                  () -> unterminatedListener.accept(file.location()));
       splitReader.readSplit(
           layout,
           file,
@@ -262,16 +312,9 @@ final class InputTask {
           split.end(),
           batch -> {
             context.checkCancellation();
-            observer.addBatch(batch);
             writer.writeBatch(batch);
           });
     }
-    if (sorter != null) {
-      sorter.finishRun();
-    }
-    return RecordCodec.encode(
-        TaskWork.LoadSummary.class,
-        new TaskWork.LoadSummary(writer.finishLoad(), observer.getObservations()));
   }
 
   private InputFile registerFile(TaskWork.SourceFile source) {

@@ -1,0 +1,64 @@
+package com.bilwater.winnow.algorithms.names;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.core.statistics.SideTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The vertex columns of one side input that are stored as text.
+ *
+ * @param storedTypes the types of all its columns in the blocks
+ */
+record SideNames(int partition, List<ColumnType> storedTypes, List<Integer> vertexColumns) {
+  /** Describes those side inputs of {@code statistics} that have such a column. */
+  static List<SideNames> listTables(InputStatistics statistics) {
+    return statistics.sideTables().values().stream()
+        .map(
+            table ->
+                new SideNames(
+                    table.getPartition(), table.getTypes(), listNameColumns(table.schema())))
+        .filter(names -> !names.vertexColumns.isEmpty())
+        .toList();
+  }
+
+  private static List<Integer> listNameColumns(InputSchema schema) {
+    return IntStream.range(0, schema.columns().size())
+        .filter(
+            column ->
+                schema.columns().get(column).type() == ColumnType.STRING
+                    && schema.isSideColumn(column, SideColumn.Kind.VERTEX))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the side inputs of {@code statistics} as the wrapped algorithm reads them. */
+  static Map<String, SideTable> convertTables(InputStatistics statistics) {
+    Map<String, SideTable> tables = new TreeMap<>(statistics.sideTables());
+    tables.replaceAll((_, table) -> convertTable(table));
+    return tables;
+  }
+
+  private static SideTable convertTable(SideTable table) {
+    List<Column> columns = new ArrayList<>(table.schema().columns());
+    List<SideTable.ColumnSummary> summaries = new ArrayList<>(table.columns());
+    for (int column : listNameColumns(table.schema())) {
+      columns.set(column, new Column(columns.get(column).name(), ColumnType.INT64));
+      summaries.set(
+          column,
+          new SideTable.ColumnSummary(-NameIds.MAX_COLLIDING_NAMES, Long.MAX_VALUE, 0, 0, 0, 0));
+    }
+    return new SideTable(
+        InputSchema.createSideSchema(columns, false, Objects.requireNonNull(table.schema().side())),
+        table.recordCount(),
+        summaries);
+  }
+}

@@ -1,0 +1,128 @@
+package com.bilwater.winnow.formats;
+
+import static com.bilwater.winnow.formats.MemoryInput.createEdges;
+import static com.bilwater.winnow.formats.MemoryInput.createPoints;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputShape;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SideTableTest {
+  private static final List<SideColumn> SITE_COLUMNS =
+      List.of(SideColumn.createVertex("id"), SideColumn.createText("city"));
+  private static final List<SideColumn> CANDIDATE_COLUMNS =
+      List.of(
+          SideColumn.createCoordinates(),
+          SideColumn.createText("id"),
+          SideColumn.createNumber("capacity").toOptional(),
+          SideColumn.createText("fixed").toOptional());
+  private static final String INTEGER_EDGES = "source,target\n1,2\n";
+  private static final String POINTS = "x,y\n0.5,1.5\n";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,city\n1,New York\n2,075\n",
+        "\uFEFFCity;rack;ID\r\n\"New York\";r1;1\r\n075;;2\r\n",
+        "Sites\nid\tcity\n1\tNew York\n2\t075\n",
+        "area,id,city\nnorth,1,New York\nsouth,2,075\n",
+        ",id,city\n0,1,New York\n1,2,075\n"
+      })
+  void findsNamedColumnsInOrdinaryFiles(String text) {
+    assertThat(readTable(createPoints(text), INTEGER_EDGES, SITE_COLUMNS))
+        .containsExactly(List.of(1L, "New York"), List.of(2L, "075"));
+  }
+
+  @Test
+  void readsIdsInTheTypeOfTheMainInput() {
+    assertThat(
+            readTable(
+                createPoints("id,city\n007,Oslo\nid,city\n"),
+                "source,target\nams-1,007\n",
+                SITE_COLUMNS))
+        .containsExactly(List.of("007", "Oslo"), List.of("id", "city"));
+  }
+
+  @Test
+  void refusesAnAbsentColumnOrValue() {
+    MemoryInput.assertRefused(
+        () -> readTable(createPoints("id,town\n1,Oslo\n"), INTEGER_EDGES, SITE_COLUMNS),
+        ErrorCode.INPUT_MALFORMED,
+        "--vertex-table needs a header with the column \"city\"");
+    MemoryInput.assertRefused(
+        () -> readTable(createPoints("id,city\n1,Oslo\n2,\n"), INTEGER_EDGES, SITE_COLUMNS),
+        ErrorCode.INPUT_MALFORMED,
+        "column city is missing");
+    MemoryInput.assertRefused(
+        () -> readTable(createPoints("id,x,y,capacity\na,1,2,many\n"), POINTS, CANDIDATE_COLUMNS),
+        ErrorCode.INPUT_MALFORMED,
+        "\"many\" in column capacity");
+  }
+
+  @Test
+  void marksOptionalColumnsAndValuesAsMissing() {
+    assertThat(
+            readTable(
+                createPoints("id,y,x,capacity\na,2,1,10\nb,4,3,\nc,6,5,NULL\n"),
+                POINTS,
+                CANDIDATE_COLUMNS))
+        .containsExactly(
+            List.of(1.0, 2.0, "a", 10.0, ""),
+            List.of(3.0, 4.0, "b", Double.NaN, ""),
+            List.of(5.0, 6.0, "c", Double.NaN, ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,V1", "12,V2"})
+  void readsParquetIntegersAndBooleansAsText(
+      int coordinateCount, String version, @TempDir Path directory) throws Exception {
+    List<String> names =
+        IntStream.range(0, coordinateCount).mapToObj(index -> "x" + index).toList();
+    byte[] file =
+        DuckDb.exportParquet(
+            directory,
+            "SELECT i AS id, %s, nullif(i, 1) AS capacity, CASE WHEN i <> 2 THEN i %% 3 = 0 END AS fixed FROM range(1000) t(i)"
+                .formatted(
+                    names.stream()
+                        .map(name -> "i::DOUBLE AS " + name)
+                        .collect(Collectors.joining(","))),
+            ", PARQUET_VERSION " + version);
+
+    List<List<Object>> rows =
+        readTable(
+            new MemoryInput(InputShape.POINTS, file),
+            String.join(",", names)
+                + "\n"
+                + String.join(",", Collections.nCopies(coordinateCount, "0.5"))
+                + "\n",
+            CANDIDATE_COLUMNS);
+
+    assertThat(rows).hasSize(1000);
+    for (int row = 0; row < rows.size(); row++) {
+      assertThat(rows.get(row).subList(coordinateCount - 1, coordinateCount + 3))
+          .containsExactly(
+              (double) row,
+              Integer.toString(row),
+              row == 1 ? Double.NaN : row,
+              row == 2 ? "" : Boolean.toString(row % 3 == 0));
+    }
+  }
+
+  private static List<List<Object>> readTable(
+      MemoryInput table, String mainText, List<SideColumn> columns) {
+    MemoryInput mainInput =
+        mainText.startsWith("source") ? createEdges(mainText) : createPoints(mainText);
+    return table.readRows(table.inspectSideInput(mainInput, columns), 1 << 20);
+  }
+}
