@@ -1,6 +1,6 @@
 # Copies during loading
 
-Release 4.0.0 no longer defers copies; see [write-grants](write-grants.md).
+Release 4.0.0 removed the deferral ([write-grants](write-grants.md)), and restored a simpler one after measuring that ([real-machines-4](real-machines-4.md)).
 
 ## Problem
 

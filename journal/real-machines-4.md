@@ -6,3 +6,31 @@ On one machine a byte costs almost nothing to send, all workers share one disk a
 
 1. A fifth of the production night on 32 machines, which gives each the production load. The rebuilt engine copies blocks while it parses, over one bulk connection per peer and within cells of four.
    Do those copies delay the load, as they did in [loading](loading.md), and can three connections carry them? Do sorted runs pay once the first scan reads from the disk? Which step decides the night?
+
+## Set-up
+
+32 machines of 3 cores with one worker of 6 GiB each, in 8 racks, with TLS and fraction 0.5. Three coordinators of one core, and a client of 8. `--preset production --scale 0.2 --seed 9137 --parts 384`,
+one copy, and an empty page cache before each night. CPU seconds are those of whole machines, and include their network tunnels. The machines lose 5 to 50% of their time to other tenants, so they differ by up to 4x.
+
+## The rebuilt engine was slower than release 3.0.0
+
+| Two nights on one cluster | Seconds | CPU-s | Sent, GiB | Forest loaded after |
+|---|---|---|---|---|
+| 400cda44 | 74.8, 54.2 | 2,117, 1,986 | 75, 79 | 55, 38 s |
+| Release 3.0.0 | 44.4, 47.0 | 1,702, 1,604 | 65, 68 | About 27 s |
+
+Local runs and the simulation had shown neither cause.
+
+- **Remote loads made slow holders slower.** The median machine had loaded its parts after 17 s. Idle workers then took or duplicated 140 of the slow machines' tasks, up to twelve from one holder.
+  Text has 3.4 times the bytes of its pages, and sending a byte costs a holder about 5 ns, so it spent more on a task that it gave away than on one that it parsed. The last six such tasks took 39 s each,
+  while their holder, whose queue was empty, was not allowed to repeat them. [work-stealing](work-stealing.md) had noted that its model charges a holder nothing, and I shipped it anyway.
+- **Copies competed with the parser,** as [loading](loading.md) had measured. Of a machine's 62 CPU-s, parsing, sorting and the rounds took 19, reading the source 2 to 7, and copies 25, half of that in the tunnel.
+
+Sorted runs do pay: the first scan took 1.0 s, and the input's copies are a quarter smaller. The `filter` scan had one task per machine, which took 2.8 s on average and 10 s on the slowest.
+
+| Change | Replaces |
+|---|---|
+| A holder serves one remote load. The limit grows only if that was as fast as a local one, and falls to zero if it was not. The holder duplicates a remote load once it has a free core | A model of the link, which stays as a second condition |
+| The copies of a long load wait. The target declines in its reply | In 3.0.0, a separate poll of each target's state |
+| A slow worker keeps the long scans of its own blocks, and remote scans read the other replica first | Avoiding such a worker, which then had to send those blocks |
+| A long load starts when half of the cores have counted their first records | 80% of them, which took 2.2 s |

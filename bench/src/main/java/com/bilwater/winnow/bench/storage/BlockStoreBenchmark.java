@@ -134,7 +134,7 @@ public final class BlockStoreBenchmark {
       var range = new WriteGrant.Range((long) server.getPort() << 32, 256, target, List.of());
       WriteGrant grant =
           new WriteGrant(
-              1, share, List.of(range), 1, Integer.MAX_VALUE, Integer.MAX_VALUE, 0, false);
+              1, share, List.of(range), 1, Integer.MAX_VALUE, Integer.MAX_VALUE, 0, false, false);
       try (TaskOutputWriter output =
           storage.openOutput(
               AttemptOwner.createFixed(lease, getAddress(), grant), 1, grant, () -> {})) {

@@ -69,9 +69,14 @@ public sealed interface TaskMessage extends Message {
   /**
    * A writer's {@code request} for its output. Another incarnation rejects it, because it has
    * forgotten the driver's deletions.
+   *
+   * @param backlogBlockCount the blocks that the writer has yet to copy if this copy can wait, or 0
    */
-  record StoreOutput(long workerIncarnation, BlockMessage.StoreBlock request)
+  record StoreOutput(long workerIncarnation, BlockMessage.StoreBlock request, int backlogBlockCount)
       implements TaskMessage {}
+
+  /** The reply to a {@link StoreOutput} that can wait, from a worker with more urgent work. */
+  record CopyDeclined() implements TaskMessage {}
 
   /**
    * Asks for a {@link MarkerReport}. Fails with {@code INPUT_NOT_READY} without the required

@@ -14,6 +14,7 @@ import java.util.List;
  * @param maxPageRecords the limit for one page of capped records
  * @param writeBufferRecords the most capped records of the attempt that may wait for a remote write
  * @param durable whether two replicas of each block of round output are fsynced
+ * @param deferrable whether the copies wait for workers that the job leaves idle
  */
 public record WriteGrant(
     long grantId,
@@ -23,7 +24,8 @@ public record WriteGrant(
     long maxBlockRecords,
     int maxPageRecords,
     long writeBufferRecords,
-    boolean durable) {
+    boolean durable,
+    boolean deferrable) {
   /** The size at which a writer ends a block. */
   public static final long BLOCK_BYTES = 8 << 20;
 

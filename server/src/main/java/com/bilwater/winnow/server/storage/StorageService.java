@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
@@ -125,6 +126,13 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
   /** Serves a request. A rejection is a {@link Failure} reply. */
   public Reply<Message> handleRequest(BlockMessage request) throws IOException {
     return requestHandler.handleRequest(request);
+  }
+
+  /** Serves a writer's request for a replica. */
+  public Reply<Message> storeOutput(TaskMessage.StoreOutput store) throws IOException {
+    return replicator.declinesCopy(store)
+        ? Reply.of(new TaskMessage.CopyDeclined())
+        : handleRequest(store.request());
   }
 
   @Override

@@ -446,10 +446,10 @@ public final class WorkerNode implements AutoCloseable {
         case AdoptionMessage.GetOutputRecords query ->
             Reply.of(tasks.getOutputRecords().getOutputRecords(query));
         case MigrationMessage.FindChecksums search -> Reply.of(checksums.handleRequest(search));
-        case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
-          workerInfo.requireIncarnation(incarnation);
+        case TaskMessage.StoreOutput store -> {
+          workerInfo.requireIncarnation(store.workerIncarnation());
           membership.awaitRegistration();
-          yield storage.handleRequest(store);
+          yield storage.storeOutput(store);
         }
 
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));

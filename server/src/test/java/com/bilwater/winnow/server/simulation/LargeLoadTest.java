@@ -68,10 +68,10 @@ class LargeLoadTest extends ScriptedScenario {
         .allMatch(slice -> slice.addresses().size() == 2);
   }
 
-  /** The victim is a writer with unreported copies, and also the successor of other writers. */
+  /** The victim is a writer with a backlog, and also the successor of other writers. */
   @ParameterizedTest
   @CsvSource({"true, 60", "false, 60", "true, 100", "false, 100"})
-  void survivesAFaultWhileWritersCopy(boolean destroyed, int syncCount) {
+  void survivesAFaultWhileCopiesAreDeferred(boolean destroyed, int syncCount) {
     startCluster(new SimulatedCluster.Topology(6, 1, 0, 3, LARGE_DISK_BYTES));
     SimulatedInput input =
         new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 6 * 120_000_000L, 24, 26);
@@ -86,6 +86,8 @@ class LargeLoadTest extends ScriptedScenario {
         "the victim has fsynced its blocks",
         () -> countStoreRequests(fromVictim.and(LargeLoadTest::isLocal)) >= syncCount);
     assertThat(job.input.accepted).isFalse();
+    assertThat(countStoreRequests(fromVictim.and(sent -> !isLocal(sent))))
+        .isLessThan(syncCount / 2);
     assertThat(job.blocks.values())
         .as("a block whose only replica is on the victim")
         .anyMatch(block -> getHolders(block).equals(List.of(victim)));

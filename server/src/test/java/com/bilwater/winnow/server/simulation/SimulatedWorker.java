@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -113,6 +114,11 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   }
 
   @Override
+  public JobActivity getActivity(JobLease lease) {
+    return executor.getActivity(lease);
+  }
+
+  @Override
   public void callNode(
       String targetAddress, Message request, long timeoutMillis, Consumer<Message> onReply) {
     if (request instanceof DriverMessage.Request) {
@@ -133,9 +139,13 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
       case BlockMessage.DeleteBlocks _ when !registered ->
           onReply.accept(new Message.Unreachable(false));
       case BlockMessage message -> storage.handleRequest(message, onReply);
-      case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
-        info.requireIncarnation(incarnation);
-        storage.handleRequest(store, onReply);
+      case TaskMessage.StoreOutput store -> {
+        info.requireIncarnation(store.workerIncarnation());
+        if (replicator.declinesCopy(store)) {
+          onReply.accept(new TaskMessage.CopyDeclined());
+        } else {
+          storage.handleRequest(store.request(), onReply);
+        }
       }
       case AdoptionMessage.TakeOver takeOver -> handleTakeOver(takeOver, onReply);
       case AdoptionMessage.GetOutputRecords query ->

@@ -330,7 +330,13 @@ class SlowWorkerTest extends ScriptedScenario {
     // The synthetic algorithm gives every run the locality group of the first worker.
     input.setHolders(List.of("worker-0"));
     delayTasks(task -> !task.isReduceTask() && task.taskIndex() > 0, 10_000);
+    // Faster workers would load some of the splits, and so become their writers.
+    List<SimulatedWorker> others =
+        cluster.addresses.stream().skip(1).map(cluster::getWorker).toList();
+    others.forEach(worker -> worker.slowdownFactor = 9);
     job = cluster.submitJob(new JobShape(1, 4, 1, 1, false, 8), input, 1, 0);
+    waitUntil("the scans start", () -> !listTargets(task -> !task.isReduceTask()).isEmpty());
+    others.forEach(worker -> worker.slowdownFactor = 1);
     assertJobSucceeds();
 
     List<String> targets = listTargets(task -> !task.isReduceTask());

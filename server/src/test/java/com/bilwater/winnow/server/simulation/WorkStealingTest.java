@@ -100,6 +100,19 @@ class WorkStealingTest extends ScriptedScenario {
   }
 
   @Test
+  void holderIsReadRemotelyOnlyOnceIfThatIsSlowerThanItsOwnLoads() {
+    cluster.getWorker("worker-5").slowdownFactor = SLOWDOWN_FACTOR;
+    waitUntil("a split is loaded remotely", () -> countRemoteLoads() > 0);
+    cluster.addresses.forEach(
+        address -> cluster.getWorker(address).slowdownFactor = SLOWDOWN_FACTOR);
+
+    waitForScans();
+
+    assertThat(countRemoteLoads()).isOne();
+    assertJobSucceeds();
+  }
+
+  @Test
   void otherWorkersTakeTheRemainingScansOfASlowHolder() {
     long scanStartMillis = waitForScans();
     cluster.getWorker("worker-5").slowdownFactor = SLOWDOWN_FACTOR;

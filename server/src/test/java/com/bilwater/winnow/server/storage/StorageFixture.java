@@ -112,6 +112,7 @@ public abstract class StorageFixture {
             maxBlockRecords,
             maxPageRecords,
             writeBufferRecords,
+            false,
             false));
   }
 

@@ -321,7 +321,7 @@ class WorkerNodeTest {
                 new ReportRequest(0, 1, 0, 1000)),
             new TaskMessage.ListParts(directory.toString(), null, incarnation),
             new TaskMessage.StoreOutput(
-                incarnation, new BlockMessage.StoreBlock(lease, 1, List.of(), true, 1)))) {
+                incarnation, new BlockMessage.StoreBlock(lease, 1, List.of(), true, 1), 0))) {
       assertThat(callFirstWorker(request))
           .isInstanceOfSatisfying(
               Message.Failure.class,

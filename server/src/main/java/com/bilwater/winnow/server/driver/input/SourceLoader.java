@@ -76,6 +76,11 @@ public final class SourceLoader {
   private static final int MAX_COUNT_TASKS = 128;
   private static final double MIN_COUNTED_SHARE = 0.8;
 
+  /**
+   * The slowest workers decide when a long load ends, so they should not spend time on counting.
+   */
+  private static final double MIN_LONG_LOAD_COUNTED_SHARE = 0.5;
+
   /** A smaller input is not worth the latency of a sample. */
   private static final long MIN_SAMPLED_INPUT_BYTES = 64 << 20;
 
@@ -202,7 +207,7 @@ public final class SourceLoader {
   }
 
   /** Returns whether every core will parse for seconds. */
-  private boolean isLongLoad() {
+  public boolean isLongLoad() {
     return getUpload() == null
         && getSources().countBytes()
             >= MIN_LONG_LOAD_BYTES_PER_SLOT * workers.getClusterLimits().slotCount();
@@ -266,9 +271,11 @@ public final class SourceLoader {
       }
       startCount(summary.inspection());
     }
+    double minShare =
+        inspection != null && isLongLoad() ? MIN_LONG_LOAD_COUNTED_SHARE : MIN_COUNTED_SHARE;
     // A partial count is a lower bound too, and loading finds the errors that it skips.
     if (!stage.checkFinished()
-        && (stage.countFinishedTasks() < MIN_COUNTED_SHARE * stage.tasks.size()
+        && (stage.countFinishedTasks() < minShare * stage.tasks.size()
             || estimateDiskBytes().isEmpty())) {
       return false;
     }

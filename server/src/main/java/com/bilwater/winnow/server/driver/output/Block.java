@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.output;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -200,7 +201,12 @@ public final class Block {
     return holders;
   }
 
+  /** Returns the holders' addresses in the order in which a remote reader tries them. */
   public List<String> getAddresses() {
+    if (durable && info.byteCount() >= WriteGrant.BLOCK_BYTES / 2) {
+      // A scan of large blocks runs on their writer, unless that is too slow.
+      return getCopySources();
+    }
     List<String> addresses = new ArrayList<>(replicas.size());
     for (WorkerState holder : getHolders()) {
       addresses.add(holder.getInfo().address());

@@ -346,6 +346,7 @@ public final class LoadPhase implements Phase {
 
   private void startLoad() {
     Stage stage = new Stage("loading", Stage.Output.DURABLE);
+    stage.setCopiesDeferrable(mainLoader.isLongLoad());
     SketchOptions sketch =
         new SketchOptions(
             spec.seed(),

@@ -132,6 +132,10 @@ final class AttemptTable {
         new TaskAttempt(
             context.createId(), task, worker, task.getResources(placement.getCap()), now);
     addAttempt(attempt);
+    attempt.remoteLoadWindow = selector.findRemoteLoadWindow(task, worker);
+    if (attempt.remoteLoadWindow != null) {
+      attempt.remoteLoadWindow.recordStart();
+    }
     attempt.readsLocally = selector.holdsInput(task, worker);
     attempt.readsFromDegradedWorker =
         workers.countDegradedWorkers() > 0 && !task.hasReliableInputs();

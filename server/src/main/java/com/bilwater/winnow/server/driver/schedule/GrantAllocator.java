@@ -237,7 +237,8 @@ final class GrantAllocator {
         getMaxBlockRecords(),
         Math.clamp(placement.getCap().bufferedRecords() / PAGES_PER_BUFFER, 1, Integer.MAX_VALUE),
         attempt.writeBufferRecords,
-        attempt.output.durable);
+        attempt.output.durable,
+        attempt.task.stage.copiesDeferrable);
   }
 
   private long getMaxBlockRecords() {

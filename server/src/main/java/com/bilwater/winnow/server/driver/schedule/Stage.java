@@ -34,6 +34,8 @@ public final class Stage {
   /** Whether the round output of the tasks must be fsynced. */
   public final boolean durable;
 
+  boolean copiesDeferrable;
+
   /** The stage's position in the lineage, once it has finished. */
   int index = UNFINISHED_INDEX;
 
@@ -62,6 +64,11 @@ public final class Stage {
     this.name = name;
     writesBlocks = output != Output.NONE;
     durable = output == Output.DURABLE;
+  }
+
+  /** Sets whether its writers copy their blocks only once the job leaves workers idle. */
+  public void setCopiesDeferrable(boolean deferrable) {
+    copiesDeferrable = deferrable;
   }
 
   /** Returns a stage that repeats part of the load, and so precedes every round. */

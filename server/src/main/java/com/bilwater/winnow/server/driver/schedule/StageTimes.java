@@ -118,6 +118,13 @@ final class StageTimes {
             (double) latestRunMillisByWorker.getOrDefault(worker, 0L));
   }
 
+  /** Returns the ratio of {@code runMillis} to the stage's mean, or 1 if that is unknown. */
+  double getSlowdown(Task task, long runMillis) {
+    return timedCount == 0
+        ? 1
+        : (double) runMillis / Math.max(1, getExpectedMillis(task.getWorkBytes()));
+  }
+
   private double getExpectedMillis(long workBytes) {
     return totalRunMillis * Math.max(1.0 / timedCount, workBytes / Math.max(1, totalWorkBytes));
   }

@@ -61,6 +61,9 @@ public final class TaskAttempt {
   /** Whether its worker held most of the input at the launch. */
   boolean readsLocally;
 
+  /** Set if it loads the parts of another worker. */
+  @Nullable RemoteLoadWindow remoteLoadWindow;
+
   /** Whether it was given an input that only a degraded worker holds. */
   boolean readsFromDegradedWorker;
 

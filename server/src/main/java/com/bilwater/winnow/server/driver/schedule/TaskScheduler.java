@@ -341,7 +341,7 @@ public final class TaskScheduler {
               && attempts.launchAttempt(task, selector.findBackgroundWorkers(task));
     } else if (!unrestricted
         || task.getResources(placement.getCap()).bufferedRecords() < blockedRecords) {
-      List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);
+      List<WorkerState> freeWorkers = stealing.findFreeWorkers(task);
       if (freeWorkers.isEmpty()) {
         rerunBlocked |= task.launched;
         blockedRecords =
@@ -413,6 +413,7 @@ public final class TaskScheduler {
       return;
     }
     attempts.endAttempt(attempt, status);
+    stealing.recordEnd(attempt, status);
     List<WorkerState> unreachableSources =
         blocks.applyReplicaFailures(status.replicaFailures(), attempt.id);
     if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.schedule;
 
+import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -14,7 +15,7 @@ import java.util.List;
  */
 final class WorkStealing {
   /** The input of a smaller task moves in about the time of a scheduling decision. */
-  private static final long MIN_TASK_BYTES = 16 << 20;
+  static final long MIN_TASK_BYTES = 16 << 20;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -56,6 +57,17 @@ final class WorkStealing {
     return selector.listInputHolders(task);
   }
 
+  /** Returns the free holders of a long scan, or else the best free workers. */
+  List<WorkerState> findFreeWorkers(Task task) {
+    List<WorkerState> freeOwners =
+        task.getRequiredWorkers().isEmpty() && !task.launched
+            ? listOwners(task).stream()
+                .filter(owner -> selector.canStartLocally(task, owner))
+                .toList()
+            : List.of();
+    return freeOwners.isEmpty() ? selector.findFreeWorkers(task, true) : freeOwners;
+  }
+
   /** Returns whether {@code task} can run on {@code owners}, but only after their other tasks. */
   boolean isBehindOwners(Task task, List<WorkerState> owners) {
     return !owners.isEmpty()
@@ -69,12 +81,15 @@ final class WorkStealing {
    * another worker if that shortens the stage. Returns whether it did.
    */
   boolean stealTask(Task task, List<WorkerState> allOwners, int waitingCount) {
-    if (saturated || !workers.isFullPass()) {
+    List<WorkerState> partHolders = task.getRequiredWorkers();
+    if (saturated
+        || !workers.isFullPass()
+        || (!partHolders.isEmpty() && !selector.getRemoteLoadWindow(partHolders).hasRoom())) {
       return false;
     }
     // Reading source text remotely costs more CPU time, so it takes only cores that no job uses.
     List<WorkerState> candidates =
-        task.getRequiredWorkers().isEmpty()
+        partHolders.isEmpty()
             ? selector.findWorkersWithFreeCore(task)
             : selector.findIdleRemoteReaders(task);
     if (candidates.isEmpty()) {
@@ -101,6 +116,18 @@ final class WorkStealing {
     loads.getValue(source).linkFreeMillis = Math.max(endMillis, getLinkFreeMillis(source));
     task.launched = true;
     return true;
+  }
+
+  /** Records the end of any attempt, which counts as slow unless it has succeeded. */
+  void recordEnd(TaskAttempt attempt, AttemptStatus status) {
+    if (attempt.remoteLoadWindow != null) {
+      attempt.remoteLoadWindow.recordEnd(
+          status.state() == AttemptStatus.State.SUCCEEDED
+              ? speculation
+                  .getTimes(attempt.task.stage)
+                  .getSlowdown(attempt.task, status.runMillis())
+              : Double.POSITIVE_INFINITY);
+    }
   }
 
   private long getLinkFreeMillis(WorkerState worker) {

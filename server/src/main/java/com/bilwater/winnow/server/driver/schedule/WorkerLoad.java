@@ -26,6 +26,8 @@ final class WorkerLoad {
 
   final List<TaskAttempt> attempts = new ArrayList<>();
 
+  final RemoteLoadWindow remoteLoads = new RemoteLoadWindow();
+
   /** The cores that its attempts use. */
   int usedSlotCount;
 

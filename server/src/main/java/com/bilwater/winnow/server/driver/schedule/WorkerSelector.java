@@ -186,18 +186,20 @@ final class WorkerSelector {
   }
 
   /**
-   * Returns the writer of the input of {@code task} if it still holds that input and can start an
-   * attempt, and all current attempts read the input remotely.
+   * Returns the writer of the input of {@code task}, or the first holder of its parts, if it still
+   * holds that input and can start an attempt, and all current attempts read the input remotely.
    */
   @Nullable WorkerState findFreeWriter(Task task) {
-    WorkerState writer = workers.findByIndex(task.inputLocalityGroup);
+    WorkerState writer =
+        task.getRequiredWorkers().isEmpty()
+            ? workers.findByIndex(task.inputLocalityGroup)
+            : task.getRequiredWorkers().getFirst();
     if (writer == null
         || !(writer.isDegraded() || (writer.isUsable() && writer.isHealthy()))
         || !writer.isInventoried()
         || writer.getInfo().state() != WorkerInfo.State.UP
         || loads.getValue(writer).usedSlotCount >= writer.getInfo().slotCount()
         || task.attempts.stream().anyMatch(attempt -> attempt.worker.equals(writer))
-        || !task.getRequiredWorkers().isEmpty()
         || task.isExcluded(writer)
         || !hasResources(task, writer)) {
       return null;
@@ -277,8 +279,20 @@ final class WorkerSelector {
     return findFreeWorkers(task, false).stream().filter(this::hasFreeCore).toList();
   }
 
+  /** Returns the window that limits {@code task} on {@code worker}, if that lacks its parts. */
+  @Nullable RemoteLoadWindow findRemoteLoadWindow(Task task, WorkerState worker) {
+    List<WorkerState> holders = task.getRequiredWorkers();
+    return holders.isEmpty() || holders.contains(worker) ? null : getRemoteLoadWindow(holders);
+  }
+
+  RemoteLoadWindow getRemoteLoadWindow(List<WorkerState> holders) {
+    return loads.getValue(holders.getFirst()).remoteLoads;
+  }
+
   boolean canLaunch(Task task, WorkerState worker) {
+    RemoteLoadWindow window = findRemoteLoadWindow(task, worker);
     if (!hasFreeSlot(worker)
+        || (window != null && !window.hasRoom())
         || !isEligible(task, worker)
         || !placement.canBuffer(worker, task.getResources(placement.getCap()).bufferedRecords())) {
       return false;
@@ -381,7 +395,9 @@ final class WorkerSelector {
   }
 
   private boolean isAvoided(WorkerState worker, long localBytes) {
-    return isSuspect(worker, localBytes) || isSlow(worker);
+    // A slow holder scans faster than it sends, and others take what it does not get to.
+    return isSuspect(worker, localBytes)
+        || (localBytes < WorkStealing.MIN_TASK_BYTES && isSlow(worker));
   }
 
   private boolean isSlow(WorkerState worker) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each block goes to the target with the fewest unanswered requests. A request that is much
  * slower than the others, including the fsync of the first replica, is also sent to another target.
  * A block that none of them admits or stores is reported as it is, and the driver replicates it.
+ * {@link CopyDeferral} delays the copies of a long load.
  */
 final class CopyQueue {
   private static final int REPLICA_COUNT = 2;
@@ -41,6 +42,9 @@ final class CopyQueue {
     final List<Request> requests = new ArrayList<>();
     long slowUntilMillis = Long.MIN_VALUE;
     boolean slow;
+
+    /** When it is asked for a copy that can wait, if it has declined the last one. */
+    @Nullable Long retryMillis;
   }
 
   private record Request(Peer peer, String address, long sentMillis, long byteCount) {}
@@ -67,9 +71,16 @@ final class CopyQueue {
     final List<String> confirmedAddresses = new ArrayList<>();
     final List<Request> requests = new ArrayList<>();
 
+    final long deferredUntilMillis;
     boolean syncRequired;
 
-    PendingBlock(GrantState owner, WriteGrant.Range range, DriverMessage.WrittenBlock block) {
+    PendingBlock(
+        GrantState owner,
+        WriteGrant.Range range,
+        DriverMessage.WrittenBlock block,
+        long nowMillis) {
+      deferredUntilMillis =
+          nowMillis + (owner.grant.deferrable() ? CopyDeferral.MAX_DELAY_MILLIS : 0);
       this.owner = owner;
       this.block = block;
       source = range.target();
@@ -92,6 +103,10 @@ final class CopyQueue {
   private final Map<Long, GrantState> grantsById = new HashMap<>();
   private final Map<String, Peer> peersByAddress = new HashMap<>();
   private final List<PendingBlock> pendingBlocks = new ArrayList<>();
+  private volatile int backlogBlockCount;
+
+  /** Whether this pass sends the copies that can wait. */
+  private boolean sendsDeferrable;
 
   /** Creates a queue that calls {@code onIdle} once it has no grant or request left. */
   CopyQueue(
@@ -107,8 +122,13 @@ final class CopyQueue {
   void addBlock(WriteGrant grant, WriteGrant.Range range, DriverMessage.WrittenBlock block) {
     GrantState owner = grantsById.computeIfAbsent(grant.grantId(), _ -> new GrantState(grant));
     owner.pendingBlockCount++;
-    pendingBlocks.add(new PendingBlock(owner, range, block));
+    pendingBlocks.add(new PendingBlock(owner, range, block, environment.getTimeMillis()));
     advanceBlocks();
+  }
+
+  /** May be called from any thread. */
+  int getBacklogBlockCount() {
+    return backlogBlockCount;
   }
 
   void closeGrant(WriteGrant grant) {
@@ -135,9 +155,16 @@ final class CopyQueue {
   }
 
   private void advanceBlocks() {
-
+    sendsDeferrable =
+        pendingBlocks.stream().anyMatch(this::isDeferrable)
+            && CopyDeferral.maySend(environment.getActivity(lease));
     peersByAddress.forEach(this::updatePeer);
     pendingBlocks.removeIf(pending -> !advanceBlock(pending));
+    backlogBlockCount = pendingBlocks.size();
+  }
+
+  private boolean isDeferrable(PendingBlock pending) {
+    return environment.getTimeMillis() < pending.deferredUntilMillis;
   }
 
   private void updatePeer(String address, Peer peer) {
@@ -173,11 +200,11 @@ final class CopyQueue {
       expectedCount++;
     }
     for (; expectedCount < REPLICA_COUNT; expectedCount++) {
-      WriteGrant.Target copyTarget = chooseTarget(pending);
-      if (copyTarget == null) {
+      if (pending.untriedTargets.stream().allMatch(target -> getPeer(target).slow)) {
         break;
       }
-      if (trySendRequest(pending, copyTarget)) {
+      WriteGrant.Target copyTarget = chooseTarget(pending);
+      if (copyTarget != null && trySendRequest(pending, copyTarget)) {
         pending.untriedTargets.remove(copyTarget);
       }
     }
@@ -195,12 +222,22 @@ final class CopyQueue {
     return !finished;
   }
 
-  /** Returns null if all untried targets are slow. */
+  /** Returns null if the copy has to wait. */
   private WriteGrant.@Nullable Target chooseTarget(PendingBlock pending) {
+    boolean deferrable = isDeferrable(pending);
+    if (deferrable && !sendsDeferrable) {
+      return null;
+    }
     return pending.untriedTargets.stream()
-        .filter(target -> !getPeer(target).slow)
+        .filter(target -> !getPeer(target).slow && !(deferrable && isDeclining(getPeer(target))))
         .min(Comparator.comparingInt(target -> getPeer(target).requests.size()))
         .orElse(null);
+  }
+
+  /** A target that has declined a copy gets one request at a time. */
+  private boolean isDeclining(Peer peer) {
+    return peer.retryMillis != null
+        && (environment.getTimeMillis() < peer.retryMillis || !peer.requests.isEmpty());
   }
 
   /** Returns false if {@code target} has too many unanswered requests. */
@@ -229,16 +266,25 @@ final class CopyQueue {
             BlockMessage.CopyPriority.COMMIT);
     environment.callNode(
         target.getAddress(),
-        new TaskMessage.StoreOutput(target.holder().incarnation(), store),
+        new TaskMessage.StoreOutput(
+            target.holder().incarnation(),
+            store,
+            isDeferrable(pending) && !target.equals(pending.source) ? pendingBlocks.size() : 0),
         StoreLatency.REQUEST_TIMEOUT_MILLIS,
-        reply -> handleReply(pending, request, reply));
+        reply -> handleReply(pending, target, request, reply));
     return true;
   }
 
-  private void handleReply(PendingBlock pending, Request request, Message reply) {
+  private void handleReply(
+      PendingBlock pending, WriteGrant.Target target, Request request, Message reply) {
     request.peer().requests.remove(request);
+    boolean declined = reply instanceof TaskMessage.CopyDeclined;
+    request.peer().retryMillis =
+        declined ? environment.getTimeMillis() + CopyDeferral.RETRY_MILLIS : null;
     if (pending.requests.remove(request)) {
-      if (reply instanceof BlockMessage.StoreOutcome outcome && outcome.stored()) {
+      if (declined) {
+        pending.untriedTargets.add(target);
+      } else if (reply instanceof BlockMessage.StoreOutcome outcome && outcome.stored()) {
         latency.recordLatency(environment.getTimeMillis() - request.sentMillis());
         pending.confirmedAddresses.add(request.address());
       } else if (!reply.equals(BlockMessage.StoreOutcome.REFUSED)) {

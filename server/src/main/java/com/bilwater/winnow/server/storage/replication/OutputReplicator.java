@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.storage.replication;
 
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,17 @@ public final class OutputReplicator {
 
   public OutputReplicator(ReplicationEnvironment environment) {
     this.environment = environment;
+  }
+
+  /** Returns whether the copy that another writer asks this worker for has to wait. */
+  public boolean declinesCopy(TaskMessage.StoreOutput store) {
+    JobLease lease = store.request().lease();
+    CopyQueue queue = queues.get(lease);
+    return store.backlogBlockCount() > 0
+        && !CopyDeferral.mayReceive(
+            environment.getActivity(lease),
+            queue == null ? 0 : queue.getBacklogBlockCount(),
+            store.backlogBlockCount());
   }
 
   void replicateBlock(

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.storage.replication;
 
+import com.bilwater.winnow.protocol.message.JobActivity;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import java.util.function.Consumer;
 
@@ -19,4 +21,7 @@ public interface ReplicationEnvironment {
 
   /** Returns whether the worker at {@code address} is suspect, degraded or down. */
   boolean isSuspect(String address);
+
+  /** Returns what this worker is doing for a job. May be called from any thread. */
+  JobActivity getActivity(JobLease lease);
 }

@@ -3,6 +3,8 @@ package com.bilwater.winnow.server.storage.replication;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobActivity;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.transport.ElasticExecutor;
@@ -85,6 +87,11 @@ public final class RpcReplicationEnvironment implements ReplicationEnvironment, 
   @Override
   public boolean isSuspect(String address) {
     return environment.isSuspect(address) || environment.isDegraded(address);
+  }
+
+  @Override
+  public JobActivity getActivity(JobLease lease) {
+    return environment.getActivity(lease);
   }
 
   @Override

@@ -8,8 +8,10 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CapShare;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Holder;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +37,10 @@ class CopyQueueTest implements ReplicationEnvironment {
   private final List<DriverMessage.ReplicatedBlock> reportedBlocks = new ArrayList<>();
   private long timeMillis;
   private int syncCount;
+  private boolean deferrable;
+  private JobActivity activity = JobActivity.READING_INPUT;
+  private final Set<String> busyAddresses = new HashSet<>();
+  private int declinedCount;
   private final CopyQueue queue = new CopyQueue(new JobLease(1, 1), "driver", this, () -> {});
 
   @Test
@@ -76,6 +82,44 @@ class CopyQueueTest implements ReplicationEnvironment {
     assertThat(unconfirmedAddresses).containsExactly("a");
   }
 
+  @Test
+  void deferrableCopiesWaitForTheEndOfTheLoadAndAvoidBusyTargets() {
+    deferrable = true;
+    busyAddresses.add("a");
+    writeBlocks(100);
+    assertThat(syncCount).isEqualTo(100);
+    assertThat(copyAddresses).isEmpty();
+
+    activity = JobActivity.IDLE;
+    advanceTime(1000);
+
+    assertReplicated(100);
+    assertThat(copyAddresses).containsOnly("b", "c");
+    assertThat(declinedCount).isBetween(1, 8);
+    assertThat(unconfirmedAddresses).isEmpty();
+  }
+
+  @Test
+  void deferrableCopiesReachBusyTargetsAfterTheMaximumDelay() {
+    deferrable = true;
+    activity = JobActivity.COMPUTING;
+    busyAddresses.addAll(COPY_TARGETS);
+    writeBlocks(10);
+    advanceTime(CopyDeferral.MAX_DELAY_MILLIS - 2000);
+    assertThat(reportedBlocks).isEmpty();
+
+    advanceTime(3000);
+
+    assertReplicated(10);
+  }
+
+  @Test
+  void targetReceivesOnlyWhileIdleAndNotFarBehindTheWriter() {
+    assertThat(CopyDeferral.mayReceive(JobActivity.IDLE, 100, 100)).isTrue();
+    assertThat(CopyDeferral.mayReceive(JobActivity.IDLE, 100, 10)).isFalse();
+    assertThat(CopyDeferral.mayReceive(JobActivity.COMPUTING, 0, 100)).isFalse();
+  }
+
   private void assertReplicated(int blockCount) {
     assertThat(reportedBlocks)
         .hasSize(blockCount)
@@ -90,7 +134,7 @@ class CopyQueueTest implements ReplicationEnvironment {
             .toList();
     var range =
         new WriteGrant.Range(1, blockCount, targets.getFirst(), targets.subList(1, targets.size()));
-    WriteGrant grant = new WriteGrant(0, share, List.of(range), 1, 1, 1, 0, true);
+    WriteGrant grant = new WriteGrant(0, share, List.of(range), 1, 1, 1, 0, true, deferrable);
     for (int blockId = 1; blockId <= blockCount; blockId++) {
       BlockInfo info = new BlockInfo(blockId, 1, WriteGrant.BLOCK_BYTES, true);
       queue.addBlock(grant, range, new DriverMessage.WrittenBlock(OutputKind.ROUND_RECORDS, info));
@@ -128,6 +172,11 @@ class CopyQueueTest implements ReplicationEnvironment {
             unconfirmedAddresses.addAll(report.unconfirmedAddresses());
             yield new Message.Ack();
           }
+          case TaskMessage.StoreOutput store
+              when store.backlogBlockCount() > 0 && busyAddresses.contains(address) -> {
+            declinedCount++;
+            yield new TaskMessage.CopyDeclined();
+          }
           default -> {
             if (address.equals(WRITER)) {
               syncCount++;
@@ -142,6 +191,11 @@ class CopyQueueTest implements ReplicationEnvironment {
     if (!silentAddresses.contains(address)) {
       scheduleAction(10, () -> onReply.accept(reply));
     }
+  }
+
+  @Override
+  public JobActivity getActivity(JobLease lease) {
+    return activity;
   }
 
   @Override

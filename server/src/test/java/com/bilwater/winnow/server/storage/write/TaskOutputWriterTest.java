@@ -236,7 +236,7 @@ class TaskOutputWriterTest extends StorageFixture {
     var target = new WriteGrant.Target(new Holder(writer.getAddress(), 1), share);
     var copyTarget = new WriteGrant.Target(new Holder(startNode().getAddress(), 1), share);
     var range = new WriteGrant.Range(2, 1, target, List.of(copyTarget));
-    WriteGrant grant = new WriteGrant(1, share, List.of(range), 1, 100, 100, 0, true);
+    WriteGrant grant = new WriteGrant(1, share, List.of(range), 1, 100, 100, 0, true, false);
     TestNode driver = startNode();
     try (TaskOutputWriter output =
         writer

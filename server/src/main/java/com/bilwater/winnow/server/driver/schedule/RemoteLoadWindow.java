@@ -1,0 +1,28 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+/**
+ * Limits the loads that read one holder's parts over the network. Sending text can take more of the
+ * holder's cores than parsing it, so the limit grows only after a remote load that was as fast as a
+ * local one. See journal/work-stealing.md.
+ */
+final class RemoteLoadWindow {
+  private static final double MAX_SLOWDOWN = 1.25;
+  private static final int INCREMENT = 3;
+
+  private int runningCount;
+  private int maxCount = 1;
+
+  boolean hasRoom() {
+    return runningCount < maxCount;
+  }
+
+  void recordStart() {
+    runningCount++;
+  }
+
+  /** Records the end of a load that took {@code slowdown} times the mean of its stage. */
+  void recordEnd(double slowdown) {
+    runningCount--;
+    maxCount = slowdown <= MAX_SLOWDOWN ? maxCount + INCREMENT : maxCount / 2;
+  }
+}
