@@ -210,8 +210,12 @@
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
         <configuration>
+          <!-- Tables of local variables would stay resident; see journal/worker-memory.md. -->
+          <debuglevel>source,lines</debuglevel>
           <compilerArgs>
             <arg>-Xlint:all,-processing,-serial,-try,-classfile,-path</arg>
+            <!-- Otherwise each shape of concatenation makes the JVM generate classes. -->
+            <arg>-XDstringConcat=inline</arg>
           </compilerArgs>
         </configuration>
       </plugin>

@@ -5,6 +5,7 @@ import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.protocol.security.CipherCompilerOptions;
 import com.bilwater.winnow.server.worker.CrashRecord;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
+import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +35,9 @@ public final class NodeCommandLine {
     command.add(getProcessMarker(settings.getValue(NodeOption.DATA_DIRECTORY, Path::of)));
     if (settings.getRole() == NodeRole.WORKER) {
       WorkerConfiguration worker = NodeConfigurations.configureWorker(settings);
-      command.addAll(worker.createMemoryBudget().getJvmOptions());
+      MemoryBudget budget = worker.createMemoryBudget();
+      command.addAll(budget.getJvmOptions());
+      command.addAll(0, budget.listEnvironmentEntries());
       command.add(CrashRecord.JVM_OPTION);
       command.addFirst(CrashRecord.getEnvironmentEntry(worker.dataDirectory()));
     } else {

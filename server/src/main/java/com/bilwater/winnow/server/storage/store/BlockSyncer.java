@@ -1,19 +1,14 @@
 package com.bilwater.winnow.server.storage.store;
 
-import static java.util.Objects.requireNonNull;
-
 import com.bilwater.winnow.core.system.PageCache;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,14 +20,13 @@ import org.slf4j.LoggerFactory;
  * <p>Small files are synced concurrently on their own threads, which lets the file system commit
  * them in one journal transaction. Few large files are synced at once, because every other fsync on
  * the disk waits behind their writes (journal/small-job-latency.md). One directory sync serves all
- * files that wait for it.
+ * files that wait for it, and they occupy no thread meanwhile.
  */
 public final class BlockSyncer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockSyncer.class);
   private static final long MAX_SMALL_FILE_BYTES = 128 << 10;
 
-  /** The other threads wait for a permit or for the directory sync. */
-  private static final int THREADS_PER_LARGE_FILE = 8;
+  private static final int SMALL_FILES_PER_LARGE_FILE = 8;
 
   private final BlockStore store;
   private final BlockDirectory directory;
@@ -41,10 +35,8 @@ public final class BlockSyncer implements AutoCloseable {
   private final FairExecutor smallFileThreads;
   private final FairExecutor directoryThread = new FairExecutor("directory-sync", 1);
 
-  private final Semaphore largeFilePermits;
-
   /** The directory sync that has not started, and so covers every existing file. */
-  private @Nullable CompletableFuture<?> queuedDirectorySync;
+  private @Nullable CompletableFuture<Boolean> queuedDirectorySync;
 
   /** The fsync of a file, which a test replaces. */
   @FunctionalInterface
@@ -56,8 +48,8 @@ public final class BlockSyncer implements AutoCloseable {
     this.fileSync = fileSync;
     this.store = store;
     directory = store.getDirectory();
-    largeFileThreads = new FairExecutor("block-sync", threadCount);
-    largeFilePermits = new Semaphore(Math.ceilDiv(threadCount, THREADS_PER_LARGE_FILE), true);
+    largeFileThreads =
+        new FairExecutor("block-sync", Math.ceilDiv(threadCount, SMALL_FILES_PER_LARGE_FILE));
     smallFileThreads = new FairExecutor("block-sync", threadCount);
   }
 
@@ -65,7 +57,8 @@ public final class BlockSyncer implements AutoCloseable {
   public CompletableFuture<?> syncBlock(StoredBlock block) {
     FairExecutor threads = isSmall(block) ? smallFileThreads : largeFileThreads;
     Executor executor = threads.getExecutor(block.getKey().jobId());
-    return block.getOrStartSync(() -> CompletableFuture.runAsync(() -> runSync(block), executor));
+    return block.getOrStartSync(
+        () -> CompletableFuture.completedFuture(block).thenComposeAsync(this::runSync, executor));
   }
 
   @Override
@@ -79,23 +72,29 @@ public final class BlockSyncer implements AutoCloseable {
     return block.getInfo().byteCount() <= MAX_SMALL_FILE_BYTES;
   }
 
-  private void runSync(StoredBlock block) {
+  /** Syncs the file, and returns the sync of its directory entry. */
+  private CompletableFuture<Boolean> runSync(StoredBlock block) {
     try (FileChannel file = store.openBlock(block).file()) {
       syncFile(block, file);
-      awaitDirectorySync();
     } catch (MissingBlockException e) {
       LOG.debug("Skipping the fsync of deleted {}", block.getKey());
+      return CompletableFuture.completedFuture(false);
     } catch (IOException e) {
-      block.resetSync();
-      throw directory.createWriteFailure(block.getKey(), e);
+      throw failSync(block, e);
     }
+    return requestDirectorySync()
+        .exceptionally(
+            failure -> {
+              throw failSync(block, (IOException) failure);
+            });
+  }
+
+  private RuntimeException failSync(StoredBlock block, IOException cause) {
+    block.resetSync();
+    return directory.createWriteFailure(block.getKey(), cause);
   }
 
   private void syncFile(StoredBlock block, FileChannel file) throws IOException {
-    boolean large = !isSmall(block);
-    if (large) {
-      largeFilePermits.acquireUninterruptibly();
-    }
     try {
       if (block.isRewriteRequired()) {
         rewriteFile(block, file);
@@ -112,10 +111,6 @@ public final class BlockSyncer implements AutoCloseable {
         var _ = store.discardBlock(block, e);
       }
       throw e;
-    } finally {
-      if (large) {
-        largeFilePermits.release();
-      }
     }
   }
 
@@ -132,7 +127,7 @@ public final class BlockSyncer implements AutoCloseable {
     block.markRewritten();
   }
 
-  private synchronized CompletableFuture<?> requestDirectorySync() {
+  private synchronized CompletableFuture<Boolean> requestDirectorySync() {
     if (queuedDirectorySync == null) {
       CompletableFuture<Boolean> sync = new CompletableFuture<>();
       directoryThread.getExecutor(0).execute(() -> syncDirectory(sync));
@@ -150,18 +145,6 @@ public final class BlockSyncer implements AutoCloseable {
       sync.complete(true);
     } catch (IOException e) {
       sync.completeExceptionally(e);
-    }
-  }
-
-  /** Waits on a future and not for a monitor, which later requests could acquire first. */
-  private void awaitDirectorySync() throws IOException {
-    try {
-      requestDirectorySync().get();
-    } catch (ExecutionException e) {
-      throw (IOException) requireNonNull(e.getCause());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted during the directory sync");
     }
   }
 }

@@ -1,13 +1,13 @@
 package com.bilwater.winnow.server.worker.download;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.runtime.NodeRuntime;
-import java.lang.foreign.Arena;
+import com.bilwater.winnow.server.storage.store.BufferPool;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,7 +30,7 @@ final class DownloadSlots {
     boolean tryPreemption();
   }
 
-  private record Slot(Holder holder, MemorySegment buffer, long startNanos) {}
+  private record Slot(Holder holder, BufferPool.Buffer buffer, long startNanos) {}
 
   private final int slotCount;
   private final long timeSliceNanos;
@@ -38,12 +38,13 @@ final class DownloadSlots {
   /** In order of acquisition. */
   private final List<Slot> usedSlots = new ArrayList<>();
 
-  private final Deque<MemorySegment> freeBuffers = new ArrayDeque<>();
+  private final BufferPool buffers;
   private final ReentrantLock lock = new ReentrantLock(true);
   private final Condition slotReleased = lock.newCondition();
 
   DownloadSlots(int slotCount, Duration timeSlice) {
     this.slotCount = slotCount;
+    buffers = new BufferPool(BUFFER_BYTES, slotCount);
     timeSliceNanos = timeSlice.toNanos();
   }
 
@@ -66,12 +67,9 @@ final class DownloadSlots {
         }
         blockingSlots = listBlockingSlots(holder, maxJobSlotCount);
         if (blockingSlots.isEmpty()) {
-          MemorySegment buffer =
-              freeBuffers.isEmpty()
-                  ? Arena.global().allocate(BUFFER_BYTES, Long.BYTES)
-                  : freeBuffers.removeLast();
+          BufferPool.Buffer buffer = requireNonNull(buffers.tryAcquireBuffer());
           usedSlots.add(new Slot(holder, buffer, NodeRuntime.getCurrent().getTimeNanos()));
-          return buffer;
+          return buffer.segment();
         }
       } finally {
         lock.unlock();
@@ -102,7 +100,7 @@ final class DownloadSlots {
       Slot slot =
           usedSlots.stream().filter(used -> used.holder().equals(holder)).findAny().orElseThrow();
       usedSlots.remove(slot);
-      freeBuffers.addLast(slot.buffer());
+      slot.buffer().close();
       slotReleased.signalAll();
     } finally {
       lock.unlock();

@@ -72,10 +72,28 @@ public record MemoryBudget(
             listBudgetOptions(),
             listCompilerLimits(),
             listStackOptions(),
+            listReflectionOptions(),
             CompilerOptions.listTierOptions(reserveScarce),
             CipherCompilerOptions.listOptions())
         .flatMap(List::stream)
         .toList();
+  }
+
+  /**
+   * Returns the settings of glibc's allocator, as NAME=VALUE. Mapping a compiler's chunks
+   * separately keeps them from fragmenting the heap, and no thread caches freed memory.
+   */
+  public List<String> listEnvironmentEntries() {
+    return reserveScarce
+        ? List.of(
+            "GLIBC_TUNABLES=glibc.malloc.mmap_threshold=30000:glibc.malloc.top_pad=0"
+                + ":glibc.malloc.tcache_count=0")
+        : List.of();
+  }
+
+  /** Otherwise the JDK generates classes for each record shape that {@code RecordCodec} builds. */
+  private List<String> listReflectionOptions() {
+    return reserveScarce ? List.of("-Djdk.reflect.useNativeAccessorOnly=true") : List.of();
   }
 
   /**

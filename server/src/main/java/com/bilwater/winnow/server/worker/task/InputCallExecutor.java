@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.FileLookup;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.storage.store.BufferPool;
 import com.bilwater.winnow.stores.local.LocalInputStore;
 import com.bilwater.winnow.stores.s3.S3Location;
 import java.nio.file.Path;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * therefore not use task memory. S3 calls have timeouts, and run on their caller's thread.
  */
 public final class InputCallExecutor implements AutoCloseable {
+  private static final int READ_BUFFER_BYTES = 512 << 10;
+
   /** Where a caller binds it, it runs on that thread while a slow call keeps making lookups. */
   static final ScopedValue<Runnable> PROGRESS_LISTENER = ScopedValue.newInstance();
 
@@ -44,7 +47,7 @@ public final class InputCallExecutor implements AutoCloseable {
   private final Semaphore permits;
   private final ExecutorService threads;
   private final BlockedInputCalls blockedCalls = new BlockedInputCalls();
-  private final ReadBufferPool readBuffers;
+  private final BufferPool readBuffers;
 
   public InputCallExecutor(int coreCount) {
     this(coreCount, Duration.ofSeconds(5));
@@ -52,7 +55,7 @@ public final class InputCallExecutor implements AutoCloseable {
 
   InputCallExecutor(int coreCount, Duration shortTimeout) {
     this.shortTimeout = shortTimeout;
-    readBuffers = new ReadBufferPool(coreCount + 1);
+    readBuffers = new BufferPool(READ_BUFFER_BYTES, coreCount + 1);
     permits = new Semaphore(MAX_TASKS_PER_CORE * coreCount + REQUEST_CALL_COUNT, true);
     ThreadFactory factory = runtime.createThreadFactory("input-");
     threads =
@@ -67,7 +70,7 @@ public final class InputCallExecutor implements AutoCloseable {
             Duration.ofMinutes(1));
   }
 
-  ReadBufferPool getReadBuffers() {
+  BufferPool getReadBuffers() {
     return readBuffers;
   }
 

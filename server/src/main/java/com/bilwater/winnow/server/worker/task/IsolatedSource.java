@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.server.storage.store.BufferPool;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.ByteSourceOpener;
@@ -51,6 +52,7 @@ final class IsolatedSource implements ByteSource {
   /** Direct if it is from the executor's pool. */
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
+  private BufferPool.@Nullable Buffer pooledBuffer;
   private int windowCount = 1;
   private @Nullable ByteSource source;
 
@@ -121,15 +123,17 @@ final class IsolatedSource implements ByteSource {
     if (buffer.isDirect() || byteCount <= buffer.capacity()) {
       return false;
     }
-    ByteBuffer pooled =
+    pooledBuffer =
         byteCount >= MIN_POOLED_READ_BYTES || windowCount > 1
             ? executor.getReadBuffers().tryAcquireBuffer()
             : null;
-    if (pooled == null && buffer.capacity() == MAX_HEAP_BUFFER_BYTES) {
+    if (pooledBuffer == null && buffer.capacity() == MAX_HEAP_BUFFER_BYTES) {
       return false;
     }
     buffer =
-        pooled == null ? ByteBuffer.allocate(Math.min(byteCount, MAX_HEAP_BUFFER_BYTES)) : pooled;
+        pooledBuffer == null
+            ? ByteBuffer.allocate(Math.min(byteCount, MAX_HEAP_BUFFER_BYTES))
+            : pooledBuffer.segment().asByteBuffer();
     return true;
   }
 
@@ -184,8 +188,9 @@ final class IsolatedSource implements ByteSource {
   }
 
   private void releaseBuffer() {
-    if (buffer.isDirect()) {
-      executor.getReadBuffers().releaseBuffer(buffer);
+    if (pooledBuffer != null) {
+      pooledBuffer.close();
+      pooledBuffer = null;
     }
     buffer = ByteBuffer.allocate(0);
     windows.clear();

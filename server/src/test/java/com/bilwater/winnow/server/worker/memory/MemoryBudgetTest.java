@@ -36,7 +36,12 @@ class MemoryBudgetTest {
             "-XX:+UseSerialGC",
             "-XX:CICompilerCount=2",
             "-XX:ReservedCodeCacheSize=16m",
-            "-XX:CompileCommand=MemLimit,*.*,7m~stop");
+            "-XX:CompileCommand=MemLimit,*.*,7m~stop",
+            "-Djdk.reflect.useNativeAccessorOnly=true");
+    assertThat(budget.listEnvironmentEntries())
+        .singleElement()
+        .asString()
+        .contains("mmap_threshold");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.server.storage.store.BufferPool;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import java.io.IOException;
@@ -99,7 +100,7 @@ class IsolatedSourceTest {
 
   @Test
   void keepsTheBufferOfAnAbandonedReadOutOfThePoolUntilTheReadReturns() throws Exception {
-    ReadBufferPool pool = executor.getReadBuffers();
+    BufferPool pool = executor.getReadBuffers();
     assertThat(pool.tryAcquireBuffer()).isNotNull();
 
     try (ByteSource source = openSource()) {
