@@ -57,6 +57,10 @@ final class DecimalEncoding {
     return exponent;
   }
 
+  static double getScale(int exponent) {
+    return POWERS_OF_TEN[exponent];
+  }
+
   static void encodeValues(double[] values, int count, int exponent, long[] significands) {
     double scale = POWERS_OF_TEN[exponent];
     if (Math.abs(values[0] * scale) < NARROW_LIMIT) {

@@ -26,6 +26,9 @@ class WeightSorterTest {
 
   enum Weights {
     DECIMALS,
+    DECIMALS_WITH_OUTLIERS,
+    DECIMALS_WITH_A_LATE_FRACTION,
+    DECIMALS_WITH_A_LATE_NEGATIVE,
     EQUAL,
     FEW_VALUES,
     ASCENDING,
@@ -37,7 +40,15 @@ class WeightSorterTest {
 
   private double generateWeight(Weights weights, int row) {
     return switch (weights) {
-      case DECIMALS -> random.nextInt(300_000) / 1000.0;
+      case DECIMALS -> random.nextInt(250_000) / 1000.0;
+      case DECIMALS_WITH_OUTLIERS ->
+          random.nextInt(1000) > 0
+              ? random.nextInt(4096) / 100.0
+              : List.of(40.96, 40.955 + Math.PI, 5000.0, Double.POSITIVE_INFINITY)
+                  .get(random.nextInt(4));
+      case DECIMALS_WITH_A_LATE_FRACTION ->
+          row == RUN_ROWS + 20_000 ? Math.PI : generateWeight(Weights.DECIMALS_WITH_OUTLIERS, row);
+      case DECIMALS_WITH_A_LATE_NEGATIVE -> row == 20_000 ? -1 : random.nextInt(3);
       case EQUAL -> 7;
       case FEW_VALUES -> random.nextInt(5) - 2;
       case ASCENDING -> row;
@@ -55,10 +66,15 @@ class WeightSorterTest {
   @ParameterizedTest
   @EnumSource
   void sortsEachRunStablyWhateverTheBatchesAndTheWidthOfTheIds(Weights weights) {
+    checkRuns(weights, 1L << 32);
+    checkRuns(weights, 1L << 27);
+  }
+
+  private void checkRuns(Weights weights, long idLimit) {
     for (int firstWideRow : new int[] {0, RUN_ROWS + 5000, Integer.MAX_VALUE}) {
       List<Row> rows = new ArrayList<>();
       for (int row = 0; row < 2 * RUN_ROWS + 777; row++) {
-        long target = row < firstWideRow ? random.nextLong(1L << 32) : random.nextLong();
+        long target = row < firstWideRow ? random.nextLong(idLimit) : random.nextLong();
         rows.add(new Row(row < firstWideRow ? row : -row, target, generateWeight(weights, row)));
       }
       List<List<Row>> runs = new ArrayList<>();
