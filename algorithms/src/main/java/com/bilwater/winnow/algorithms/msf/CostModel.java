@@ -44,6 +44,15 @@ final class CostModel {
   /** The edges that a {@link ContractionFilter} keeps. */
   private static final double SORTED_EDGES_PER_LABEL = 8;
 
+  /** The light edges between components, relative to those of one vertex per label. */
+  private static final double KEPT_LIGHT_EDGES_PER_LABEL = 2.5;
+
+  /** The extra time of the slowest of many machines, relative to the time of the median one. */
+  private static final double MAX_STRAGGLER_DELAY = 3;
+
+  /** A shorter task ends about as soon on a slow machine as it would after a move. */
+  private static final double MIN_MOVED_TASK_NANOS = 1.5e8;
+
   private static final double SPLIT_SCAN_NANOS = 5e7;
   private static final double TASK_NANOS = 5e6;
 
@@ -91,23 +100,30 @@ final class CostModel {
     double records = (double) map.outputRecords();
     double runCount = (double) map.runCount();
     double taskCount = (double) map.taskCount();
-    double remoteRecords = pass.recordCount() * Math.max(0, 1 - taskCount / limits.workerCount());
+    double readFraction = pass.extension() == null ? 1 : pass.extension().inputFraction();
+    double taskRecords = readFraction * (double) map.taskRecords();
+    if (pass.extension() != null && pass.scope() instanceof Scope.Contraction contraction) {
+      double labelFraction =
+          (double) contraction.getMaxLabel() / (double) contraction.domain().maxVertexCount();
+      records =
+          Math.clamp(
+              KEPT_LIGHT_EDGES_PER_LABEL * labelFraction * taskRecords * taskCount, 1, records);
+    }
+    double remoteRecords =
+        readFraction * pass.recordCount() * Math.max(0, 1 - taskCount / limits.workerCount());
     double mapTransferNanos =
         (2 * remoteRecords + records) * edgeTransferNanos
             + estimateHandshakes(Math.max(0, limits.workerCount() - taskCount), taskCount)
             + estimateRemoteWrites(records, taskCount);
     double mapNanos =
-        estimateTask(pass.scope(), map.operation(), map.groups(), (double) map.taskRecords())
+        estimateTask(pass.scope(), map.operation(), map.groups(), taskRecords)
             + mapTransferNanos / taskCount;
     double cost =
         estimateBroadcast(pass.scope(), taskCount)
-            + estimateStage(
-                pass,
-                map.operation(),
-                map.groups(),
-                taskCount,
-                mapNanos,
-                (double) map.taskRecords());
+            + estimateStage(pass, map.operation(), map.groups(), taskCount, mapNanos, taskRecords);
+    if (pass.scope() instanceof Scope.Contraction) {
+      cost += estimateStragglerDelay(mapNanos / map.operation().threadCount());
+    }
     if (pass.scope() instanceof Scope.Prefix prefix) {
       records = Math.min(records, (double) prefix.edgeCount());
     }
@@ -182,6 +198,14 @@ final class CostModel {
     return pass.withRangeCount(rangeCount)
         .withCost(
             cost + pass.getRoundCount() * (network.estimateRoundNanos() + ROUND_MARGIN_NANOS));
+  }
+
+  /**
+   * Returns how long a stage waits for its slowest machine, if each task takes {@code taskNanos}.
+   */
+  private double estimateStragglerDelay(double taskNanos) {
+    return Math.min(MAX_STRAGGLER_DELAY, StrictMath.log(limits.machineCount()))
+        * Math.max(0, taskNanos - MIN_MOVED_TASK_NANOS);
   }
 
   private double estimateRemoteWrites(double outputRecords, double taskCount) {

@@ -5,12 +5,9 @@ import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.EdgeReader;
 import com.bilwater.winnow.algorithms.graph.EdgeSorter;
-import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -73,6 +70,13 @@ final class EdgeSelector {
     }
   }
 
+  /** Returns the split's {@link PrefixExtension#sampleKeys}, if its prefix can be extended. */
+  List<Long> sampleInputKeys() {
+    return ExtensionPlanner.supportsDomain(task.groups().domain())
+        ? PrefixExtension.sampleKeys(select.scanner(), context)
+        : List.of();
+  }
+
   /** Returns the position from which on edges were ignored. */
   Edge getLimit() {
     return limit;
@@ -99,15 +103,20 @@ final class EdgeSelector {
     return new Edge(task.excludedKey(), Long.MIN_VALUE, Long.MIN_VALUE);
   }
 
-  /** Returns the limit that the longest input suggests, which is the least likely to be a slice. */
+  private double getTargetFraction() {
+    return (double) getTargetCount() / Math.max(1, Runs.countRecords(context.getInputs()));
+  }
+
+  /** Returns the limit that the longest input suggests. */
   private Edge findRunQuantile() {
-    List<Run> runs = context.getInputs();
-    Run longest = Collections.max(runs, Comparator.comparingLong(Run::recordCount));
+    int index = InputScanner.findLongestInput(context);
     limit = getExcludedLimit();
     remainingRank =
-        longest.recordCount() * getTargetCount() / Runs.countRecords(runs) + RANK_MARGIN;
+        (long) (context.getInputs().get(index).recordCount() * getTargetFraction()) + RANK_MARGIN;
     EdgeReader reader = new EdgeReader(task.weightedInput(), select.scanner().batchRows());
-    select.scanner().readRunStart(context, runs.indexOf(longest), reader, this::skipToQuantile);
+    select
+        .scanner()
+        .readRunStart(context, index, getTargetFraction(), reader, this::skipToQuantile);
     return limit;
   }
 
@@ -129,7 +138,8 @@ final class EdgeSelector {
     maxSize = firstMaxSize;
     select
         .scanner()
-        .readLightEdges(context, task.weightedInput(), () -> limit.key(), this::addEdges);
+        .readLightEdges(
+            context, task.weightedInput(), () -> limit.key(), getTargetFraction(), this::addEdges);
   }
 
   private void addEdges(EdgeBatch edges) {

@@ -123,7 +123,7 @@ final class ForestTask {
   /** Takes each thread's view of the last forest's components; none if the task does not prune. */
   private byte[] finishTask(List<UnionFind> components) {
     if (components.isEmpty() || !task.isLastStage()) {
-      return output.encodeSummary(task.end());
+      return output.encodeSummary(task.end(), List.of());
     }
     long vertexCount =
         labels == null ? UnionFind.countSeenVertices(components) : labels.getVertexCount();
@@ -133,8 +133,9 @@ final class ForestTask {
             vertexCount,
             output.getExactWeight().toByteArray(),
             task.writesLabels()
-                ? new LabelWriter(task.groups().domain(), new ThreadStates<>(context, components))
-                    .writeLabels()
+                ? new LabelWriter(
+                        task.groups().domain(), labels, new ThreadStates<>(context, components))
+                    .writeLabels(vertexCount)
                 : null));
   }
 }

@@ -81,19 +81,9 @@ final class GiantComponent {
     bitmap.getBits(slots, count, bits, getSlotCount() - memberCount.get(), scratch);
   }
 
-  /**
-   * Lists those of {@code count} consecutive slots that are not known to be members, and returns
-   * their count. {@code firstSlot} is a multiple of 32.
-   */
-  int listOtherSlots(int firstSlot, int count, int[] slots) {
-    int otherCount = 0;
-    for (int offset = 0; offset < count; offset += Integer.SIZE) {
-      int bits = bitmap.getWord((firstSlot + offset) >>> 5);
-      for (bits &= -1 >>> Math.max(0, offset + Integer.SIZE - count); bits != 0; bits &= bits - 1) {
-        slots[otherCount++] = firstSlot + offset + Integer.numberOfTrailingZeros(bits);
-      }
-    }
-    return otherCount;
+  /** Returns the bitmap of the slots that are not known to be members. */
+  VertexBitmap getOtherSlots() {
+    return bitmap;
   }
 
   /**
@@ -160,7 +150,7 @@ final class GiantComponent {
     int[] slots = scratch[0];
     int[] parents = scratch[1];
     int[] bits = scratch[2];
-    int otherCount = listOtherSlots(firstSlot, count, slots);
+    int otherCount = bitmap.listSetBits(firstSlot, count, slots);
     vertices.getValues(slots, otherCount, parents);
     findParents(slots, otherCount, parents);
     markOtherSlots(parents, otherCount, bits, scratch[3]);

@@ -5,6 +5,9 @@ import com.bilwater.winnow.algorithms.graph.EdgeReader;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -15,7 +18,8 @@ import java.util.function.Predicate;
  * @param readerRecords the reader's prefetch limit
  */
 record InputScanner(int readerBytes, long readerRecords, int batchRows) {
-  private static final int PREFETCH_DIVISOR = 128;
+  /** A reader of the start of a run prefetches this part of what it expects to read. */
+  private static final double PREFETCHED_FRACTION = 0.25;
 
   long getBufferedRecords() {
     return readerRecords + batchRows;
@@ -38,9 +42,15 @@ record InputScanner(int readerBytes, long readerRecords, int batchRows) {
   /**
    * As {@link #readInputs}, but may omit the edges whose keys exceed {@code maxKey}, which must
    * never rise. Of a sorted run it reads little more than the others.
+   *
+   * @param expectedFraction about the share of the edges whose keys do not exceed {@code maxKey}
    */
   void readLightEdges(
-      TaskContext context, boolean weighted, LongSupplier maxKey, Consumer<EdgeBatch> consumer) {
+      TaskContext context,
+      boolean weighted,
+      LongSupplier maxKey,
+      double expectedFraction,
+      Consumer<EdgeBatch> consumer) {
     if (!hasSortedInputs(context)) {
       readInputs(context, weighted, consumer);
       return;
@@ -50,6 +60,7 @@ record InputScanner(int readerBytes, long readerRecords, int batchRows) {
       readRunStart(
           context,
           index,
+          expectedFraction,
           reader,
           edges -> {
             long lastKey = edges.getKeys()[edges.getSize() - 1];
@@ -64,11 +75,26 @@ record InputScanner(int readerBytes, long readerRecords, int batchRows) {
         && context.getInputs().stream().allMatch(Run::isSortedByWeight);
   }
 
+  /** Returns the index of the longest input, which is the least likely to be a slice of a run. */
+  static int findLongestInput(TaskContext context) {
+    List<Run> runs = context.getInputs();
+    return runs.indexOf(Collections.max(runs, Comparator.comparingLong(Run::recordCount)));
+  }
+
   /** Reads one input until {@code consumer} returns false, and prefetches little beyond that. */
   void readRunStart(
-      TaskContext context, int index, EdgeReader reader, Predicate<EdgeBatch> consumer) {
+      TaskContext context,
+      int index,
+      double expectedFraction,
+      EdgeReader reader,
+      Predicate<EdgeBatch> consumer) {
     long prefetchRecords =
-        Math.max(2L * batchRows, context.getInputs().get(index).recordCount() / PREFETCH_DIVISOR);
+        Math.max(
+            2L * batchRows,
+            (long)
+                (PREFETCHED_FRACTION
+                    * expectedFraction
+                    * context.getInputs().get(index).recordCount()));
     readRuns(context, index, index + 1, Math.min(readerRecords, prefetchRecords), reader, consumer);
   }
 

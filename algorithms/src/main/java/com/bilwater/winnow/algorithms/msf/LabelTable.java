@@ -82,6 +82,13 @@ final class LabelTable {
     return contraction;
   }
 
+  /**
+   * Returns the table of a contraction that {@link RankedVertexTable#suitsContraction suits} it.
+   */
+  RankedVertexTable getRankedTable() {
+    return (RankedVertexTable) vertices;
+  }
+
   /** Returns the number of vertices that are in the prefix or were looked up in any view. */
   long getVertexCount() {
     return contraction.vertexCount() + addedLabels.count;

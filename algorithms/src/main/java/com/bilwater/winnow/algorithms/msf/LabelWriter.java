@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the component labels of a prefix's vertices, for {@link LabelTable}. Components are
@@ -37,6 +38,10 @@ final class LabelWriter {
   private static final int SAMPLE_SIZE = 1024;
 
   private final VertexDomain domain;
+
+  /** Present after a {@link PrefixExtension}, whose components are sets of these labels. */
+  private final @Nullable LabelTable previousLabels;
+
   private final ThreadStates<UnionFind> threads;
   private final UnionFind components;
   private final RecordWriter run;
@@ -45,7 +50,10 @@ final class LabelWriter {
   private final List<Group> groups = new ArrayList<>();
   private int pendingGroupCount;
   private int largestRoot;
-  private boolean skipsGiantComponent;
+
+  /** If present, it has every dense slot outside the largest component. */
+  private @Nullable VertexBitmap otherSlots;
+
   private long largestSize;
   private int maxLabel = Scope.Contraction.LARGEST_LABEL;
 
@@ -66,8 +74,10 @@ final class LabelWriter {
     }
   }
 
-  LabelWriter(VertexDomain domain, ThreadStates<UnionFind> threads) {
-    this.domain = domain;
+  LabelWriter(
+      VertexDomain domain, @Nullable LabelTable previousLabels, ThreadStates<UnionFind> threads) {
+    this.domain = previousLabels == null ? domain : previousLabels.getContraction().domain();
+    this.previousLabels = previousLabels;
     this.threads = threads;
     components = threads.states().getFirst();
     run = threads.context().startRun(OutputKind.ROUND_STATE, 0);
@@ -80,7 +90,7 @@ final class LabelWriter {
   }
 
   /** Writes all labels. This overwrites the values of the roots, so no sets may be joined later. */
-  Scope.Contraction writeLabels() {
+  Scope.Contraction writeLabels(long vertexCount) {
     if (domain.isDense()) {
       addDenseGroups();
     } else {
@@ -89,12 +99,15 @@ final class LabelWriter {
     }
     writePendingGroups();
     flushPage();
-    return new Scope.Contraction(
-        domain, UnionFind.countSeenVertices(threads.states()), maxLabel, largestSize, false);
+    return new Scope.Contraction(domain, vertexCount, maxLabel, largestSize, false);
   }
 
   private void addDenseGroups() {
-    chooseLargestRoot(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, (int) domain.getIdCount()));
+    if (previousLabels == null) {
+      chooseLargestRoot(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, (int) domain.getIdCount()));
+    } else {
+      keepPreviousComponents(previousLabels);
+    }
     for (long start = 0; start < domain.getIdCount(); start += MAX_GROUP_SIZE) {
       addGroup((int) Math.min(MAX_GROUP_SIZE, domain.getIdCount() - start)).firstDenseSlot =
           (int) start;
@@ -111,8 +124,19 @@ final class LabelWriter {
   private void chooseLargestRoot(IntStream sampledSlots) {
     largestRoot = UnionFind.findMostFrequentRoot(components.findSeenRoots(sampledSlots)).getKey();
     GiantComponent giant = components.getGiantComponent();
-    skipsGiantComponent =
-        !giant.isEmpty() && components.findRoot(giant.getMemberSlot()) == largestRoot;
+    if (!giant.isEmpty() && components.findRoot(giant.getMemberSlot()) == largestRoot) {
+      otherSlots = giant.getOtherSlots();
+    }
+  }
+
+  /** Marks the components that have no further edge. The largest one is still the largest. */
+  private void keepPreviousComponents(LabelTable labels) {
+    int componentCount = labels.getContraction().componentCount();
+    for (int label = Scope.Contraction.LARGEST_LABEL; label <= componentCount; label++) {
+      components.markVertex(label);
+    }
+    largestRoot = components.findRoot(Scope.Contraction.LARGEST_LABEL);
+    otherSlots = labels.getRankedTable().getOtherIds();
   }
 
   private Group addGroup(int vertexCount) {
@@ -136,8 +160,11 @@ final class LabelWriter {
 
   private void findOtherRoots(UnionFind sets, Group group) {
     int count = group.vertexCount;
-    if (skipsGiantComponent) {
-      count = sets.getGiantComponent().listOtherSlots(group.firstDenseSlot, count, group.roots);
+    if (otherSlots != null) {
+      count = otherSlots.listSetBits(group.firstDenseSlot, count, group.roots);
+      if (previousLabels != null) {
+        previousLabels.getRankedTable().getOtherLabels(group.firstDenseSlot, count, group.roots);
+      }
     } else if (domain.isDense()) {
       listSlots(group.firstDenseSlot, group.roots);
     } else {
@@ -146,8 +173,8 @@ final class LabelWriter {
     sets.getVertices().getValues(group.roots, count, group.slotValues);
     sets.findRoots(group.roots, group.slotValues, count);
     int[] indexes = group.slotValues;
-    if (skipsGiantComponent) {
-      sets.getGiantComponent().listOtherSlots(group.firstDenseSlot, group.vertexCount, indexes);
+    if (otherSlots != null) {
+      otherSlots.listSetBits(group.firstDenseSlot, group.vertexCount, indexes);
     } else {
       listSlots(0, indexes);
     }

@@ -64,7 +64,7 @@ public final class MsfAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 4;
+    return 5;
   }
 
   @Override
@@ -118,15 +118,18 @@ public final class MsfAlgorithm implements Algorithm {
       List<Run> input,
       List<Run> sideInput) {
     MsfPlanner planner = new MsfPlanner(spec, statistics, limits);
-    MsfPlan plan = planSelector.apply(planner);
+    boolean listsComponents = LIST_COMPONENTS.parseFlag(spec.parameters());
+    // The tasks that list the components run beside the last pass.
     MsfProgram forest =
         new MsfProgram(
-            plan,
-            contraction -> secondPassSelector.apply(planner.listSecondPasses(plan, contraction)),
+            planner,
+            planSelector.apply(planner),
+            secondPassSelector,
+            !listsComponents,
             spec,
             statistics,
             input);
-    return LIST_COMPONENTS.parseFlag(spec.parameters())
+    return listsComponents
         ? new ComponentProgram(forest, new ComponentPlanner(spec, statistics, limits))
         : forest;
   }

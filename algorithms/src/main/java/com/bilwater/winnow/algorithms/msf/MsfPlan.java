@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.RoundBound;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,25 @@ import org.jspecify.annotations.Nullable;
  * @param wholeGraph the only pass; or the second, if the prefix contracts the graph too little. Any
  *     other second pass {@linkplain Pass#isWithinBounds stays within its bounds}.
  * @param loadLimit the most records that a task of any second pass may read from a shuffle
+ * @param extensionRoundCount further rounds for {@linkplain PrefixExtension extensions}, which may
+ *     also use those that the other passes leave
  */
-record MsfPlan(@Nullable Pass prefix, Pass wholeGraph, ClusterLimits limits, long loadLimit) {
+record MsfPlan(
+    @Nullable Pass prefix,
+    Pass wholeGraph,
+    ClusterLimits limits,
+    long loadLimit,
+    int extensionRoundCount) {
+  MsfPlan(@Nullable Pass prefix, Pass wholeGraph, ClusterLimits limits, long loadLimit) {
+    this(prefix, wholeGraph, limits, loadLimit, 0);
+  }
+
+  int getRoundCount() {
+    return (prefix == null ? 0 : prefix.getRoundCount())
+        + extensionRoundCount
+        + wholeGraph.getRoundCount();
+  }
+
   JobPlan toJobPlan() {
     JobPlan last = wholeGraph.toJobPlan();
     if (prefix == null) {
@@ -25,10 +43,21 @@ record MsfPlan(@Nullable Pass prefix, Pass wholeGraph, ClusterLimits limits, lon
     }
     JobPlan first = prefix.toJobPlan();
     List<RoundBound> rounds = new ArrayList<>(first.rounds());
+    rounds.addAll(
+        Collections.nCopies(extensionRoundCount, new RoundBound(Pass.EXTENSION_ROUND, 0, 0, 0, 0)));
     rounds.addAll(last.rounds());
     // The prefix may end early, so a round's bounds cover all later rounds.
     long shuffleRecords = 0;
     long outputRecords = 0;
+    VertexDomain domain = prefix.getDomain();
+    if (ExtensionPlanner.supportsDomain(domain) && rounds.size() > 2) {
+      // After extensions of the prefix, any round may be the first of a pass.
+      for (RoundBound round : last.rounds()) {
+        shuffleRecords = Math.max(shuffleRecords, round.shuffleRecords());
+        outputRecords =
+            Math.max(outputRecords, round.outputRecords() + LabelWriter.getMaxRecordCount(domain));
+      }
+    }
     for (int index = rounds.size() - 1; index > 0; index--) {
       RoundBound round = rounds.get(index);
       shuffleRecords = Math.max(shuffleRecords, round.shuffleRecords());
@@ -38,9 +67,9 @@ record MsfPlan(@Nullable Pass prefix, Pass wholeGraph, ClusterLimits limits, lon
           new RoundBound(
               round.name(), limits.taskMemoryBytes(), loadLimit, shuffleRecords, outputRecords));
     }
-    VertexDomain domain = prefix.getDomain();
     long retainedRecords = 2 * prefix.stages().getLast().outputRecords();
-    // The labels have two replicas, and every worker caches them.
+    // The labels have two replicas, and every worker caches them. Those of an extension and of its
+    // predecessor have under half of this size each.
     long labelBytes =
         (limits.workerCount() + 2L) * LabelWriter.getMaxRecordCount(domain) * Long.BYTES;
     return new JobPlan(

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -10,9 +11,11 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +37,23 @@ final class MsfPlanner {
 
   private static final double SKETCH_MARGIN = 1.06;
 
+  /** Loading is expected to sort an input with this many weighted edges per core. */
+  private static final long MIN_SORTED_RECORDS_PER_SLOT = 2_000_000;
+
+  /** The rounds after a prefix that two extensions and a last pass of two rounds take. */
+  private static final int PREFERRED_LATER_ROUND_COUNT = 4;
+
   private final JobSpec spec;
   private final ClusterLimits limits;
   private final long recordCount;
   private final VertexDomain domain;
+  private final boolean expectsExtensions;
   private final PassPlanner wholeGraphPlanner;
+
+  /**
+   * Most plans differ only in the stages of their prefix, on which its contraction does not depend.
+   */
+  private final Map<List<?>, Double> laterCosts = new HashMap<>();
 
   MsfPlanner(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     domain = VertexDomain.create(statistics);
@@ -51,7 +66,16 @@ final class MsfPlanner {
     this.spec = spec;
     this.limits = limits;
     recordCount = statistics.recordCount();
+    expectsExtensions =
+        statistics.schema().weighted()
+            && ExtensionPlanner.supportsDomain(domain)
+            && domain.maxVertexCount() >= MIN_VERTICES_OF_SMALLER_PREFIX
+            && recordCount / limits.slotCount() >= MIN_SORTED_RECORDS_PER_SLOT;
     wholeGraphPlanner = createPassPlanner(new Scope.WholeGraph());
+  }
+
+  long getRecordCount() {
+    return recordCount;
   }
 
   ClusterLimits getLimits() {
@@ -130,10 +154,20 @@ final class MsfPlanner {
       return List.of(plan.wholeGraph());
     }
     Stream<Pass> passes =
-        createPassPlanner(chooseTable(contraction)).listPasses().stream()
+        listContractedPasses(contraction).stream()
             .takeWhile(pass -> pass.cost() < plan.wholeGraph().cost())
             .filter(pass -> pass.isWithinBounds(plan.wholeGraph()));
     return Stream.concat(passes, Stream.of(plan.wholeGraph())).toList();
+  }
+
+  /** Returns all passes over {@code contraction}, which fits a task, the cheapest first. */
+  List<Pass> listContractedPasses(Scope.Contraction contraction) {
+    return createPassPlanner(chooseTable(contraction)).listPasses();
+  }
+
+  /** See {@link CostModel#evaluatePass}. */
+  Pass evaluatePass(Pass pass) {
+    return new CostModel(limits, limits.getRecordCap(recordCount), domain).evaluatePass(pass);
   }
 
   private boolean fitsTask(Scope scope) {
@@ -182,6 +216,13 @@ final class MsfPlanner {
     if (plan.prefix() == null || !(plan.prefix().scope() instanceof Scope.Prefix prefix)) {
       return plan.wholeGraph().cost();
     }
+    return plan.prefix().cost()
+        + laterCosts.computeIfAbsent(
+            List.of(prefix, plan.wholeGraph(), plan.extensionRoundCount()),
+            _ -> estimateLaterPasses(plan, prefix));
+  }
+
+  private double estimateLaterPasses(MsfPlan plan, Scope.Prefix prefix) {
     // The margin of a sketched vertex bound takes labels too, which may not fit the task memory.
     long vertexCount =
         domain.maxVertexCount() == domain.getIdCount()
@@ -197,11 +238,26 @@ final class MsfPlanner {
     Scope.Contraction expected =
         new Scope.Contraction(
             domain, vertexCount, componentCount, vertexCount - 2L * componentCount, false);
-    return plan.prefix().cost() + listSecondPasses(plan, expected).getFirst().cost();
+    PassSelector selector = new PassSelector(this, plan, List::getFirst, true);
+    if (expectsExtensions) {
+      double fraction = (double) prefix.edgeCount() / (double) recordCount;
+      selector.offerExtensions(PrefixExtension.listExpectedExtensions(fraction), fraction);
+    }
+    int prefixRoundCount = Objects.requireNonNull(plan.prefix()).getRoundCount();
+    return selector.selectPass(expected, Edge.MIN, prefixRoundCount).cost();
   }
 
   private MsfPlan createPlan(@Nullable Pass prefix, Pass wholeGraph) {
-    return new MsfPlan(prefix, wholeGraph, limits, getLoadLimit());
+    int laterRoundCount =
+        prefix != null && expectsExtensions
+            ? Math.min(PREFERRED_LATER_ROUND_COUNT, spec.maxRounds() - prefix.getRoundCount())
+            : 0;
+    return new MsfPlan(
+        prefix,
+        wholeGraph,
+        limits,
+        getLoadLimit(),
+        Math.max(0, laterRoundCount - wholeGraph.getRoundCount()));
   }
 
   private long getLoadLimit() {

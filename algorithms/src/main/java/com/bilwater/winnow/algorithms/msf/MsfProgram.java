@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.algorithms.graph.WeightSum;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -29,14 +30,17 @@ final class MsfProgram implements JobProgram {
   private final InputStatistics statistics;
   private final List<Run> input;
   private final JobSpec spec;
-  private Function<Scope.Contraction, Pass> secondPassPlanner;
+  private final boolean endsIfSpanning;
+  private PassSelector passSelector;
   private Pass wholeGraph;
   private int slotCount;
   private PassProgram program;
   private int finishedRoundCount;
   private PrefixResult prefix = PrefixResult.NONE;
 
-  /** The part of the result that the first pass contributes, and the labels of its components. */
+  /**
+   * The part of the result that the finished passes contribute, and the labels of its components.
+   */
   private record PrefixResult(
       List<Run> forest,
       BigInteger weight,
@@ -47,16 +51,20 @@ final class MsfProgram implements JobProgram {
         new PrefixResult(List.of(), BigInteger.ZERO, 0, List.of(), null);
   }
 
+  /** See {@link PassSelector} for {@code selector} and {@code endsIfSpanning}. */
   MsfProgram(
+      MsfPlanner planner,
       MsfPlan plan,
-      Function<Scope.Contraction, Pass> secondPassPlanner,
+      Function<List<Pass>, Pass> selector,
+      boolean endsIfSpanning,
       JobSpec spec,
       InputStatistics statistics,
       List<Run> input) {
     this.statistics = statistics;
     this.input = input;
     this.spec = spec;
-    this.secondPassPlanner = secondPassPlanner;
+    this.endsIfSpanning = endsIfSpanning;
+    passSelector = new PassSelector(planner, plan, selector, endsIfSpanning);
     wholeGraph = plan.wholeGraph();
     slotCount = plan.limits().slotCount();
     program = createPassProgram(Objects.requireNonNullElse(plan.prefix(), plan.wholeGraph()));
@@ -81,6 +89,11 @@ final class MsfProgram implements JobProgram {
     if (!program.isFinished()) {
       return createRound(program.planNextStage(output));
     }
+    if (output.summaries().isEmpty() && prefix.contraction() != null && program.isPartial()) {
+      // No edge of the extension lies between two components.
+      return startPass(
+          passSelector.selectPass(prefix.contraction(), program.getEnd(), finishedRoundCount));
+    }
     if (output.summaries().isEmpty()) {
       // Either no row is an edge, or the lightest edge has very many duplicates, and the prefix is
       // empty; or its forest spans the graph.
@@ -98,20 +111,31 @@ final class MsfProgram implements JobProgram {
         summaries.stream()
             .map(range -> new BigInteger(range.exactWeight()))
             .reduce(BigInteger.ZERO, BigInteger::add);
-    if (!program.isPrefix()) {
+    if (!program.isPartial() || (endsIfSpanning && spansAllIds(forest))) {
       return createResult(forest, summary.vertexCount(), weight);
     }
-    Pass secondPass = secondPassPlanner.apply(Objects.requireNonNull(summary.contraction()));
-    if (secondPass.scope() instanceof Scope.Contraction) {
+    if (program.isPrefix()) {
+      passSelector.offerExtensions(program.getExtensions(), program.getPrefixFraction());
+    }
+    Pass nextPass =
+        passSelector.selectPass(
+            Objects.requireNonNull(summary.contraction()), program.getEnd(), finishedRoundCount);
+    if (nextPass.scope() instanceof Scope.Contraction) {
       prefix =
           new PrefixResult(
-              forest,
-              weight,
+              concatenateRuns(prefix.forest(), forest),
+              prefix.weight().add(weight),
               summary.vertexCount(),
               output.getRuns(OutputKind.ROUND_STATE),
               summary.contraction());
     }
-    return startPass(secondPass);
+    return startPass(nextPass);
+  }
+
+  /** Returns whether the forest with {@code lastForest} is a tree on the whole id range. */
+  private boolean spansAllIds(List<Run> lastForest) {
+    return Runs.countRecords(prefix.forest()) + Runs.countRecords(lastForest) + 1
+        == VertexDomain.create(statistics).getIdCount();
   }
 
   @Override
@@ -120,7 +144,7 @@ final class MsfProgram implements JobProgram {
     slotCount = limits.slotCount();
     int roundCount = spec.maxRounds() - finishedRoundCount;
     long retainedRecords = 2 * Runs.countRecords(prefix.forest());
-    if (program.isScanning()) {
+    if (program.isScanning() || (program.isPartial() && !program.isPrefix())) {
       return replanSecondPass(planner, roundCount, retainedRecords);
     }
     if (!program.replanMerges(planner, retainedRecords)
@@ -136,8 +160,7 @@ final class MsfProgram implements JobProgram {
         return Optional.empty();
       }
       wholeGraph = fallback.get().wholeGraph();
-      secondPassPlanner =
-          contraction -> planner.listSecondPasses(fallback.get(), contraction).getFirst();
+      passSelector = new PassSelector(planner, fallback.get(), List::getFirst, endsIfSpanning);
     }
     return Optional.of(createRound(program.repeatStage()));
   }
@@ -162,8 +185,8 @@ final class MsfProgram implements JobProgram {
 
   @Override
   public Optional<ResultTable> findContinuedTable() {
-    return program.isPrefix() && program.isFinished()
-        ? Optional.of(createTable(List.of()))
+    return program.isPartial() && program.isFinished()
+        ? Optional.of(createTable(prefix.forest()))
         : Optional.empty();
   }
 
@@ -176,7 +199,7 @@ final class MsfProgram implements JobProgram {
    * vertices and components of the input. Otherwise returns no runs.
    */
   List<Run> getSpanningRuns() {
-    if (!program.isFinished() || program.isPrefix()) {
+    if (!program.isFinished() || program.isPartial()) {
       return List.of();
     }
     List<Run> runs = program.getStageInput();

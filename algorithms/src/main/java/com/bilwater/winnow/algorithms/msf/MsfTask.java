@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The arguments of one task.
  *
+ * @param extension present if the task belongs to a pass that has one
  * @param splits the inputs of a {@link Operation.SplitScan} or a {@link Operation.Select}, or those
  *     that a merge only joins
  * @param groups the grouping in whose {@code partition} all of the task's edges lie
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 record MsfTask(
     Scope scope,
+    @Nullable PrefixExtension extension,
     Operation operation,
     TaskSplits splits,
     VertexGroups groups,
@@ -44,7 +46,7 @@ record MsfTask(
    * What each last task of a pass reports. That of the highest range has seen every vertex.
    *
    * @param exactWeight the bytes of the forest's exact weight sum
-   * @param contraction present for the highest range of a prefix
+   * @param contraction present for the highest range of a prefix or of its extension
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Summary(long vertexCount, byte[] exactWeight, Scope.@Nullable Contraction contraction) {}

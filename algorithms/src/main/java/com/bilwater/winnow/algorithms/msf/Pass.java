@@ -8,12 +8,14 @@ import com.bilwater.winnow.core.round.TaskContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One scan of the input, and the stages that reduce it to the forest of {@code scope}. Stages 0 and
  * 1 are the map and reduce tasks of the first round. Each later stage is one level of merging, and
  * so one round, whose tasks read the previous round's output.
  *
+ * @param extension if present, the pass over a contraction ignores the heavier edges
  * @param maxPageRows the rows of the largest page that any task writes
  * @param rangeCount the most tasks that share the last merge; see {@link TaskInput}
  * @param minParallelRecords a merge of fewer edges has one thread
@@ -21,17 +23,20 @@ import java.util.stream.IntStream;
  */
 record Pass(
     Scope scope,
+    @Nullable PrefixExtension extension,
     long recordCount,
     List<Stage> stages,
     int maxPageRows,
     int rangeCount,
     long minParallelRecords,
     double cost) {
+  static final String EXTENSION_ROUND = "extend prefix";
+
   /** Smaller merges stay in one core's cache, and sharing their tables costs more than it gains. */
   static final long DEFAULT_MIN_PARALLEL_RECORDS = 10_000_000;
 
   Pass withMinParallelRecords(long count) {
-    return new Pass(scope, recordCount, stages, maxPageRows, rangeCount, count, cost);
+    return new Pass(scope, extension, recordCount, stages, maxPageRows, rangeCount, count, cost);
   }
 
   /** Returns {@code operation}, if a merge, with the threads for one of {@code taskCount} tasks. */
@@ -43,12 +48,50 @@ record Pass(
   }
 
   Pass withRangeCount(int count) {
-    return new Pass(scope, recordCount, stages, maxPageRows, count, minParallelRecords, cost);
+    return new Pass(
+        scope, extension, recordCount, stages, maxPageRows, count, minParallelRecords, cost);
   }
 
   Pass withCost(double newCost) {
     return new Pass(
-        scope, recordCount, stages, maxPageRows, rangeCount, minParallelRecords, newCost);
+        scope,
+        extension,
+        recordCount,
+        stages,
+        maxPageRows,
+        rangeCount,
+        minParallelRecords,
+        newCost);
+  }
+
+  Pass withExtension(PrefixExtension newExtension) {
+    return new Pass(
+        scope,
+        newExtension,
+        recordCount,
+        stages,
+        maxPageRows,
+        rangeCount,
+        minParallelRecords,
+        cost);
+  }
+
+  /** Returns this pass over a {@code contraction} that has no more labels than its scope. */
+  Pass withScope(Scope.Contraction contraction) {
+    return new Pass(
+        contraction,
+        extension,
+        recordCount,
+        stages,
+        maxPageRows,
+        rangeCount,
+        minParallelRecords,
+        cost);
+  }
+
+  /** Returns whether the pass ignores heavy edges, and so ends with labels for a further pass. */
+  boolean isPartial() {
+    return scope instanceof Scope.Prefix || extension != null;
   }
 
   VertexDomain getDomain() {
@@ -63,6 +106,9 @@ record Pass(
   String getRoundName(int stageIndex) {
     if (scope instanceof Scope.Prefix) {
       return stageIndex <= 1 ? "select prefix" : "merge prefix";
+    }
+    if (extension != null) {
+      return stageIndex <= 1 ? EXTENSION_ROUND : "merge prefix";
     }
     return stageIndex <= 1 ? "filter" : "merge";
   }

@@ -48,6 +48,9 @@ final class PassPlanner {
 
   private static final int MAX_SELECTING_WAVES = 8;
 
+  /** With several tasks per worker, fast workers take over those of slow or lost ones. */
+  private static final List<Integer> SCANNING_WAVE_COUNTS = List.of(1, 3, 6);
+
   private final Scope scope;
   private final ClusterLimits limits;
   private final long recordCount;
@@ -178,7 +181,7 @@ final class PassPlanner {
       }
     }
     if (scope instanceof Scope.Contraction contraction) {
-      addSplitScanningPasses(passes, contraction);
+      SCANNING_WAVE_COUNTS.forEach(count -> addSplitScanningPasses(passes, contraction, count));
     }
     CostModel costModel = new CostModel(limits, cap, singleGroup.domain());
     return passes.stream()
@@ -277,9 +280,12 @@ final class PassPlanner {
   }
 
   /** Adds the passes whose map tasks each have a worker to themselves. */
-  private void addSplitScanningPasses(List<Pass> passes, Scope.Contraction contraction) {
+  private void addSplitScanningPasses(
+      List<Pass> passes, Scope.Contraction contraction, int minWaveCount) {
     long taskCount =
-        Math.ceilDiv(Math.ceilDiv(recordCount, 2 * loadLimit), limits.workerCount())
+        Math.max(
+                minWaveCount,
+                Math.ceilDiv(Math.ceilDiv(recordCount, 2 * loadLimit), limits.workerCount()))
             * limits.workerCount();
     long memoryBytes = limits.taskMemoryBytes() - contraction.getExtraBytes();
     if (recordCount / taskCount >= MIN_CAPPED_TASK_RECORDS * limits.getWorkerSlotCount()) {
@@ -356,6 +362,7 @@ final class PassPlanner {
   private Pass createPass(List<Stage> stages) {
     return new Pass(
         scope,
+        null,
         recordCount,
         stages,
         sizer.getMaxPageRows(),

@@ -30,7 +30,9 @@ final class PassProgram {
   private final long excludedKey;
   private Pass pass;
   private int slotCount;
-  private Edge end = Edge.MAX;
+  private Edge end;
+  private List<PrefixExtension> extensions = List.of();
+  private long prefixRecords;
   private int stageIndex;
 
   /** The input of the latest stage. All of its ranges have the threads of the highest. */
@@ -51,6 +53,7 @@ final class PassProgram {
     this.slotCount = slotCount;
     this.pass = pass;
     this.statistics = statistics;
+    end = pass.extension() == null ? Edge.MAX : pass.extension().getEnd();
     weightRange =
         WeightRange.parseParameters(spec.parameters()).includeRoundedLimits(statistics.schema());
     // The next integer keeps the key range narrow for sorting, and pages of decimals compressible.
@@ -60,6 +63,26 @@ final class PassProgram {
 
   boolean isPrefix() {
     return pass.scope() instanceof Scope.Prefix;
+  }
+
+  /** See {@link Pass#isPartial}. */
+  boolean isPartial() {
+    return pass.isPartial();
+  }
+
+  /** Returns the first position that the pass ignores, as far as that is known. */
+  Edge getEnd() {
+    return end;
+  }
+
+  /** Returns the extensions that the map tasks of a prefix have found. */
+  List<PrefixExtension> getExtensions() {
+    return extensions;
+  }
+
+  /** Returns the share of the input's rows that the reduce tasks of a prefix have read. */
+  double getPrefixFraction() {
+    return (double) prefixRecords / (double) pass.recordCount();
   }
 
   /** Returns whether the latest stage is the last. */
@@ -113,6 +136,8 @@ final class PassProgram {
       sortedRuns = sortedRuns.selectPrefix(select.prefixEdgeCount());
       runs = sortedRuns.getRuns();
       end = sortedRuns.getEnd();
+      extensions = sortedRuns.listExtensions();
+      prefixRecords = Runs.countRecords(runs);
     }
     Stage stage = pass.stages().get(++stageIndex);
     stageInput = runs;
@@ -231,6 +256,7 @@ final class PassProgram {
       MsfTask task =
           new MsfTask(
               scope,
+              pass.extension(),
               operation,
               splits,
               groups,
@@ -245,7 +271,7 @@ final class PassProgram {
               pageRows,
               lastStage,
               summarized,
-              lastStage && isPrefix() && input.end().equals(end));
+              lastStage && isPartial() && input.end().equals(end));
       tasks.add(
           new TaskPlan(
               RecordCodec.encode(ForestJobTask.class, task),

@@ -44,9 +44,9 @@ final class QuantileCollector {
     return step;
   }
 
-  SortedRuns.Summary createSummary(Edge limit) {
+  SortedRuns.Summary createSummary(Edge limit, List<Long> inputKeys) {
     return new SortedRuns.Summary(
-        roundDown(limit), step, quantiles.stream().map(this::roundDown).toList());
+        roundDown(limit), step, quantiles.stream().map(this::roundDown).toList(), inputKeys);
   }
 
   private Edge roundDown(Edge edge) {

@@ -105,6 +105,20 @@ final class RankedVertexTable implements VertexValues {
     MemorySegment.copy(words, 0, target, JAVA_INT_UNALIGNED, targetIndex * Integer.BYTES, count);
   }
 
+  /** Returns the bitmap of the ids outside the largest component, by their offsets. */
+  VertexBitmap getOtherIds() {
+    return bitmap;
+  }
+
+  /**
+   * Reads the labels of the first {@code count} ids outside the largest component whose offsets are
+   * at least {@code firstOffset}, a multiple of 32.
+   */
+  void getOtherLabels(int firstOffset, int count, int[] target) {
+    long rank = ranks.get(JAVA_INT_UNALIGNED, (long) (firstOffset >>> 5) * Integer.BYTES);
+    MemorySegment.copy(labels, JAVA_INT_UNALIGNED, rank * Integer.BYTES, target, 0, count);
+  }
+
   /**
    * Removes the edges within the largest component, keeping the order of the others. Overwrites
    * {@code slots}.

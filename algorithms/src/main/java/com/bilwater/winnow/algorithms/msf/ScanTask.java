@@ -1,5 +1,7 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.EdgeSorter;
@@ -57,15 +59,36 @@ final class ScanTask {
   }
 
   void scanInputs() {
-    scan.scanner().readInputs(context, task.weightedInput(), this::addEdges);
+    readInputs();
     finishChunk(false);
   }
 
   /** Returns the sorted forest of the inputs, for a scan that carries it. Writes no output. */
   EdgeBuffer scanIntoChunk() {
-    scan.scanner().readInputs(context, task.weightedInput(), this::addEdges);
+    readInputs();
     finishChunk(true);
     return chunk;
+  }
+
+  private void readInputs() {
+    PrefixExtension extension = task.extension();
+    if (extension == null) {
+      scan.scanner().readInputs(context, task.weightedInput(), this::addEdges);
+      return;
+    }
+    int[] indexes = new int[EdgeBatch.MAX_CAPACITY];
+    scan.scanner()
+        .readLightEdges(
+            context,
+            task.weightedInput(),
+            extension::maxKey,
+            extension.inputFraction(),
+            edges -> {
+              requireNonNull(labels).removeInnerEdges(edges);
+              edges.keepEdgesBefore(task.end(), indexes);
+              task.weightRange().removeExcludedEdges(edges);
+              addOuterEdges(edges);
+            });
   }
 
   private void addEdges(EdgeBatch edges) {
@@ -75,6 +98,10 @@ final class ScanTask {
     if (scan.pruned() && !task.weightRange().includesAllEdges(edges)) {
       markExcludedEdges(edges);
     }
+    addOuterEdges(edges);
+  }
+
+  private void addOuterEdges(EdgeBatch edges) {
     if (contractionFilter != null) {
       contractionFilter.pruneEdges(edges);
     }

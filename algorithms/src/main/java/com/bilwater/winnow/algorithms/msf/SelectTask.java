@@ -46,7 +46,8 @@ final class SelectTask implements ParallelEdgeSink {
       JoinRuns.writeRun(task, context, edges, output.getQuantileStep());
     }
     return output.encodeSummary(
-        Collections.min(selectors.stream().map(EdgeSelector::getLimit).toList()));
+        Collections.min(selectors.stream().map(EdgeSelector::getLimit).toList()),
+        selectors.getFirst().sampleInputKeys());
   }
 
   private EdgeSelector selectSplit(TaskContext split) {

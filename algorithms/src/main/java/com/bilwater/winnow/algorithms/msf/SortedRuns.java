@@ -29,8 +29,9 @@ final class SortedRuns {
    * @param limit the task ignored no edge before this position
    * @param quantiles the {@linkplain QuantileCollector rounded} edges at the multiples of {@code
    *     step} in the stream, from offset 0 on
+   * @param inputKeys the {@link PrefixExtension#sampleKeys} of a task that selects a prefix
    */
-  record Summary(Edge limit, long step, List<Edge> quantiles) {}
+  record Summary(Edge limit, long step, List<Edge> quantiles, List<Long> inputKeys) {}
 
   private SortedRuns(
       List<Summary> summaries, List<Run> runs, Map<Integer, Run> joinRuns, List<Edge> limits) {
@@ -65,6 +66,11 @@ final class SortedRuns {
   /** Returns slices that contain all edges that precede {@link #getEnd}, and few others. */
   List<Run> getRuns() {
     return runs;
+  }
+
+  /** See {@link PrefixExtension#listExtensions}. */
+  List<PrefixExtension> listExtensions() {
+    return PrefixExtension.listExtensions(summaries.stream().map(Summary::inputKeys).toList());
   }
 
   Edge getEnd() {

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.math.BigInteger;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The runs that a task writes. A last task omits excluded edges, and sums the weights. */
@@ -64,9 +65,9 @@ final class TaskOutput {
   /**
    * Returns the summary of a task that is not last, and ignored the edges from {@code limit} on.
    */
-  byte[] encodeSummary(Edge limit) {
+  byte[] encodeSummary(Edge limit, List<Long> inputKeys) {
     return task.reportsQuantiles()
-        ? RecordCodec.encode(SortedRuns.Summary.class, quantiles.createSummary(limit))
+        ? RecordCodec.encode(SortedRuns.Summary.class, quantiles.createSummary(limit, inputKeys))
         : new byte[0];
   }
 

@@ -220,7 +220,8 @@ final class UnionFind {
     return markVertex(secondSlot) || firstIsNew;
   }
 
-  private boolean markVertex(int slot) {
+  /** Marks a vertex as seen, and returns whether it is new. */
+  boolean markVertex(int slot) {
     if (vertices.getValue(slot) != 0) {
       return false;
     }

@@ -45,6 +45,21 @@ final class VertexBitmap {
     return words.get(JAVA_INT_UNALIGNED, (long) index * Integer.BYTES);
   }
 
+  /**
+   * Lists those of {@code count} consecutive slots whose bits are set, and returns their count.
+   * {@code firstSlot} is a multiple of 32.
+   */
+  int listSetBits(int firstSlot, int count, int[] slots) {
+    int setCount = 0;
+    for (int offset = 0; offset < count; offset += Integer.SIZE) {
+      int bits = getWord((firstSlot + offset) >>> 5);
+      for (bits &= -1 >>> Math.max(0, offset + Integer.SIZE - count); bits != 0; bits &= bits - 1) {
+        slots[setCount++] = firstSlot + offset + Integer.numberOfTrailingZeros(bits);
+      }
+    }
+    return setCount;
+  }
+
   void setAllBits() {
     words.fill((byte) -1);
     summary.fill((byte) -1);

@@ -68,6 +68,7 @@ class GeneratedMergeTest {
     MsfTask task =
         new MsfTask(
             new Scope.WholeGraph(),
+            null,
             merge,
             new TaskSplits(RUN_COUNT, List.of()),
             groups,

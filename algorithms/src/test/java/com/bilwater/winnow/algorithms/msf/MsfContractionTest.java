@@ -147,7 +147,7 @@ class MsfContractionTest {
     double[] weights = LongStream.of(sources).asDoubleStream().toArray();
 
     assertThat(runPrefixPlans(JobInput.createEdges(sources, targets, weights), EIGHT_WORKERS))
-        .allMatch(outcome -> outcome.rounds().getLast().outputRecords() == 0);
+        .allMatch(outcome -> outcome.rounds().size() == 1);
   }
 
   @Test

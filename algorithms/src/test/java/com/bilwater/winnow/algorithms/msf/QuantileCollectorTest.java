@@ -27,7 +27,7 @@ class QuantileCollectorTest {
 
     List<Edge> expected =
         LongStream.range(0, 32).mapToObj(index -> new Edge(32 * index, 0, 0xab000)).toList();
-    assertThat(collector.createSummary(new Edge(1000, 1, 0x12345)))
-        .isEqualTo(new SortedRuns.Summary(new Edge(1000, 1, 0x12000), 32, expected));
+    assertThat(collector.createSummary(new Edge(1000, 1, 0x12345), List.of()))
+        .isEqualTo(new SortedRuns.Summary(new Edge(1000, 1, 0x12000), 32, expected, List.of()));
   }
 }

@@ -79,7 +79,7 @@ class SharedTableTest {
       GiantComponent giant = actual.getGiantComponent();
       int giantRoot = actual.findRoot(giant.getMemberSlot());
       int[] otherSlots = new int[vertexCount];
-      int otherCount = giant.listOtherSlots(0, vertexCount, otherSlots);
+      int otherCount = giant.getOtherSlots().listSetBits(0, vertexCount, otherSlots);
       assertThat(otherCount).isLessThan(vertexCount / 2);
       assertThat(
               Arrays.stream(otherSlots, 0, otherCount)

@@ -36,7 +36,8 @@ class TaskInputTest {
       runs.add(new Run(1, task, OutputKind.SHUFFLE_RECORDS, 0, QUANTILE_COUNT * STEP, 0, task));
       summaries.add(
           RecordCodec.encode(
-              SortedRuns.Summary.class, new SortedRuns.Summary(Edge.MAX, STEP, quantiles)));
+              SortedRuns.Summary.class,
+              new SortedRuns.Summary(Edge.MAX, STEP, quantiles, List.of())));
     }
     SortedRuns prefix =
         SortedRuns.decodeOutput(new StageOutput(runs, summaries))
