@@ -35,7 +35,7 @@ public final class BatchRows {
    * Sets a value of the row after the last of {@code target}, and returns the string bytes of its
    * column.
    */
-  static int appendValue(
+  public static int appendValue(
       RecordBatch source, int column, int row, RecordBatch target, int targetColumn) {
     int targetRow = target.getRowCount();
     switch (source.getTypes().get(column)) {

@@ -75,7 +75,7 @@ final class CombinedInput implements BatchInput {
     return job.parameters().getOrDefault(name, "min").toLowerCase(Locale.ROOT);
   }
 
-  private static Object getId(RecordBatch batch, int column, int row) {
+  static Object getId(RecordBatch batch, int column, int row) {
     if (batch.getTypes().get(column) != ColumnType.STRING) {
       return batch.getLongs(column)[row];
     }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
@@ -49,6 +50,14 @@ final class FileInput implements BatchInput {
         splits.add(new Split(file, startByte));
       }
     }
+  }
+
+  /** Opens a side input with the coordinates or the id type of this input. */
+  FileInput openSideInput(InputStore store, String location, SideDeclaration declaration) {
+    return new FileInput(
+        new InputReader(store),
+        store.listFiles(location),
+        (sideReader, files) -> sideReader.inspectSideInput(files, layout, declaration));
   }
 
   @Override

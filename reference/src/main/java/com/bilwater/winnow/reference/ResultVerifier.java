@@ -37,6 +37,7 @@ public final class ResultVerifier {
     BatchInput rows =
         CombinedInput.applyStatistics(
             input, () -> new FileInput(store, job.input(), shape, job.inputOptions()), job);
+    rows = DifferentAttributeInput.applyVertexTable(rows, store, input, job);
     Evidence evidence = checker.scanInput(rows);
     skipConsumer.accept(input.checkRows(job));
     Record report = checker.finishCheck(evidence);

@@ -38,6 +38,7 @@ class LayeringTest {
           "algorithms.kmeans.totals",
           "algorithms.kmeans.planning",
           "algorithms.kmeans",
+          "algorithms.attributes",
           "algorithms.matching",
           "algorithms.msf",
           "algorithms.pairs",

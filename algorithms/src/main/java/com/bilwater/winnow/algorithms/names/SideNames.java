@@ -54,11 +54,19 @@ record SideNames(int partition, List<ColumnType> storedTypes, List<Integer> vert
       columns.set(column, new Column(columns.get(column).name(), ColumnType.INT64));
       summaries.set(
           column,
-          new SideTable.ColumnSummary(-NameIds.MAX_COLLIDING_NAMES, Long.MAX_VALUE, 0, 0, 0, 0));
+          new SideTable.ColumnSummary(
+              -NameIds.MAX_COLLIDING_NAMES,
+              Long.MAX_VALUE,
+              0,
+              0,
+              summaries.get(column).textBytes(),
+              summaries.get(column).maxTextBytes(),
+              0));
     }
     return new SideTable(
         InputSchema.createSideSchema(columns, false, Objects.requireNonNull(table.schema().side())),
         table.recordCount(),
-        summaries);
+        summaries,
+        table.maxDistinctCounts());
   }
 }

@@ -54,7 +54,8 @@ class InitialCenterScaleTest {
             new SideTable(
                 InputSchema.createSideSchema(statistics.schema().columns(), false, side),
                 2,
-                List.of(new SideTable.ColumnSummary(0, 0, min, max, 0, 0)))));
+                List.of(new SideTable.ColumnSummary(0, 0, min, max, 0, 0, 0)),
+                Map.of())));
   }
 
   private static InputStatistics computeStatistics(double... values) {

@@ -43,7 +43,8 @@ public record LoadedInput(
     }
     SideTableCollector collector =
         new SideTableCollector(
-            InputSchema.createSideSchema(columns, statistics.schema().geographic(), declaration));
+            InputSchema.createSideSchema(columns, statistics.schema().geographic(), declaration),
+            0);
     RecordBatch batch = new RecordBatch(records.getTypes());
     for (int row = 0; row < records.getRowCount(); row += batch.getCapacity()) {
       records.copyRows(row, Math.min(batch.getCapacity(), records.getRowCount() - row), batch);

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.cli.options;
 
+import com.bilwater.winnow.algorithms.attributes.DifferentAttributeAlgorithm;
 import com.bilwater.winnow.algorithms.kmeans.KMeansAlgorithm;
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
@@ -16,7 +17,8 @@ public final class Algorithms {
     return new AlgorithmRegistry(
         List.of(
             new NamedVertexAlgorithm(new PairWeightAlgorithm(new MsfAlgorithm())),
-            new NamedVertexAlgorithm(new PairWeightAlgorithm(new MatchingAlgorithm())),
+            new NamedVertexAlgorithm(
+                new PairWeightAlgorithm(new DifferentAttributeAlgorithm(new MatchingAlgorithm()))),
             new KMeansAlgorithm()));
   }
 }

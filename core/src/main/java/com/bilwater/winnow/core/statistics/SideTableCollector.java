@@ -2,38 +2,76 @@ package com.bilwater.winnow.core.statistics;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.data.StringColumn;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
+import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Collects the {@link SideTable} of a side input. Not thread-safe. */
 public final class SideTableCollector {
   private static final SideTable.ColumnSummary EMPTY_COLUMN =
-      new SideTable.ColumnSummary(0, 0, 0, 0, 0, 0);
+      new SideTable.ColumnSummary(0, 0, 0, 0, 0, 0, 0);
 
-  record State(long recordCount, List<SideTable.ColumnSummary> columns) {}
+  record State(long recordCount, List<SideTable.ColumnSummary> columns, List<byte[]> sketches) {}
 
-  private SideTable table;
+  private final InputSchema schema;
+  private final List<SideTable.ColumnSummary> columns;
+  private final Map<Integer, DistinctCountSketch> sketchesByColumn = new TreeMap<>();
+  private long recordCount;
 
-  public SideTableCollector(InputSchema schema) {
-    table = new SideTable(schema, 0, Collections.nCopies(schema.columns().size(), EMPTY_COLUMN));
+  public SideTableCollector(InputSchema schema, long seed) {
+    this.schema = schema;
+    columns = new ArrayList<>(Collections.nCopies(schema.columns().size(), EMPTY_COLUMN));
+    for (int column = 0; column < columns.size(); column++) {
+      if (schema.isSideColumn(column, SideColumn.Kind.TEXT)) {
+        sketchesByColumn.put(column, DistinctCountSketch.createSeeded(seed));
+      }
+    }
   }
 
   public SideTable getTable() {
-    return table;
+    Map<Integer, Long> distinctCounts = new TreeMap<>();
+    sketchesByColumn.forEach(
+        (column, sketch) ->
+            distinctCounts.put(column, Math.min(recordCount, sketch.getUpperBound())));
+    return new SideTable(schema, recordCount, List.copyOf(columns), distinctCounts);
   }
 
   public void addBatch(RecordBatch batch) {
-    addState(
-        new State(
-            batch.getRowCount(),
-            IntStream.range(0, batch.getTypes().size())
-                .mapToObj(column -> summarizeColumn(batch, column))
-                .toList()));
+    int rowCount = batch.getRowCount();
+    addRows(rowCount, column -> summarizeColumn(batch, column));
+    sketchesByColumn.forEach(
+        (column, sketch) -> sketch.addStrings(batch.getStrings(column), rowCount));
+  }
+
+  private void addRows(long rowCount, IntFunction<SideTable.ColumnSummary> summaries) {
+    for (int column = 0; column < columns.size(); column++) {
+      SideTable.ColumnSummary first = columns.get(column);
+      SideTable.ColumnSummary second = summaries.apply(column);
+      SideTable.ColumnSummary firstRange = first.missingCount() == recordCount ? second : first;
+      SideTable.ColumnSummary secondRange = second.missingCount() == rowCount ? firstRange : second;
+      columns.set(
+          column,
+          new SideTable.ColumnSummary(
+              Math.min(firstRange.minInteger(), secondRange.minInteger()),
+              Math.max(firstRange.maxInteger(), secondRange.maxInteger()),
+              Math.min(firstRange.minValue(), secondRange.minValue()),
+              Math.max(firstRange.maxValue(), secondRange.maxValue()),
+              first.textBytes() + second.textBytes(),
+              Math.max(first.maxTextBytes(), second.maxTextBytes()),
+              first.missingCount() + second.missingCount()));
+    }
+    recordCount += rowCount;
   }
 
   private static SideTable.ColumnSummary summarizeColumn(RecordBatch batch, int column) {
@@ -44,7 +82,7 @@ public final class SideTableCollector {
             Arrays.stream(batch.getLongs(column), 0, rowCount).summaryStatistics();
         yield rowCount == 0
             ? EMPTY_COLUMN
-            : new SideTable.ColumnSummary(values.getMin(), values.getMax(), 0, 0, 0, 0);
+            : new SideTable.ColumnSummary(values.getMin(), values.getMax(), 0, 0, 0, 0, 0);
       }
       case FLOAT64 -> {
         DoubleSummaryStatistics values =
@@ -52,9 +90,9 @@ public final class SideTableCollector {
                 .filter(Double::isFinite)
                 .summaryStatistics();
         yield values.getCount() == 0
-            ? new SideTable.ColumnSummary(0, 0, 0, 0, 0, rowCount)
+            ? new SideTable.ColumnSummary(0, 0, 0, 0, 0, 0, rowCount)
             : new SideTable.ColumnSummary(
-                0, 0, values.getMin(), values.getMax(), 0, rowCount - values.getCount());
+                0, 0, values.getMin(), values.getMax(), 0, 0, rowCount - values.getCount());
       }
       case STRING -> {
         StringColumn values = batch.getStrings(column);
@@ -64,6 +102,7 @@ public final class SideTableCollector {
             0,
             0,
             values.getOffset(rowCount),
+            IntStream.range(0, rowCount).map(values::getLength).max().orElse(0),
             IntStream.range(0, rowCount).filter(values::isEmpty).count());
       }
     };
@@ -71,15 +110,21 @@ public final class SideTableCollector {
 
   /** Encodes the state for {@link #mergeState}. */
   public byte[] encodeState() {
-    return RecordCodec.encode(State.class, new State(table.recordCount(), table.columns()));
+    return RecordCodec.encode(
+        State.class,
+        new State(
+            recordCount,
+            columns,
+            sketchesByColumn.values().stream().map(DistinctCountSketch::encodeState).toList()));
   }
 
   /** Adds the records of another collector with the same schema. Merge each split exactly once. */
   public void mergeState(byte[] encodedState) {
-    addState(RecordCodec.decode(State.class, encodedState));
-  }
-
-  private void addState(State state) {
-    table = table.mergeWith(new SideTable(table.schema(), state.recordCount(), state.columns()));
+    State state = RecordCodec.decode(State.class, encodedState);
+    addRows(state.recordCount(), state.columns()::get);
+    Iterator<byte[]> sketchStates = state.sketches().iterator();
+    sketchesByColumn
+        .values()
+        .forEach(sketch -> sketch.mergeState(ByteBuffer.wrap(sketchStates.next())));
   }
 }

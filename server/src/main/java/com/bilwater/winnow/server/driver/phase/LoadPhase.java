@@ -359,7 +359,8 @@ public final class LoadPhase implements Phase {
     mainLoader.addLoadTasks(stage, sketch, collector::mergeState);
     sideLoaders.forEach(
         (name, loader) -> {
-          SideTableCollector sideCollector = new SideTableCollector(loader.getSchema());
+          SideTableCollector sideCollector =
+              new SideTableCollector(loader.getSchema(), spec.seed());
           sideCollectors.put(name, sideCollector);
           loader.addLoadTasks(stage, sketch, sideCollector::mergeState);
         });

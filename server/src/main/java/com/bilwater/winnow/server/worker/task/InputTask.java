@@ -242,7 +242,8 @@ final class InputTask {
   }
 
   private TaskWork.LoadSummary loadSideInput(TaskWork.LoadInput work, RecordWriter writer) {
-    SideTableCollector statistics = new SideTableCollector(work.inspection().schema());
+    SideTableCollector statistics =
+        new SideTableCollector(work.inspection().schema(), work.sketch().seed());
     readSplits(
         work,
         reader,

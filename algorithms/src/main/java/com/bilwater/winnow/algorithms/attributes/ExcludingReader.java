@@ -1,0 +1,122 @@
+package com.bilwater.winnow.algorithms.attributes;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import java.util.Arrays;
+
+/**
+ * Replaces each edge whose endpoints agree in an attribute with a self-loop of its source. The
+ * self-loops of the targets follow as the next batch.
+ */
+final class ExcludingReader implements RecordReader {
+  /** The slots of this many edges stay in the L1 or L2 cache from one attribute to the next. */
+  private static final int GROUP_SIZE = 512;
+
+  private final RecordReader source;
+  private final AttributeTable table;
+  private final boolean hasRowNumbers;
+  private final long[] ids = new long[2 * GROUP_SIZE];
+  private final long[] positions = new long[2 * GROUP_SIZE];
+  private final int[] codes = new int[2 * GROUP_SIZE];
+
+  /** By edge of the group: negative if it is excluded. */
+  private final long[] agreements = new long[GROUP_SIZE];
+
+  private long[] pendingTargets = new long[0];
+  private int pendingCount;
+
+  /**
+   * {@code hasRowNumbers} says whether the offsets of {@code source} are those of the input's
+   * records.
+   */
+  ExcludingReader(RecordReader source, AttributeTable table, boolean hasRowNumbers) {
+    this.source = source;
+    this.table = table;
+    this.hasRowNumbers = hasRowNumbers;
+  }
+
+  @Override
+  public boolean readBatch(RecordBatch batch) {
+    if (pendingCount > 0) {
+      writePendingLoops(batch);
+      return true;
+    }
+    if (!source.readBatch(batch)) {
+      return false;
+    }
+    if (pendingTargets.length < batch.getRowCount()) {
+      pendingTargets = new long[batch.getCapacity()];
+    }
+    for (int start = 0; start < batch.getRowCount(); start += GROUP_SIZE) {
+      int count = Math.min(GROUP_SIZE, batch.getRowCount() - start);
+      compareEndpoints(batch, start, count);
+      replaceEdges(batch.getLongs(1), start, count);
+    }
+    return true;
+  }
+
+  private void compareEndpoints(RecordBatch batch, int start, int count) {
+    System.arraycopy(batch.getLongs(0), start, ids, 0, count);
+    System.arraycopy(batch.getLongs(1), start, ids, count, count);
+    table.findSlots(ids, 2 * count, positions);
+    Arrays.fill(agreements, 0);
+    for (int attribute = 0; attribute < table.getLayout().attributes().size(); attribute++) {
+      table.gatherCodes(attribute, positions, 2 * count, codes);
+      if (attribute == 0) {
+        requireVertices(start, count);
+      }
+      for (int index = 0; index < count; index++) {
+        agreements[index] |= Integer.toUnsignedLong(codes[index] ^ codes[count + index]) - 1;
+      }
+    }
+  }
+
+  private void requireVertices(int start, int count) {
+    for (int index = 0; index < 2 * count; index++) {
+      if (codes[index] == 0) {
+        String record =
+            hasRowNumbers
+                ? "record " + (source.getBatchOffset() + start + index % count + 1)
+                : "a record";
+        throw TableLayout.createMissingVertexError(
+            table.getLayout().named()
+                ? "it lacks the %s of %s".formatted(index < count ? "source" : "target", record)
+                : "it lacks " + ids[index]);
+      }
+    }
+  }
+
+  private void replaceEdges(long[] targets, int start, int count) {
+    int loopCount = pendingCount;
+    for (int index = 0; index < count; index++) {
+      long excluded = agreements[index] >> 63;
+      long target = ids[count + index];
+      pendingTargets[loopCount] = target;
+      loopCount -= (int) excluded;
+      targets[start + index] = target ^ ((target ^ ids[index]) & excluded);
+    }
+    pendingCount = loopCount;
+  }
+
+  private void writePendingLoops(RecordBatch batch) {
+    int count = Math.min(pendingCount, batch.getCapacity());
+    pendingCount -= count;
+    System.arraycopy(pendingTargets, pendingCount, batch.getLongs(0), 0, count);
+    System.arraycopy(pendingTargets, pendingCount, batch.getLongs(1), 0, count);
+    if (batch.getTypes().size() > 2) {
+      Arrays.fill(batch.getDoubles(2), 0, count, InputSchema.SKIPPED_WEIGHT);
+    }
+    batch.setRowCount(count);
+  }
+
+  @Override
+  public long getBatchOffset() {
+    return source.getBatchOffset();
+  }
+
+  @Override
+  public void close() {
+    source.close();
+  }
+}
