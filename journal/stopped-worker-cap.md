@@ -52,3 +52,29 @@ A model that had not written the design reviewed it. The invariant is that no ma
 - **Changed tests.** Fractions rose only where admission now refuses the old ones, and a test asserts that refusal. The deleted lower bound of 30 s described the deleted timeout, and a minute of further checks replaces it.
 - **Disabled guards.** Of eight, four failed no test of the cap. The buffers of a paused worker and the reserve of a new plan have tests now. The other two concern uploaded chunks:
   `areChunksCharged` repeats a condition of `JobDriver` in the case that is now tested, and the charge in `RecoveryPhase` replaces an unknown count, which is already safe. Neither has a test of its own.
+
+## Two stopped machines
+
+With grants, a job on 8 machines of two workers failed at fractions 0.88 to 0.95 when its fullest worker and its driver's host stayed down. At 3faf3d6b it succeeded.
+
+**Wrong guess.** I suspected the unused shares that a stopped worker keeps. Its logged count was exactly its records. The cause was the load's position: it used to run on the sibling of the driver's host,
+so the full machine and the one with an unknown count were the same, and its records stayed readable. Now they are two, and the other six hold less than the five copies that the job needs.
+With `worker://` parts, whose load is on another machine in both versions, both failed alike. So the weakness was old: a stopped host wasted its whole machine.
+
+| Option | Decision |
+|---|---|
+| Load on the driver's machine again | No: it only hides this choice of victims |
+| A fixed limit for a driver's host, which successors assume | No: the machine loses its capacity when the sibling stops |
+| Log the host's count in advance, and keep the host within it | **Chosen**, for plans that leave less than a machine free. It costs such a job one or two log entries |
+
+Successes at fractions 0.88, 0.90, 0.92 and 0.95, with 8 input sizes and 0 or 1.5 s between the kills:
+
+| Input | 3faf3d6b | Grants | Logged host |
+|---|---|---|---|
+| Shared | 64 of 64 | 0 | 64 |
+| `worker://` | 2 of 64 | 6 | 64 |
+
+**A logged count could be too low.** A paused or partitioned worker returns with the same incarnation, and got larger shares while the removal of its count was still uncommitted. Had it then stopped together
+with the driver, the successor would have charged the old count, and its machine could have exceeded the cap. The rule that the host needs covers this too: no share exceeds a count that the catalog has or may get.
+Without it, the worker of `returningWorkerStaysWithinItsLoggedCountUntilThatIsRemoved` holds 16,242 records under a logged count of 0.
+`SHARED_MACHINES` and the mixed scenario passed 1,000 seeds each.

@@ -178,9 +178,7 @@ public final class JobDriver {
   private void sendRequests(boolean replicaTargetsKnown) {
     job.commits.advanceCommits();
     // Uploaded chunks have a record count only once the job is accepted.
-    if (getUploads().isEmpty()) {
-      job.stoppedWorkers.commitChangesIfDue();
-    }
+    job.stoppedWorkers.commitChangesIfDue(getUploads().isEmpty());
     job.storage.inventory.sendRequests();
     job.storage.grants.checkWriters();
     job.advanceMigration();

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -93,14 +97,15 @@ class StoppedWorkerCapTest extends ScriptedScenario {
     loop.advanceTime(5000);
 
     assertThat(getEntry().driver().epoch()).isEqualTo(2);
+    assertThat(countRecords(worker)).isBetween(1L, findLoggedCount(worker).orElseThrow());
     assertThat(getEntry().driver().stoppedWorkers())
-        .singleElement()
-        .satisfies(
-            stopped -> assertThat(countRecords(worker)).isBetween(1L, stopped.recordCount()));
+        .extracting(stopped -> cluster.getWorker(stopped.workerId()))
+        .containsExactlyInAnyOrder(worker, getDriverHost());
 
     cluster.restartWorker(worker);
-    waitUntil("the count is removed", () -> getEntry().driver().stoppedWorkers().isEmpty());
+    waitUntil("the count is removed", () -> findLoggedCount(worker).isEmpty());
     waitForSuccess();
+    assertThat(getEntry().driver().stoppedWorkers()).isEmpty();
   }
 
   @Test
@@ -124,12 +129,33 @@ class StoppedWorkerCapTest extends ScriptedScenario {
     waitForSuccess();
   }
 
+  /** Six machines are too few, so the successor needs the logged count of the driver's host. */
   @ParameterizedTest
-  @ValueSource(longs = {0, 1500})
-  void successorFinishesWithoutTheLoadingWorkerAtALargerFraction(long killIntervalMillis) {
-    killFullestWorkerAndDriver(0.99, killIntervalMillis);
+  @CsvSource({"0.88, 0", "0.9, 1500", "0.95, 0", "0.99, 0", "0.99, 1500"})
+  void successorFinishesWithoutTheLoadingWorker(double fraction, long killIntervalMillis) {
+    killFullestWorkerAndDriver(fraction, killIntervalMillis);
 
     waitForSuccess();
+  }
+
+  @Test
+  void returningWorkerStaysWithinItsLoggedCountUntilThatIsRemoved() {
+    startJob(SimulatedInput.Location.SHARED, 0.99, 35_000);
+    waitForAcceptance();
+    SimulatedWorker worker =
+        cluster.getWorkers().stream()
+            .filter(other -> !other.disk.machineId.equals(getDriverHost().disk.machineId))
+            .min(Comparator.comparingLong(StoppedWorkerCapTest::countRecords))
+            .orElseThrow();
+    faults.injectFault(FaultInjector.Fault.PAUSE, worker, 20_000);
+    waitUntil("its count is logged", () -> findLoggedCount(worker).isPresent());
+    cluster.network.delayRule =
+        (_, _, message) -> message instanceof CatalogMessage.RecordStoppedWorkers ? 100_000 : 0;
+
+    for (int secondCount = 0; secondCount < 90 && !getEntry().isFinished(); secondCount++) {
+      assertThat(countRecords(worker)).isLessThanOrEqualTo(findLoggedCount(worker).orElseThrow());
+      loop.advanceTime(1000);
+    }
   }
 
   @Test
@@ -167,7 +193,7 @@ class StoppedWorkerCapTest extends ScriptedScenario {
     waitForAcceptance();
     SimulatedWorker pausedWorker = findFullestWorker();
     faults.injectFault(FaultInjector.Fault.PAUSE, pausedWorker, 60_000);
-    waitUntil("its count is logged", () -> !getEntry().driver().stoppedWorkers().isEmpty());
+    waitUntil("its count is logged", () -> findLoggedCount(pausedWorker).isPresent());
     getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
     sentMessages.clear();
     loop.advanceTime(30_000);
@@ -216,6 +242,13 @@ class StoppedWorkerCapTest extends ScriptedScenario {
 
     waitForSuccess();
     assertThat(getEntry().events()).anyMatch(event -> event.type().equals("REPLANNED"));
+  }
+
+  private OptionalLong findLoggedCount(SimulatedWorker worker) {
+    return getEntry().driver().stoppedWorkers().stream()
+        .filter(stopped -> stopped.workerId().equals(worker.info.id()))
+        .mapToLong(StoppedWorker::recordCount)
+        .findFirst();
   }
 
   private SimulatedWorker findWorkerWithMostChunks() {

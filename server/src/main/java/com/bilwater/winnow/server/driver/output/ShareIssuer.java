@@ -48,12 +48,21 @@ public final class ShareIssuer {
   /** Empty until the cap applies to a machine with several workers. */
   private final Map<MachineLedger, Machine> machines = new LinkedHashMap<>();
 
+  /** What a successor may find in the catalog. No share exceeds a count of its worker. */
+  private List<StoppedWorker> loggedCounts;
+
   private int knownWorkerCount;
   private int knownMoveCount;
 
   ShareIssuer(DriverContext context, WorkerTable workers) {
     this.context = context;
     this.workers = workers;
+    loggedCounts = context.assignment.stoppedWorkers();
+  }
+
+  /** Sets the counts that the catalog has, or will have after a pending commit. */
+  public void setLoggedCounts(List<StoppedWorker> counts) {
+    loggedCounts = counts;
   }
 
   /** Returns the records that {@code worker} can be expected to admit under a new share. */
@@ -62,9 +71,11 @@ public final class ShareIssuer {
       return 0;
     }
     long freeRecords = cap.storedRecords() - worker.getMachine().getChargedRecords();
-    return findMachine(worker) == null
-        ? freeRecords
-        : Math.min(freeRecords, getMaxShare(worker, cap.storedRecords()) - getKnownRecords(worker));
+    if (findMachine(worker) == null) {
+      return freeRecords;
+    }
+    long maxShare = Math.min(getMaxShare(worker, cap.storedRecords()), getLoggedShare(worker));
+    return Math.min(freeRecords, maxShare - getKnownRecords(worker));
   }
 
   /**
@@ -182,8 +193,20 @@ public final class ShareIssuer {
         .table()
         .raiseShare(
             worker.getInfo().id(),
-            machine.workers().size() == 1 ? Long.MAX_VALUE : expectedRecords,
+            Math.min(
+                machine.workers().size() == 1 ? Long.MAX_VALUE : expectedRecords,
+                getLoggedShare(worker)),
             getLimit(machine, machineRecords));
+  }
+
+  /**
+   * Returns the largest share under which the logged counts of {@code worker} stay upper bounds.
+   */
+  private long getLoggedShare(WorkerState worker) {
+    return loggedCounts.isEmpty()
+        ? Long.MAX_VALUE
+        : StoppedWorker.findRecordCount(loggedCounts, worker.getInfo()).orElse(Long.MAX_VALUE)
+            - worker.disk.getChunkRecords();
   }
 
   private long getMaxShare(WorkerState worker, long machineRecords) {

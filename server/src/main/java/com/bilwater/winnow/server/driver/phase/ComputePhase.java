@@ -77,6 +77,9 @@ final class ComputePhase implements Phase {
     maxRounds = Math.max(job.context.assignment.spec().maxRounds(), plan.rounds().size());
     startMillis = job.context.getTimeMillis();
     cap = choice.limits().getRecordCap(statistics.recordCount());
+    if (plan.storedRecords() + cap.storedRecords() > cap.clusterStoredRecords()) {
+      job.stoppedWorkers.logHost();
+    }
     job.scheduler.setInputBytes(statistics.byteCount());
     assignRowNumbers(OutputKind.ROUND_RECORDS);
     assignRowNumbers(OutputKind.ROUND_STATE);

@@ -128,6 +128,7 @@ final class PublishPhase implements Phase {
             new CatalogMessage.PublishResult(
                 job.context.lease, manifest, job.context.getCounters()));
     if (!job.commits.fitsBatch(publication)) {
+      job.stoppedWorkers.discardFinalChanges();
       batchable = false;
       job.context.requestAdvance();
       return;
