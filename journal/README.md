@@ -16,6 +16,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [engine-cap](engine-cap.md) | Why holders enforce the input-fraction cap |
 | [engine-stages](engine-stages.md) | Groups, batch listings, stage messages, widths and idle workers |
 | [relay-tree](relay-tree.md) | When messages and calls use relays, the lister, and the busiest nodes of 2,000 and 10,000 workers |
+| [message-counts](message-counts.md) | What a night on 200 workers sends, and how each large term was removed |
 | [stage-messages](stage-messages.md) | One-way stages and reports, who repeats a lost one, and a night's messages by type |
 | [engine-recovery](engine-recovery.md) | Task keys, adoption, resumed readers and priority |
 | [adoption](adoption.md) | How a successor finds and trusts its predecessor's work, and what that saves |

@@ -22,6 +22,9 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
   /** Leaves a reader of small pages room for the records that the driver may add to its limit. */
   private static final int PREFERRED_READER_BYTES = 8192;
 
+  /** The same for all readers together, if that is more. */
+  private static final int PREFERRED_MERGE_BYTES = 2 << 20;
+
   private static final int FULLY_RESERVED_PAGES = 4;
 
   /** Returns the bytes that {@link #mergeRuns} allocates. */
@@ -48,7 +51,9 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
     // Few pages need more than half of their bound, so a long prefetch reserves only that.
     int pageCount = Math.max(Math.min(prefetchPages, FULLY_RESERVED_PAGES), prefetchPages / 2);
     int requiredBytes = pageCount * TaskContext.getMaxPageBytes(pageRows, 3);
-    return Math.clamp(PREFERRED_READER_BYTES, requiredBytes, 3 * requiredBytes);
+    int preferredBytes =
+        Math.max(PREFERRED_READER_BYTES, PREFERRED_MERGE_BYTES / Math.max(1, runCount));
+    return Math.clamp(preferredBytes, requiredBytes, 3 * requiredBytes);
   }
 
   /**

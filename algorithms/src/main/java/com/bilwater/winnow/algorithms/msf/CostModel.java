@@ -143,17 +143,16 @@ final class CostModel {
       double outputRecords =
           Math.min(records, taskCount * groups.getPartitionDomain().maxVertexCount());
       int pageRows = pass.getOutputPageRows(index - 1);
+      boolean smallPages = pageRows < MIN_EFFICIENT_PAGE_ROWS;
       double requestNanos =
-          runCount * NetworkModel.REQUEST_NANOS
+          (runCount + (smallPages ? records / pageRows : 0)) * NetworkModel.REQUEST_NANOS
               + estimateHandshakes(runCount + countRemoteBlocks(records, runCount), taskCount);
       double readNanos = records * edgeTransferNanos + requestNanos;
       double transferNanos =
           readNanos
               + 2 * outputRecords * edgeTransferNanos
               + estimateRemoteWrites(outputRecords, taskCount)
-              + records
-                  / pageRows
-                  * (pageRows < MIN_EFFICIENT_PAGE_ROWS ? NetworkModel.REQUEST_NANOS : PAGE_NANOS);
+              + (smallPages ? 0 : records / pageRows * PAGE_NANOS);
       double taskNanos =
           estimateTask(pass.scope(), stage.operation(), groups, records / taskCount)
               + transferNanos / taskCount;

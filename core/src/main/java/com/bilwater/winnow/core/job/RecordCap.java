@@ -42,6 +42,28 @@ public record RecordCap(
         : Math.max(FLOOR_RECORDS, (long) (fraction * recordCount));
   }
 
+  /**
+   * Returns this cap with the largest blocks, of up to half a machine's share, that leave the
+   * cluster room for {@code requiredRecords}. A block costs about ten messages, whatever its size.
+   */
+  public RecordCap enlargeBlocks(long requiredRecords) {
+    if (requiredRecords >= clusterStoredRecords || blockRecords >= storedRecords / 2) {
+      return this;
+    }
+    double machineCount = (double) clusterStoredRecords / (double) (storedRecords - blockRecords);
+    long block =
+        Math.clamp(
+            storedRecords - (long) Math.ceil((double) requiredRecords / machineCount),
+            blockRecords,
+            storedRecords / 2);
+    return new RecordCap(
+        bufferedRecords,
+        writeBufferRecords,
+        storedRecords,
+        block,
+        Math.max(requiredRecords, (long) (machineCount * (double) (storedRecords - block))));
+  }
+
   /** Returns the cap for an input of {@code recordCount} records. */
   public static RecordCap create(double fraction, long recordCount, int machineCount) {
     return create(fraction, recordCount, machineCount, 0);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param progress a counter that grows whenever the attempt reads, writes or checks cancellation
  * @param output that of a SUCCEEDED attempt, until its driver has seen it
  * @param replicaFailures replicas that it could not read, even if another one served it
+ * @param lastBlockId the highest id of a block that an ended attempt has tried to open, 0 without
+ *     one, or {@link #UNKNOWN_BLOCK_ID}
  * @param waits what threads of a RUNNING attempt need an {@link AttemptUpdate} for
  */
 public record AttemptStatus(
@@ -22,7 +24,12 @@ public record AttemptStatus(
     @Nullable TaskOutput output,
     @Nullable Reason failure,
     List<ReplicaFailure> replicaFailures,
+    long lastBlockId,
     List<AttemptWait> waits) {
+
+  /** Is above every block id. */
+  public static final long UNKNOWN_BLOCK_ID = Long.MAX_VALUE;
+
   /** The failure of an attempt that its worker did not queue, and that the task does not count. */
   public static final Reason WORKER_BUSY =
       new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "The worker has no heap for the attempt's columns");
@@ -40,7 +47,7 @@ public record AttemptStatus(
     FAILED
   }
 
-  /** Creates the status of an attempt that waits for nothing. */
+  /** Creates the status of an attempt that waits for nothing, and may have opened any block. */
   public AttemptStatus(
       long attemptId,
       State state,
@@ -49,7 +56,16 @@ public record AttemptStatus(
       @Nullable TaskOutput output,
       @Nullable Reason failure,
       List<ReplicaFailure> replicaFailures) {
-    this(attemptId, state, runMillis, progress, output, failure, replicaFailures, List.of());
+    this(
+        attemptId,
+        state,
+        runMillis,
+        progress,
+        output,
+        failure,
+        replicaFailures,
+        UNKNOWN_BLOCK_ID,
+        List.of());
   }
 
   public boolean hasEnded() {
@@ -57,6 +73,15 @@ public record AttemptStatus(
   }
 
   public AttemptStatus withoutOutput() {
-    return new AttemptStatus(attemptId, state, runMillis, progress, null, failure, replicaFailures);
+    return new AttemptStatus(
+        attemptId,
+        state,
+        runMillis,
+        progress,
+        null,
+        failure,
+        replicaFailures,
+        lastBlockId,
+        List.of());
   }
 }

@@ -207,6 +207,7 @@ public sealed interface MembershipMessage extends Message {
    * @param changedWorkers every worker that changed since the version in the heartbeat
    * @param suspectWorkerIds workers that are not down yet, but slow or late with a heartbeat
    * @param idleWorkerIds a sample of at most 32 idle workers
+   * @param busy whether most workers report a busy CPU
    */
   record ViewUpdate(
       long membershipVersion,
@@ -215,6 +216,7 @@ public sealed interface MembershipMessage extends Message {
       List<String> degradedWorkerIds,
       List<BrokenPath> brokenPaths,
       List<String> idleWorkerIds,
+      boolean busy,
       int activeJobCount,
       DiskView disks) {}
 

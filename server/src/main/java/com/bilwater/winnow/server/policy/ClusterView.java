@@ -16,6 +16,7 @@ import java.util.Set;
  *     others are free of. They get no new task or block, but still serve data that exists nowhere
  *     else
  * @param idleWorkerIds a recent sample of idle workers
+ * @param busy whether most workers have just run tasks, or share a machine whose cores are in use
  * @param activeJobCount the unfinished jobs of the cluster
  */
 public record ClusterView(
@@ -24,6 +25,7 @@ public record ClusterView(
     Set<String> degradedWorkerIds,
     Set<BrokenPath> brokenPaths,
     List<String> idleWorkerIds,
+    boolean busy,
     int activeJobCount,
     DiskView disks) {
   /** The leader truncates the suspects to this many. */

@@ -197,7 +197,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             Objects.equals(heartbeat.membershipVersion(), 0L) ? getWorkers() : List.of();
         var view =
             new MembershipMessage.ViewUpdate(
-                1, changed, List.of(), List.of(), List.of(), List.of(), 0, DiskView.EMPTY);
+                1, changed, List.of(), List.of(), List.of(), List.of(), false, 0, DiskView.EMPTY);
         return new MembershipMessage.HeartbeatReply(
             view,
             List.of(),

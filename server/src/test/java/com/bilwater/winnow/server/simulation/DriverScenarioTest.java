@@ -56,7 +56,10 @@ class DriverScenarioTest {
         job.grantRequestCount < job.blocks.size() / 2,
         job.grantRequestCount + " requests for " + job.blocks.size() + " blocks");
     RecordCap cap = RecordCap.create(0.2, 100_000, 100);
-    assertEquals(cap.storedRecords() - cap.blockRecords(), job.maxPrefetchRecords);
+    assertTrue(
+        job.maxPrefetchRecords > cap.storedRecords() - cap.blockRecords()
+            && job.maxPrefetchRecords < cap.storedRecords(),
+        job.maxPrefetchRecords + " prefetch records under " + cap);
   }
 
   /** One seed gives from 1 to 8 attempts. */

@@ -358,7 +358,15 @@ final class SimulatedAttempt {
     state = failure == null ? AttemptStatus.State.SUCCEEDED : AttemptStatus.State.FAILED;
     finalStatus =
         new AttemptStatus(
-            id, state, runMillis, progress, output, failure, List.copyOf(evaluator.failures));
+            id,
+            state,
+            runMillis,
+            progress,
+            output,
+            failure,
+            List.copyOf(evaluator.failures),
+            wasRunning ? owner.getLastBlockId() : 0,
+            List.of());
     if (wasRunning) {
       job.executedAttemptCount++;
       if (failure == null) {

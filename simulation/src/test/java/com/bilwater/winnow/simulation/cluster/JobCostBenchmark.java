@@ -25,9 +25,11 @@ class JobCostBenchmark {
     String type = System.getProperty("simulation.type", "msf");
     int workerCount = Integer.getInteger("simulation.workerCount", 200);
     int rowCount = Integer.getInteger("simulation.rowCount", 1_000_000);
+    int vertexCount = Integer.getInteger("simulation.vertexCount", rowCount / 100);
+    int partCount = Integer.getInteger("simulation.partCount", workerCount);
     List<Map.Entry<String, String>> parts =
         List.copyOf(
-            ClusterSimulationTest.generateEdges(rowCount / 100, workerCount, rowCount / workerCount)
+            ClusterSimulationTest.generateEdges(vertexCount, partCount, rowCount / partCount)
                 .entrySet());
     JobSpec spec =
         JobSpec.builder(type, WorkerPartMode.SCHEME + SimulatedCluster.INPUT_DIRECTORY)
@@ -38,7 +40,9 @@ class JobCostBenchmark {
         simulation -> {
           SimulatedCluster cluster =
               new SimulatedCluster(
-                  simulation, workerCount, index -> Map.ofEntries(parts.get(index)));
+                  simulation,
+                  workerCount,
+                  index -> index < partCount ? Map.ofEntries(parts.get(index)) : Map.of());
           // The first job opens most connections.
           runJob(cluster, "first", spec);
           Map<String, Long> counts = new TreeMap<>();
@@ -72,6 +76,9 @@ class JobCostBenchmark {
           .submitTask(NodeCounter.SENT_REQUESTS::getCountsByLabel)
           .get()
           .forEach((type, count) -> counts.merge(type, sign * count, Long::sum));
+      long messageCount =
+          node.getProcess().submitTask(NodeCounter.TRANSPORT_SENT_MESSAGES::getTotal).get();
+      counts.merge("All messages", sign * messageCount, Long::sum);
     }
   }
 }

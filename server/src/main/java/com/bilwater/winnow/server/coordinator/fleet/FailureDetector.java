@@ -63,6 +63,10 @@ public final class FailureDetector {
     MembershipMessage.@Nullable Heartbeat heartbeat;
     final DelayWindow delays = new DelayWindow();
 
+    boolean isBusy() {
+      return heartbeat != null && heartbeat.health().load().cpuBusy();
+    }
+
     boolean isDriverHost() {
       return heartbeat != null && !heartbeat.drivers().isEmpty();
     }
@@ -82,6 +86,7 @@ public final class FailureDetector {
   private int nextIdleIndex;
   private int probeCount;
   private long lateCount;
+  private long busyCount;
   private long fleetDelayMillis;
   private long checkMillis;
   private long nextScanMillis = Long.MIN_VALUE;
@@ -203,6 +208,7 @@ public final class FailureDetector {
       long nowMillis, long pauseMillis, Predicate<WorkerProcess> isDriverHost) {
     fleetDelayMillis = computeMedianDelayMillis(nowMillis);
     lateCount = livenessByProcess.values().stream().filter(this::isLate).count();
+    busyCount = livenessByProcess.values().stream().filter(Liveness::isBusy).count();
     List<String> newSuspectIds = new ArrayList<>();
     List<String> newSuspectAddresses = new ArrayList<>();
     List<String> newIdleIds = new ArrayList<>();
@@ -376,6 +382,11 @@ public final class FailureDetector {
 
   public List<String> listUnreachableAddresses(WorkerInfo worker) {
     return health.listUnreachableAddresses(worker).limit(MAX_REPORTED_SUSPECTS).toList();
+  }
+
+  /** Returns whether most workers report a busy CPU. */
+  public boolean isFleetBusy() {
+    return 2 * busyCount > livenessByProcess.size();
   }
 
   /** Returns some idle workers; consecutive calls return different ones in a large fleet. */

@@ -212,6 +212,7 @@ final class WorkerRequestHandler {
         detector.getHealth().getAvoidedWorkerIds(),
         List.copyOf(detector.getHealth().getUnusablePaths()),
         detector.sampleIdleIds(),
+        detector.isFleetBusy(),
         supervisor.getActiveJobCount(),
         detector.getDiskView());
   }

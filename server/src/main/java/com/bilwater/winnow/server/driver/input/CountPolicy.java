@@ -20,6 +20,9 @@ final class CountPolicy {
   /** From S3 or an upload, each part and each few MiB take a round trip. */
   private static final long MAX_REMOTE_BYTES = 4 << 20;
 
+  /** The blocks of a load shrink with its cap, and each costs more messages than a count task. */
+  private static final double MIN_CAP_GROWTH = 1.25;
+
   private CountPolicy() {}
 
   static boolean isCountedByInspection(SourceSet sources, double fraction) {
@@ -31,7 +34,9 @@ final class CountPolicy {
         && sources.countBytes() <= (remote ? MAX_REMOTE_BYTES : MAX_LOCAL_BYTES);
   }
 
-  /** Returns whether a full count is expected to give over twice the cap of the inspection's. */
+  /**
+   * Returns whether a full count is expected to give a clearly larger cap than the inspection's.
+   */
   static boolean needsCountStage(SourceSet sources, double fraction, TaskWork.FileCount counted) {
     if (fraction >= 1 || counted.byteCount() == 0) {
       return fraction < 1;
@@ -41,6 +46,6 @@ final class CountPolicy {
             * (double) sources.countBytes()
             / (double) counted.byteCount();
     return RecordCap.computeTotalRecords(fraction, (long) expectedCount)
-        > 2 * RecordCap.computeTotalRecords(fraction, counted.recordCount());
+        > MIN_CAP_GROWTH * (double) RecordCap.computeTotalRecords(fraction, counted.recordCount());
   }
 }

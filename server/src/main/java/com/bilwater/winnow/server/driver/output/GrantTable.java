@@ -191,19 +191,25 @@ public final class GrantTable {
     }
   }
 
-  /** Deletes the reported blocks of an attempt that does not count, and all of its copies. */
+  /**
+   * Deletes the reported blocks of an attempt that does not count, and its closed grants' copies.
+   */
   public void discardBlocks(AttemptOutput output) {
     output.blocksById.values().forEach(blocks::retireBlock);
-    Stream.concat(output.openGrants.stream(), output.copyingGrants.stream())
-        .toList()
-        .forEach(this::revokeCopies);
+    List.copyOf(output.copyingGrants).forEach(this::revokeCopies);
   }
 
-  /** Also deletes what the attempt has written or is writing without a report. */
-  public void discardOutput(AttemptOutput output) {
+  /**
+   * Also deletes what the attempt has written or is writing without a report. The targets of ranges
+   * above {@code lastBlockId} have nothing, and get no request.
+   */
+  public void discardOutput(AttemptOutput output, long lastBlockId) {
     discardBlocks(output);
-    output.openGrants.forEach(
-        grant -> grant.ranges.forEach(range -> blocks.revokeWriteTarget(range.target())));
+    Predicate<WriteTarget> unused = target -> target.firstBlockId > lastBlockId;
+    for (Grant grant : output.openGrants) {
+      endCopies(grant, unused);
+      grant.ranges.forEach(range -> endTarget(range.target(), unused));
+    }
     output.openGrants.clear();
   }
 
@@ -271,6 +277,14 @@ public final class GrantTable {
     endCopies(grant, _ -> false);
   }
 
+  private void endTarget(WriteTarget target, Predicate<WriteTarget> accounted) {
+    if (accounted.test(target)) {
+      blocks.releaseWriteTarget(target);
+    } else {
+      blocks.revokeWriteTarget(target);
+    }
+  }
+
   /** Releases the copy targets that are {@code accounted} for, and revokes the others. */
   private void endCopies(Grant grant, Predicate<WriteTarget> accounted) {
     if (copyingGrantsById.remove(grant.id) == null) {
@@ -280,13 +294,7 @@ public final class GrantTable {
         grant.output.writer, (_, count) -> count == 1 ? null : count - 1);
     grant.output.copyingGrants.remove(grant);
     for (Grant.Range range : grant.ranges) {
-      for (WriteTarget target : range.copyTargets()) {
-        if (accounted.test(target)) {
-          blocks.releaseWriteTarget(target);
-        } else {
-          blocks.revokeWriteTarget(target);
-        }
-      }
+      range.copyTargets().forEach(target -> endTarget(target, accounted));
       range.copyTargets().clear();
       for (Block block : range.copiedBlocks()) {
         block.copiedByWriter = false;

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Placement {
   private static final int MAX_SUCCESSOR_COUNT = Topology.MACHINES_PER_CELL - 1;
-  private static final int SMALL_BLOCK_DIVISOR = 4;
+
+  /** A smaller part of the largest block is not worth a file. */
+  public static final int SMALL_BLOCK_DIVISOR = 4;
 
   /** Shorter than the stall after which a job discards its later stages. */
   private static final long MAX_ZONE_WAIT_MILLIS = 3000;
@@ -150,15 +152,23 @@ public final class Placement {
         && hasSpareMachines();
   }
 
-  /** Returns the records that an attempt on {@code worker} can get, with one block left free. */
+  /**
+   * Returns the records that an attempt on {@code worker} can get, with a small block left free.
+   */
   public long getPrefetchRecords(WorkerState worker) {
-    return Math.clamp(getUnplannedRecords(worker) - cap.blockRecords(), 0, MAX_PREFETCH_RECORDS);
+    return Math.clamp(
+        getUnplannedRecords(worker) - getSmallBlockRecords(), 0, MAX_PREFETCH_RECORDS);
   }
 
   /** Returns the prefetch records of {@code worker} relative to those of an empty machine. */
   public double getPrefetchShare(WorkerState worker) {
     return (double) getPrefetchRecords(worker)
-        / (double) Math.clamp(cap.storedRecords() - cap.blockRecords(), 1, MAX_PREFETCH_RECORDS);
+        / (double)
+            Math.clamp(cap.storedRecords() - getSmallBlockRecords(), 1, MAX_PREFETCH_RECORDS);
+  }
+
+  private long getSmallBlockRecords() {
+    return Math.ceilDiv(cap.blockRecords(), SMALL_BLOCK_DIVISOR);
   }
 
   public void disablePrefetchExtension() {
@@ -239,9 +249,7 @@ public final class Placement {
     // A block that is small beside the cap probably fits in spite of the plans, so it stays in its
     // cell.
     ToLongFunction<WorkerState> room =
-        blockRecords < cap.blockRecords() / SMALL_BLOCK_DIVISOR
-            ? this::getFreeRecords
-            : this::getUnplannedRecords;
+        blockRecords < getSmallBlockRecords() ? this::getFreeRecords : this::getUnplannedRecords;
     // A small cluster must fill evenly, or its last free capacity is on too few machines.
     long minRecords = blockRecords + (hasSpareMachines() ? 0 : cap.storedRecords() / 3);
     List<WorkerState> targets =

@@ -239,7 +239,9 @@ public final class Replicator {
   }
 
   private void replicateBlocks(Priority priority, SequencedSet<Block> queue) {
-    if (priority == Priority.OPTIONAL && !requireNonNull(queues.get(Priority.REPAIR)).isEmpty()) {
+    if (priority == Priority.OPTIONAL
+        && (!requireNonNull(queues.get(Priority.REPAIR)).isEmpty()
+            || isOptionalCopyDeferred(null))) {
       return;
     }
     int requestLimit =
@@ -326,7 +328,7 @@ public final class Replicator {
       if (worker == null
           || (hedge && worker.isStoringSlowly(now))
           || isAtCopyLimit(worker, block)
-          || (priority == Priority.OPTIONAL && isOptionalCopyDeferred(worker))) {
+          || (priority == Priority.OPTIONAL && isOptionalCopyDeferred(worker.getInfo().id()))) {
         return;
       }
       copyBlock(block, worker);
@@ -334,12 +336,17 @@ public final class Replicator {
     }
   }
 
-  /** Copies to busy workers would lengthen the other jobs; see journal/engine-replicas.md. */
-  private boolean isOptionalCopyDeferred(WorkerState target) {
+  /**
+   * Copies to busy workers would lengthen the other jobs, and so would any copy while most of the
+   * cluster is busy. See journal/engine-replicas.md.
+   *
+   * @param targetId null to ask whether the copies to all workers are deferred
+   */
+  private boolean isOptionalCopyDeferred(@Nullable String targetId) {
     ClusterView view = context.environment.getClusterView();
     return context.getTimeMillis() < optionalDeadlineMillis
         && view.activeJobCount() > 1
-        && !view.idleWorkerIds().contains(target.getInfo().id());
+        && (view.busy() || (targetId != null && !view.idleWorkerIds().contains(targetId)));
   }
 
   /** Concurrent large copies over the slow link of a fallback target would all time out. */

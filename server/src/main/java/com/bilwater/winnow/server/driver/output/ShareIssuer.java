@@ -231,7 +231,7 @@ public final class ShareIssuer {
   /** The input of a large cluster can have larger blocks than the cap of its rounds allows. */
   private long getLargestBlock(long blockRecords, long machineRecords) {
     return workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT
-        ? Math.max(blockRecords, machineRecords / 2)
+        ? Math.max(blockRecords, machineRecords)
         : blockRecords;
   }
 

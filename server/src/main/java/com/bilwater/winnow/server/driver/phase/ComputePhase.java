@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.Algorithm;
@@ -76,10 +77,6 @@ final class ComputePhase implements Phase {
     // Only the plan of a job that an earlier release accepted can exceed its max_rounds.
     maxRounds = Math.max(job.context.assignment.spec().maxRounds(), plan.rounds().size());
     startMillis = job.context.getTimeMillis();
-    cap = choice.limits().getRecordCap(statistics.recordCount());
-    if (plan.storedRecords() + cap.storedRecords() > cap.clusterStoredRecords()) {
-      job.stoppedWorkers.logHost();
-    }
     job.scheduler.setInputBytes(statistics.byteCount());
     assignRowNumbers(OutputKind.ROUND_RECORDS);
     assignRowNumbers(OutputKind.ROUND_STATE);
@@ -101,6 +98,10 @@ final class ComputePhase implements Phase {
                     bound.shuffleRecords() + ReplicaCounts.FULL_REPLICAS * bound.outputRecords())
             .max()
             .orElseThrow();
+    cap = chooseCap(choice, statistics.recordCount(), maxRoundRecords);
+    if (plan.storedRecords() + cap.storedRecords() > cap.clusterStoredRecords()) {
+      job.stoppedWorkers.logHost();
+    }
     writtenRecords = ReplicaCounts.MIN_DURABLE_REPLICAS * statistics.recordCount();
     if (job.context.assignment.inputPolicy().replicaCount() == ReplicaCounts.FULL_REPLICAS) {
       requireThirdReplicas();
@@ -108,6 +109,20 @@ final class ComputePhase implements Phase {
       thirdReplicaPending = true;
       writtenRecords += statistics.recordCount();
     }
+  }
+
+  /**
+   * On a large cluster, gives larger blocks the capacity that remains beside the plan, the input's
+   * third replica and a round that runs ahead.
+   */
+  private static RecordCap chooseCap(Planner.Choice choice, long recordCount, long roundRecords) {
+    RecordCap cap = choice.limits().getRecordCap(recordCount);
+    return choice.limits().machineCount() <= NetworkModel.CONNECTED_PEER_COUNT
+        ? cap
+        : cap.enlargeBlocks(
+            Math.max(
+                choice.plan().storedRecords() + 2 * recordCount,
+                ReplicaCounts.FULL_REPLICAS * recordCount + roundRecords));
   }
 
   private void requireThirdReplicas() {

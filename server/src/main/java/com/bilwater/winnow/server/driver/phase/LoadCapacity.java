@@ -67,15 +67,18 @@ final class LoadCapacity {
             job.context.assignment.maxInputFraction(), provenRecordCount, loader.getMachineCount());
     Upload upload = loader.getUpload();
     job.storage.placement.setCap(
-        upload == null ? enlargeBlocks(cap) : upload.getRemainingCap(cap, provenRecordCount));
+        upload == null
+            ? enlargeBlocks(cap, loadStage)
+            : upload.getRemainingCap(cap, provenRecordCount));
   }
 
   /**
-   * Lets a block of a large cluster take up to half of a machine's share. {@link RecordCap} leaves
-   * room for a block beside the largest plan, but a load stores only the input. See
-   * journal/write-grants.md.
+   * Gives a block of a large cluster the part of a share that the input leaves free on an average
+   * machine, or a whole share if the load leaves many machines empty. {@link RecordCap} leaves room
+   * for a block beside the largest plan, but a load stores only the input. See
+   * journal/message-counts.md.
    */
-  private RecordCap enlargeBlocks(RecordCap cap) {
+  private RecordCap enlargeBlocks(RecordCap cap, @Nullable Stage loadStage) {
     if (cap.equals(RecordCap.UNLIMITED)
         || loader.getMachineCount() <= NetworkModel.CONNECTED_PEER_COUNT) {
       return cap;
@@ -83,13 +86,19 @@ final class LoadCapacity {
     if (spreadMachineCount == 0) {
       spreadMachineCount = Math.clamp(countSpreadMachines(), 1, loader.getMachineCount());
     }
+    boolean narrow =
+        loadStage != null
+            && PLANNED_COPIES
+                    * (loadStage.tasks.size() + (double) provenRecordCount / cap.storedRecords())
+                <= spreadMachineCount;
     long spareRecords =
-        cap.storedRecords() - (long) (PLANNED_COPIES * provenRecordCount / spreadMachineCount);
+        cap.storedRecords()
+            - (narrow ? 0 : (long) (PLANNED_COPIES * provenRecordCount / spreadMachineCount));
     return new RecordCap(
         cap.bufferedRecords(),
         cap.writeBufferRecords(),
         cap.storedRecords(),
-        Math.max(cap.blockRecords(), Math.min(spareRecords, cap.storedRecords() / 2)),
+        Math.max(cap.blockRecords(), spareRecords),
         cap.clusterStoredRecords());
   }
 

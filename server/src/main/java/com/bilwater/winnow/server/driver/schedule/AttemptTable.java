@@ -88,8 +88,8 @@ final class AttemptTable {
     }
   }
 
-  void discardOutput(TaskAttempt attempt) {
-    grants.discardOutput(attempt.output);
+  void discardOutput(TaskAttempt attempt, long lastBlockId) {
+    grants.discardOutput(attempt.output, lastBlockId);
   }
 
   /**
@@ -109,7 +109,7 @@ final class AttemptTable {
             attempt,
             new AttemptStatus(
                 attempt.id, AttemptStatus.State.FAILED, -1, 0, null, null, List.of()));
-        discardOutput(attempt);
+        discardOutput(attempt, AttemptStatus.UNKNOWN_BLOCK_ID);
       }
     }
   }
@@ -199,7 +199,7 @@ final class AttemptTable {
     if (attempt.worker.isResponsive()) {
       grants.discardBlocks(attempt.output);
     } else {
-      grants.discardOutput(attempt.output);
+      discardOutput(attempt, AttemptStatus.UNKNOWN_BLOCK_ID);
     }
   }
 

@@ -38,9 +38,6 @@ final class GrantAllocator {
   /** Keeps the reservation of a remote block near the size at which its writer ends it. */
   private static final long MAX_BLOCK_RECORDS = 1 << 22;
 
-  /** A smaller part of the largest block is not worth a file. */
-  private static final int MIN_BLOCK_DIVISOR = 4;
-
   private static final int PAGES_PER_BUFFER = 8;
 
   /** About as many records as a writer's buffer holds. */
@@ -260,7 +257,8 @@ final class GrantAllocator {
   }
 
   private long getMinBlockRecords(long expectedRecords) {
-    return Math.clamp(expectedRecords, 1, Math.ceilDiv(getMaxBlockRecords(), MIN_BLOCK_DIVISOR));
+    return Math.clamp(
+        expectedRecords, 1, Math.ceilDiv(getMaxBlockRecords(), Placement.SMALL_BLOCK_DIVISOR));
   }
 
   private static boolean hasSpareDisk(WorkerState worker, int blockCount) {

@@ -164,10 +164,7 @@ final class StageMessenger {
     WorkerLoad load = loads.getValue(worker);
     StageChannel channel = channels.getValue(worker);
     endRestartedAttempts(worker);
-    boolean relevant =
-        isActive(worker)
-            || (worker.getHealth() == WorkerHealth.LATE && worker.disk.hasReplicas())
-            || worker.isUnreadable(now);
+    boolean relevant = isActive(worker) || isLateHolder(worker, now) || worker.isUnreadable(now);
     if (!relevant) {
       load.lastPollMillis = now;
       load.updateRequired = false;
@@ -187,6 +184,17 @@ final class StageMessenger {
     return channel.callRequired
         || (load.updateRequired && !channel.startsDeferred)
         || isPollDue(worker, now);
+  }
+
+  /**
+   * Every job with a block on a late worker polls it. In a large cluster some worker is always late
+   * for a moment, so a job that does not wait for it lets that moment pass.
+   */
+  private boolean isLateHolder(WorkerState worker, long now) {
+    return worker.getHealth() == WorkerHealth.LATE
+        && worker.disk.hasReplicas()
+        && now - worker.getLastHealthyMillis()
+            >= Math.min(MIN_INTERVAL_MILLIS, POLL_MILLIS_PER_WORKER * workers.getRing().size());
   }
 
   private boolean isSilent(StageChannel channel, long now) {

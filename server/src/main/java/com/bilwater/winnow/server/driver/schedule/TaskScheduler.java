@@ -443,7 +443,7 @@ public final class TaskScheduler {
               status.failure(), new Reason(ErrorCode.TASK_FAILED, "The worker restarted")),
           status.replicaFailures());
     }
-    attempts.discardOutput(attempt);
+    attempts.discardOutput(attempt, status.lastBlockId());
   }
 
   private void applyProgress(TaskAttempt attempt, AttemptStatus status) {

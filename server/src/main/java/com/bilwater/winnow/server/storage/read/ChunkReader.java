@@ -113,13 +113,23 @@ final class ChunkReader implements AutoCloseable {
     }
   }
 
-  /** Invalidates the last chunk if no other credit is granted, so that the next one can be. */
-  void releaseOnlyCredit() {
+  /** Invalidates the first page that remains of the last chunk, so that its room can be granted. */
+  void releasePage() {
     try (var _ = lock.acquireLock()) {
-      if (!closed && window.getCreditCount() == 1) {
-        releaseChunk();
-        grantCredits();
+      Credit credit = consumerCredit;
+      if (closed || credit == null || !window.isUndivided()) {
+        return;
       }
+      MemorySegment pages = credit.buffer();
+      MemorySegment remainingPages = pages.asSlice(PageFormat.getByteCount(pages, 0));
+      if (remainingPages.byteSize() == 0) {
+        releaseChunk();
+      } else {
+        consumerCredit =
+            window.retainPages(
+                credit, remainingPages, credit.recordCount() - PageFormat.getRowCount(pages, 0));
+      }
+      grantCredits();
     }
   }
 
@@ -183,11 +193,11 @@ final class ChunkReader implements AutoCloseable {
     cursors.clear();
   }
 
-  /** Gives the first slice a credit if it has none, and the rest of the window to the earliest. */
+  /**
+   * Gives the window to the earliest slices. The first gets a credit in any case, unless the
+   * consumer still has a chunk.
+   */
   private void grantCredits() {
-    if (session.isMerging()) {
-      window.requireTwoCredits();
-    }
     boolean roomLeft = true;
     for (Cursor cursor : cursors) {
       cursor.pollEvents();
@@ -199,7 +209,7 @@ final class ChunkReader implements AutoCloseable {
       cursors.addLast(new Cursor(slices.get(openedSliceCount++)));
       roomLeft = cursors.getLast().grantCredits();
     }
-    while (!cursors.isEmpty() && !cursors.getFirst().hasCredit()) {
+    while (consumerCredit == null && !cursors.isEmpty() && !cursors.getFirst().hasCredit()) {
       if (cursors.size() == 1) {
         throw new IllegalStateException("An empty window has granted no credit");
       }
@@ -284,7 +294,7 @@ final class ChunkReader implements AutoCloseable {
 
     private @Nullable Credit allocateCredit(long recordCount, long maxBytes, boolean first) {
       long overhang = estimateOverhang(first && nextRecord == slice.firstRecord());
-      boolean urgent = first && this == cursors.peekFirst();
+      boolean urgent = first && consumerCredit == null && this == cursors.peekFirst();
       Credit credit =
           overhang > 0
               ? window.tryAllocate(recordCount + overhang, maxBytes, requiredPage, urgent)
@@ -346,10 +356,10 @@ final class ChunkReader implements AutoCloseable {
     }
 
     private Chunk createChunk(Credit credit, PageRange range) {
-      consumerCredit = credit;
       Objects.checkFromToIndex(0, getEndRecord(), range.blockRecordCount());
       MemorySegment pages = credit.buffer().asSlice(0, range.byteCount());
       window.observePages(range, pages);
+      consumerCredit = window.retainPages(credit, pages, range.recordCount());
       long endRecord = Math.min(range.getEndRecord(), getEndRecord());
       Chunk chunk =
           new Chunk(

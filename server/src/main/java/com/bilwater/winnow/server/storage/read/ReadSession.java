@@ -45,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads of one attempt or download. */
 public final class ReadSession implements AutoCloseable {
-  private static final int MIN_MERGED_READER_COUNT = 4;
   private static final int MAX_CONCURRENT_BROADCAST_BLOCKS = 9;
+  private static final long MAX_UNCACHED_RECORDS = 1 << 15;
 
   /** A reader that cannot use this many locations in a row is the one that is cut off. */
   private static final int MAX_WAITS_PER_RECORD = 2;
@@ -116,23 +116,25 @@ public final class ReadSession implements AutoCloseable {
   /**
    * Caches the blocks of {@code runs} through the trees of {@code relays}, and opens the runs.
    * Blocks that could not be cached are read from their replicas, and so are capped records, since
-   * the driver does not account for the cache.
+   * the driver does not account for the cache. A small broadcast without a relay is not worth a
+   * file.
    */
   public RecordReader openBroadcast(
       JobLease lease, List<LocatedRun> runs, List<List<String>> relays, MemorySegment buffer) {
+    boolean small =
+        runs.stream().mapToLong(run -> run.run().recordCount()).sum() <= MAX_UNCACHED_RECORDS;
     Set<Long> blockIds = new HashSet<>();
     Deque<Future<StoreOutcome>> transfers = new ArrayDeque<>();
     for (LocatedRun run : runs) {
       for (BlockSlice slice : run.slices()) {
-        if (!run.run().kind().isCapped() && blockIds.add(slice.blockId())) {
+        List<String> blockRelays = relays.get(Math.floorMod(slice.blockId(), relays.size()));
+        if (!run.run().kind().isCapped()
+            && !(small && blockRelays.isEmpty())
+            && blockIds.add(slice.blockId())) {
           awaitTransfers(transfers, MAX_CONCURRENT_BROADCAST_BLOCKS - 1);
           transfers.addLast(
               broadcastCache.cacheBlock(
-                  new RelayBlock(
-                      lease,
-                      slice.blockId(),
-                      relays.get(Math.floorMod(slice.blockId(), relays.size())),
-                      slice.addresses())));
+                  new RelayBlock(lease, slice.blockId(), blockRelays, slice.addresses())));
         }
       }
     }
@@ -186,11 +188,6 @@ public final class ReadSession implements AutoCloseable {
 
   long getJobId() {
     return jobId;
-  }
-
-  /** Returns whether so many readers are open that one thread probably alternates between them. */
-  boolean isMerging() {
-    return extraRecordsByReader.size() >= MIN_MERGED_READER_COUNT;
   }
 
   void checkCancellation() {

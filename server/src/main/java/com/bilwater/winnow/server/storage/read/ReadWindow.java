@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides a reader's buffer and record limit into credits. A credit has the size of the records
  * that it is for, so that slices of any size fill the window. The sizes of pages and records are
- * learned from the answers. Not thread-safe.
+ * learned from the answers.
+ *
+ * <p>A large window has two credits in transit. A small one, as under a tight cap, takes back each
+ * page once it is consumed, and grants one credit when most of it is free. Not thread-safe.
  */
 final class ReadWindow {
   // A credit costs about as much CPU time as using this many records, or receiving this many bytes.
@@ -24,8 +27,11 @@ final class ReadWindow {
   private static final int ESTIMATED_HEADER_BYTES = 256;
   private static final double RECORD_BYTES_MARGIN = 1.06;
 
-  /** What is left of the window is granted only if it is at least this part of a full credit. */
+  /** What is left of a large window is granted only if it is this part of a full credit. */
   private static final int MIN_PART_DIVISOR = 4;
+
+  /** The part of a small window that must be free for a credit that cannot hold its slice. */
+  private static final double MIN_REFILL_SHARE = 0.66;
 
   private final MemorySegment buffer;
   private final long maxRecords;
@@ -37,7 +43,6 @@ final class ReadWindow {
   /** The granted ranges of the buffer. */
   private final NavigableMap<Long, Long> sizesByOffset = new TreeMap<>();
 
-  private boolean twoCreditsRequired;
   private long grantedRecords;
   private double recordBytes = ESTIMATED_RECORD_BYTES;
 
@@ -56,23 +61,8 @@ final class ReadWindow {
     minRecordBytes = buffer.byteSize() / 2.0 / windowRecords;
   }
 
-  int getCreditCount() {
-    return sizesByOffset.size();
-  }
-
-  /**
-   * Keeps two credits in transit if the window has two pages. The readers of a merge drain at
-   * different times, so with one credit each the merge would wait for every one of them in turn.
-   */
-  void requireTwoCredits() {
-    twoCreditsRequired = true;
-  }
-
   /** Returns whether a large slice gets the whole window as one credit. */
-  private boolean isUndivided() {
-    if (twoCreditsRequired && pageRecords > 0) {
-      return maxRecords / 2 < pageRecords || buffer.byteSize() / 2 < pageBytes;
-    }
+  boolean isUndivided() {
     long minCreditBytes =
         pageBytes == 0 ? PageFormat.MAX_PAGE_BYTES : Math.max(EFFICIENT_BYTES, pageBytes);
     return maxRecords / 2 < Math.max(EFFICIENT_RECORDS, pageRecords)
@@ -156,11 +146,10 @@ final class ReadWindow {
     long fittingRecords =
         Math.min(freeRecords, gap.byteCount() >= bytes ? records : countRecords(gap.byteCount()));
     if (fittingRecords < records) {
-      long minPartRecords =
-          urgent
-              ? minRecords
-              : pageRecords == 0 ? records : Math.max(minRecords, fullRecords / MIN_PART_DIVISOR);
-      if (fittingRecords < minPartRecords) {
+      long efficientRecords =
+          undivided ? (long) (MIN_REFILL_SHARE * fullRecords) : fullRecords / MIN_PART_DIVISOR;
+      if (fittingRecords < minRecords
+          || (!urgent && (pageRecords == 0 || fittingRecords < efficientRecords))) {
         return null;
       }
       records = fittingRecords;
@@ -180,6 +169,17 @@ final class ReadWindow {
   void releaseCredit(Credit credit) {
     sizesByOffset.remove(credit.buffer().address() - buffer.address());
     grantedRecords -= credit.recordCount();
+  }
+
+  /**
+   * Releases {@code credit} except for {@code pages}, which are a part of its buffer with {@code
+   * recordCount} records, and returns the credit for those.
+   */
+  Credit retainPages(Credit credit, MemorySegment pages, long recordCount) {
+    releaseCredit(credit);
+    sizesByOffset.put(pages.address() - buffer.address(), pages.byteSize());
+    grantedRecords += recordCount;
+    return new Credit(pages, recordCount, recordCount);
   }
 
   /** Returns the first free range of at least {@code minBytes}, or else the largest. */

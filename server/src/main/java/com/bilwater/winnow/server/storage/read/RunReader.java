@@ -30,9 +30,8 @@ final class RunReader implements RecordReader {
     decoder.decodeRows(batch);
     batchOffset = nextOffset;
     nextOffset += batch.getRowCount();
-    if (unopenedRecords == 0 && !decoder.hasRemainingRows()) {
-      // A merge reads its other runs before this one again, which hides the next fetch.
-      chunks.releaseOnlyCredit();
+    if (!decoder.hasRemainingRows()) {
+      chunks.releasePage();
     }
     return true;
   }

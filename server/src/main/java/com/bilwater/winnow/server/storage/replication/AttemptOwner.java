@@ -23,6 +23,7 @@ public final class AttemptOwner {
   private volatile Driver driver;
   private long writeBufferRecords;
   private int requestedGrantCount;
+  private long lastBlockId;
 
   public AttemptOwner(JobLease lease, String driverAddress, Attempt attempt) {
     this(
@@ -106,5 +107,14 @@ public final class AttemptOwner {
         provenance.maxBufferedRecords(),
         requestedGrantCount,
         List.copyOf(ranges));
+  }
+
+  synchronized void recordBlockId(long blockId) {
+    lastBlockId = Math.max(lastBlockId, blockId);
+  }
+
+  /** Returns the highest id of a block that the attempt has tried to open, or 0. */
+  public synchronized long getLastBlockId() {
+    return lastBlockId;
   }
 }

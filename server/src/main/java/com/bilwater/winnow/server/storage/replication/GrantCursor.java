@@ -103,7 +103,9 @@ public final class GrantCursor {
       WriteGrant.Range range = grant.ranges().get(index);
       if (usedCountsByRange[index] < range.blockCount()
           && !refusingAddresses.contains(range.target().getAddress())) {
-        return new Allocation(grant, index, range.firstBlockId() + usedCountsByRange[index], kind);
+        long blockId = range.firstBlockId() + usedCountsByRange[index];
+        owner.recordBlockId(blockId);
+        return new Allocation(grant, index, blockId, kind);
       }
     }
     return null;

@@ -17,7 +17,9 @@ import java.util.TreeMap;
 public record VersionedView(long membershipVersion, ClusterView cluster) {
   public static final VersionedView EMPTY =
       new VersionedView(
-          0, new ClusterView(Map.of(), Set.of(), Set.of(), Set.of(), List.of(), 0, DiskView.EMPTY));
+          0,
+          new ClusterView(
+              Map.of(), Set.of(), Set.of(), Set.of(), List.of(), false, 0, DiskView.EMPTY));
 
   /**
    * Returns the view after {@code update}, which must answer a heartbeat with this view's version.
@@ -38,6 +40,7 @@ public record VersionedView(long membershipVersion, ClusterView cluster) {
             Set.copyOf(update.degradedWorkerIds()),
             Set.copyOf(update.brokenPaths()),
             update.idleWorkerIds(),
+            update.busy(),
             update.activeJobCount(),
             update.disks()));
   }

@@ -494,6 +494,7 @@ public final class TaskService implements AutoCloseable {
           output,
           failure,
           context == null ? List.of() : context.getReplicaFailures(),
+          context == null ? AttemptStatus.UNKNOWN_BLOCK_ID : context.getOwner().getLastBlockId(),
           context == null ? List.of() : context.listWaits());
     }
   }

@@ -42,6 +42,7 @@ class MassSuspicionTest {
         Set.of(),
         Set.of(),
         List.of(),
+        false,
         1,
         DiskView.EMPTY);
   }

@@ -96,7 +96,8 @@ class ReadSessionTest extends StorageFixture {
                     .max()
                     .orElseThrow()
                 + 100;
-        assertThat(requestedEnd).isBetween(500L, offset + 500L);
+        // The batch has the records up to offset + 100, which the reader therefore no longer holds.
+        assertThat(requestedEnd).isBetween(500L, offset + 100 + 500L);
       }
     }
   }

@@ -38,9 +38,6 @@ class ReadWindowTest {
       long maxRecords = random.nextInt(8) == 0 ? Long.MAX_VALUE : 1L << random.nextInt(18);
       MemorySegment buffer = MemorySegment.ofArray(new byte[bufferBytes]);
       ReadWindow window = new ReadWindow(buffer, maxRecords, 1L << random.nextInt(24));
-      if (random.nextBoolean()) {
-        window.requireTwoCredits();
-      }
       List<Credit> credits = new ArrayList<>();
       for (int step = 0; step < 100; step++) {
         PageRange page = null;

@@ -124,6 +124,7 @@ class MembershipAgentTest implements MembershipAgent.Participant {
             List.of(),
             List.of(),
             List.of(),
+            false,
             0,
             DiskView.EMPTY);
     return new MembershipMessage.HeartbeatReply(

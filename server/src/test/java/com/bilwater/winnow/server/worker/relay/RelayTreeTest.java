@@ -182,7 +182,8 @@ class RelayTreeTest {
   }
 
   private ClusterView createView() {
-    return new ClusterView(workers, suspectIds, Set.of(), Set.of(), List.of(), 1, DiskView.EMPTY);
+    return new ClusterView(
+        workers, suspectIds, Set.of(), Set.of(), List.of(), false, 1, DiskView.EMPTY);
   }
 
   private void scatterProbe(List<WorkerInfo> recipients) {
