@@ -34,3 +34,5 @@ Sorted runs do pay: the first scan took 1.0 s, and the input's copies are a quar
 | The copies of a long load wait. The target declines in its reply | In 3.0.0, a separate poll of each target's state |
 | A slow worker keeps the long scans of its own blocks, and remote scans read the other replica first | Avoiding such a worker, which then had to send those blocks |
 | A long load starts when half of the cores have counted their first records | 80% of them, which took 2.2 s |
+
+2. On the same set-up: do these changes remove the regression, and what does the deferral gain by itself?
