@@ -113,7 +113,7 @@ public final class BlockStoreBenchmark {
       TransportOptions options = TransportOptions.createDefault(false);
       server = RpcServer.bind("127.0.0.1:0", Message.class, credentials, options);
       client = RpcClient.create(Message.class, credentials, options);
-      storage = new StorageService(directory, Long.MAX_VALUE, 1, this, client);
+      storage = new StorageService(directory, Long.MAX_VALUE, 1, 0, this, client);
       server.start((request, _) -> handleRequest(request), storage);
     }
 

@@ -89,11 +89,13 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
    *
    * @param maxDiskBytes the limit on the total size of the block files
    * @param slotCount the number of tasks that the worker runs at once
+   * @param spareBytes the native memory that copies may use for larger buffers
    */
   public StorageService(
       Path blockDirectory,
       long maxDiskBytes,
       int slotCount,
+      long spareBytes,
       StorageEnvironment environment,
       RpcClient<Message> rpcClient)
       throws IOException {
@@ -103,7 +105,7 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
     BufferPool requestBuffers = new BufferPool(PageFormat.MAX_PAGE_BYTES, REQUEST_BUFFER_COUNT);
     peerHealth = new PeerHealth(environment);
     store = new BlockStore(new BlockDirectory(blockDirectory, maxDiskBytes), environment);
-    copier = new BlockCopier(store, this::createReplicaClient, threadCount);
+    copier = new BlockCopier(store, this::createReplicaClient, threadCount, spareBytes);
     syncer =
         new BlockSyncer(
             store,

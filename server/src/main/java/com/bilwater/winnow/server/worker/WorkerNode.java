@@ -145,6 +145,7 @@ public final class WorkerNode implements AutoCloseable {
                 directory.resolve(BlockDirectory.NAME),
                 configuration.maxDiskBytes(),
                 coreCount,
+                budget.getCopyBufferBytes(),
                 new WorkerStorageEnvironment(
                     address, fences, membership, health, this::getActivity),
                 client));

@@ -74,7 +74,7 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
     this.directory = directory;
     this.server = server;
     this.client = client;
-    storage = new StorageService(directory, Long.MAX_VALUE, 1, this, client);
+    storage = new StorageService(directory, Long.MAX_VALUE, 1, 0, this, client);
     server.start(
         (request, _) -> {
           requests.add(request);
@@ -123,7 +123,7 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
 
   public void restartStorage(long maxDiskBytes) throws IOException {
     storage.close();
-    storage = new StorageService(directory, maxDiskBytes, 1, this, client);
+    storage = new StorageService(directory, maxDiskBytes, 1, 0, this, client);
   }
 
   public int getConnectionCount() {

@@ -47,6 +47,7 @@ final class StorageNode extends SimulatedNode<StorageService> {
                 directory.resolve(BlockDirectory.NAME),
                 Long.MAX_VALUE,
                 1,
+                Long.MAX_VALUE,
                 new Environment(),
                 RpcClient.create(Message.class, credentials, OPTIONS));
         RpcServer.bind(getAddress(), Message.class, credentials, OPTIONS)

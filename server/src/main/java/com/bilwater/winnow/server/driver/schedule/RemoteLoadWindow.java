@@ -6,7 +6,7 @@ package com.bilwater.winnow.server.driver.schedule;
  * local one. See journal/work-stealing.md.
  */
 final class RemoteLoadWindow {
-  private static final double MAX_SLOWDOWN = 1.25;
+  private static final double MAX_SLOWDOWN = 1.1;
   private static final int INCREMENT = 3;
 
   private int runningCount;

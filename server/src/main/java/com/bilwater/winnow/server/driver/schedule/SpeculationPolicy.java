@@ -238,7 +238,9 @@ final class SpeculationPolicy {
     for (WorkerState candidate : candidates) {
       candidateBytes = Math.max(candidateBytes, localBytes.getOrDefault(candidate, 0L));
     }
-    return attempt.worker.estimateTransferMillis(
-        localBytes.getOrDefault(attempt.worker, 0L) - candidateBytes);
+    long transferMillis =
+        attempt.worker.estimateTransferMillis(
+            localBytes.getOrDefault(attempt.worker, 0L) - candidateBytes);
+    return transferMillis + attempt.task.estimateHolderCostMillis(transferMillis);
   }
 }

@@ -336,4 +336,12 @@ public abstract class Task {
   protected boolean isTimeRepresentative(TaskOutput attemptOutput) {
     return true;
   }
+
+  /**
+   * Returns the wait that a transfer must save beyond its own time. Sending source text slows the
+   * other loads of its holder, which has no other replica to leave that to.
+   */
+  long estimateHolderCostMillis(long transferMillis) {
+    return getRequiredWorkers().isEmpty() ? 0 : transferMillis;
+  }
 }

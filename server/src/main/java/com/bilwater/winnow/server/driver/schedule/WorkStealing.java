@@ -106,10 +106,12 @@ final class WorkStealing {
             task.getWorkBytes() - task.getLocalBytes().getOrDefault(thief, 0L));
     long endMillis = transferMillis == 0 ? now : getLinkFreeMillis(source) + transferMillis;
     double ownerCount = owners.size();
+    long breakEvenMillis = endMillis + task.estimateHolderCostMillis(transferMillis);
     if (owners.stream()
             .anyMatch(
                 owner ->
-                    now + estimateWaitMillis(task, owner, waitingCount / ownerCount) < endMillis)
+                    now + estimateWaitMillis(task, owner, waitingCount / ownerCount)
+                        < breakEvenMillis)
         || !attempts.launchAttempt(task, List.of(thief))) {
       return false;
     }

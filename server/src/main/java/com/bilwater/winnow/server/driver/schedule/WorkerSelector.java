@@ -58,8 +58,10 @@ final class WorkerSelector {
   /** A critical task prefers a fast worker to one that is sampled as idle or has connections. */
   private static final double CRITICAL_SLOWDOWN_WEIGHT = 2;
 
-  /** A large load gives each core 16 grants, whose copies slow a merge by about a half. */
-  private static final double BACKLOG_COST_PER_GRANT = 0.5 / 16;
+  /**
+   * A large load gives each core 8 grants. Their copies and a merge delay each other by as much.
+   */
+  private static final double BACKLOG_COST_PER_GRANT = 1.0 / 8;
 
   private static final long MIN_LONG_DIGEST_BYTES = 64 << 20;
   private static final double MIN_HELD_INPUT_SHARE = 0.75;

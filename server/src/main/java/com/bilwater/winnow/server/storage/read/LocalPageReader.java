@@ -70,17 +70,24 @@ final class LocalPageReader implements AutoCloseable {
     } catch (CorruptBlockException e) {
       throw store.discardBlock(scanned, e);
     }
-    if (scanned.isEvictedAfterScans() && range.getEndRecord() == range.blockRecordCount()) {
-      store.getDirectory().evictBlock(scanned);
+    if (evictAfterLastPage(range)) {
+      // A job that has scanned all of a block is likely to do so again.
+      scanned.setEvictedAfterScans(false);
     }
     if (range.byteCount() < MIN_SCAN_BYTES) {
       close();
     }
   }
 
-  /** Keeps later scans from dropping the selected block from the page cache. */
-  void keepCached() {
-    requireNonNull(block).setEvictedAfterScans(false);
+  /** Drops an uncached block from the page cache again if {@code range} ends it, and says so. */
+  boolean evictAfterLastPage(PageRange range) {
+    StoredBlock selected = requireNonNull(block);
+    boolean evicted =
+        selected.isEvictedAfterScans() && range.getEndRecord() == range.blockRecordCount();
+    if (evicted) {
+      store.getDirectory().evictBlock(selected);
+    }
+    return evicted;
   }
 
   @Override

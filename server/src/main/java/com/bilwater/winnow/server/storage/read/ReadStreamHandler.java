@@ -121,15 +121,14 @@ public final class ReadStreamHandler {
       PageRange range =
           reader.selectPages(
               nextRecord, endRecord - nextRecord, credit.byteCount(), credit.recordCount());
-      // Input is copied while cores are idle, so this read can fill the page cache for later
-      // rounds.
-      reader.keepCached();
       if (!range.isWithinLimits(credit.byteCount(), credit.recordCount())) {
         return sendPart(range, MemorySegment.NULL, 0, false);
       }
       nextRecord = range.getEndRecord();
       boolean last = nextRecord >= Math.min(endRecord, range.blockRecordCount());
-      return sendRange(reader, range, last) && !last;
+      boolean sent = sendRange(reader, range, last);
+      reader.evictAfterLastPage(range);
+      return sent && !last;
     }
 
     private boolean sendRange(LocalPageReader reader, PageRange range, boolean last)

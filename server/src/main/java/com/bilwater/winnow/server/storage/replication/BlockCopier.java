@@ -26,7 +26,11 @@ import java.util.function.Supplier;
  * for a block share one copy.
  */
 public final class BlockCopier implements AutoCloseable {
-  private static final int BUFFER_BYTES = 2 * PageFormat.MAX_PAGE_BYTES;
+  private static final int MIN_BUFFER_BYTES = 2 * PageFormat.MAX_PAGE_BYTES;
+
+  /** A buffer of this size is granted as two credits, so that the holder never waits for one. */
+  private static final int LARGE_BUFFER_BYTES = 2 << 20;
+
   private static final int ESTIMATED_RECORD_BYTES = 8;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -39,12 +43,16 @@ public final class BlockCopier implements AutoCloseable {
 
   private final BufferPool buffers;
 
-  public BlockCopier(BlockStore store, Supplier<ReplicaClient> clientFactory, int threadCount) {
+  /** Creates a copier whose buffers are large if they then fit {@code spareBytes}. */
+  public BlockCopier(
+      BlockStore store, Supplier<ReplicaClient> clientFactory, int threadCount, long spareBytes) {
     this.store = store;
     this.clientFactory = clientFactory;
     replicaThreads = new FairExecutor("block-copy", threadCount);
     cacheThreads = new FairExecutor("block-cache", threadCount / 2);
-    buffers = new BufferPool(BUFFER_BYTES, threadCount + threadCount / 2);
+    int bufferCount = threadCount + threadCount / 2;
+    boolean large = spareBytes >= (long) bufferCount * LARGE_BUFFER_BYTES;
+    buffers = new BufferPool(large ? LARGE_BUFFER_BYTES : MIN_BUFFER_BYTES, bufferCount);
   }
 
   /**
@@ -71,7 +79,7 @@ public final class BlockCopier implements AutoCloseable {
     }
 
     long expectedBytes =
-        admittedRecords > 0 ? admittedRecords * ESTIMATED_RECORD_BYTES : BUFFER_BYTES;
+        admittedRecords > 0 ? admittedRecords * ESTIMATED_RECORD_BYTES : MIN_BUFFER_BYTES;
     Executor executor = (cacheOnly ? cacheThreads : replicaThreads).getExecutor(lease.jobId());
     return writer.getOrStartCopy(
         () ->
@@ -102,8 +110,7 @@ public final class BlockCopier implements AutoCloseable {
         SliceStream stream =
             new SliceStream(
                 client, key, slice, priority, expectedBytes, new SliceStream.Listener() {})) {
-      // Two halves would double the messages. Other copies use the link while this one writes.
-      stream.grantCredits(List.of(createCredit(buffer.segment())));
+      stream.grantCredits(createCredits(buffer.segment(), expectedBytes));
       SliceStream.Answer answer;
       do {
         answer = awaitAnswer(stream);
@@ -117,6 +124,17 @@ public final class BlockCopier implements AutoCloseable {
       }
     }
     return new StoreOutcome(store.findBlock(key) != null, client.getFailures());
+  }
+
+  /**
+   * Halves of a small buffer would double the messages, and other copies use the link meanwhile.
+   */
+  private static List<SliceStream.Credit> createCredits(MemorySegment buffer, long expectedBytes) {
+    long halfBytes = buffer.byteSize() / 2;
+    return buffer.byteSize() < LARGE_BUFFER_BYTES || expectedBytes <= buffer.byteSize()
+        ? List.of(createCredit(buffer))
+        : List.of(
+            createCredit(buffer.asSlice(0, halfBytes)), createCredit(buffer.asSlice(halfBytes)));
   }
 
   /** The block's records are charged to its writer, so a credit need not limit them. */

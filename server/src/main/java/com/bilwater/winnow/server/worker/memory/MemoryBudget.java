@@ -66,6 +66,11 @@ public record MemoryBudget(
     return Math.clamp(memoryBytes / (128 * MEBIBYTE) - 1, 1, Math.max(1, availableCoreCount));
   }
 
+  /** Returns the part of the reserve that the buffers of block copies may take. */
+  public long getCopyBufferBytes() {
+    return taskMemoryBytes / 128;
+  }
+
   /** Returns the options without which a worker's JVM would not stay within the budget. */
   public List<String> getJvmOptions() {
     return Stream.of(
