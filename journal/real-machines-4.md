@@ -36,3 +36,19 @@ Sorted runs do pay: the first scan took 1.0 s, and the input's copies are a quar
 | A long load starts when half of the cores have counted their first records | 80% of them, which took 2.2 s |
 
 2. On the same set-up: do these changes remove the regression, and what does the deferral gain by itself?
+
+| Two nights on one cluster | Seconds | CPU-s | Sent, GiB | Forest loaded after |
+|---|---|---|---|---|
+| aff44f7a | 33.1, 34.7 | 1,765, 1,655 | 54, 54 | 16, 13 s |
+| The same without the deferral | 39.5, 37.7 | 1,803, 1,708 | 55, 55 | 25, 27 s |
+| Release 3.0.0, one night | 34.8 | 1,757 | 65 | |
+
+These were other, quieter machines, and the forest's file equalled the release's. The deferral gains 4 to 5 s by itself, although the copies make the prefix merge take 4.8 to 6.0 s instead of 3.5.
+The regression is gone, but nothing is gained: the cluster is now busy for most of the night, so CPU time is what remains.
+
+- Remote loads still moved 8 GiB, since their time was compared with tasks that share their cores. They now must save twice their transfer time.
+- In the second night one slow writer also ran a merge, and its last copies ended 7 s after the result. Its backlog now weighs four times as much against such a task.
+- Reading evicted blocks for their copies refilled the page cache, for 2 CPU-s per machine. They are now evicted again, and large workers keep two credits of 1 MiB in transit.
+
+3. The whole production night on 160 machines. Its prefix merge and its download are five times as long as in the fifth, on as many machines, and its driver has five times the messages. Which steps decide it,
+   and what do the three faults of the target cost? Fewer machines have no room for the input.
