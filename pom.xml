@@ -23,6 +23,7 @@
     <module>generator</module>
     <module>cli</module>
     <module>bench</module>
+    <module>mock-s3</module>
     <module>system-tests</module>
     <module>simulation</module>
   </modules>
@@ -66,6 +67,11 @@
       <dependency>
         <groupId>com.bilwater.winnow</groupId>
         <artifactId>winnow-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.bilwater.winnow</groupId>
+        <artifactId>winnow-mock-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

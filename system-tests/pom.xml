@@ -23,6 +23,10 @@
       <artifactId>winnow-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.bilwater.winnow</groupId>
+      <artifactId>winnow-mock-s3</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <version>4.53.0</version>

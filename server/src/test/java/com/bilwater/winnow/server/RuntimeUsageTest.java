@@ -62,7 +62,7 @@ class RuntimeUsageTest {
           "java.lang.Thread.(<init>|ofPlatform|ofVirtual|startVirtualThread)\\(",
           "java.util.concurrent.(Executors.new|ForkJoin|\\w*ThreadPoolExecutor.<init>)",
           "java.util.concurrent.Complet\\w+.\\w+Async\\((?!.*Executor)",
-          "java.util.Timer.<init>",
+          "java.util.(Timer.<init>|stream.Gatherers.mapConcurrent)",
           "java.util.[\\w.]+\\.parallel\\w*\\(",
           // Randomness without a seed.
           "java.util.(Random|SplittableRandom).<init>\\(\\)",

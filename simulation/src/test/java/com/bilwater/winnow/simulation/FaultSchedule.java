@@ -2,15 +2,20 @@ package com.bilwater.winnow.simulation;
 
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.simulation.disk.SimulatedDisk;
+import com.bilwater.winnow.simulation.network.NetworkHost;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies random faults to nodes, each for a random time. */
 public final class FaultSchedule {
   /** What happens to a node. */
-  private enum Fault {
+  public enum Fault {
     POWER_LOSS,
     KILL,
     PAUSE,
@@ -20,12 +25,25 @@ public final class FaultSchedule {
     HUNG_DISK,
     FULL_DISK,
     FAILING_WRITES,
-    FAILING_FSYNCS
+    FAILING_FSYNCS,
+    FAILING_READS,
+    FAILING_METADATA,
+    ONE_WAY_PARTITION,
+    PARTIAL_PARTITION,
+    SLOW_LINK,
+    CLOCK_JUMP
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
+  private static final List<Fault> BASIC_FAULTS =
+      List.copyOf(EnumSet.range(Fault.POWER_LOSS, Fault.FAILING_FSYNCS));
+  private static final long SLOW_LINK_BYTES_PER_SECOND = 64 << 10;
+  private static final int MAX_CLOCK_JUMP_HOURS = 24;
 
   private final Simulation simulation;
   private final RandomGenerator random;
   private final List<? extends SimulatedNode<?>> nodes;
+  private final List<Fault> faults;
   private final Duration maxDuration;
   private final Duration maxInterval;
   private boolean stopped;
@@ -35,6 +53,16 @@ public final class FaultSchedule {
       List<? extends SimulatedNode<?>> nodes,
       Duration maxDuration,
       Duration maxInterval) {
+    this(simulation, nodes, BASIC_FAULTS, maxDuration, maxInterval);
+  }
+
+  public FaultSchedule(
+      Simulation simulation,
+      List<? extends SimulatedNode<?>> nodes,
+      List<Fault> faults,
+      Duration maxDuration,
+      Duration maxInterval) {
+    this.faults = faults;
     this.simulation = simulation;
     this.nodes = nodes;
     this.maxInterval = maxInterval;
@@ -47,9 +75,15 @@ public final class FaultSchedule {
     while (!stopped) {
       sleepRandomTime(maxInterval);
       SimulatedNode<?> node = nodes.get(random.nextInt(nodes.size()));
-      Runnable repair = startFault(Fault.values()[random.nextInt(Fault.values().length)], node);
-      sleepRandomTime(maxDuration);
-      repair.run();
+      if (node.tryReserveNode()) {
+        Fault fault = faults.get(random.nextInt(faults.size()));
+        LOG.info("{} on {}", fault, node.getAddress());
+        Runnable repair = startFault(fault, node);
+        sleepRandomTime(maxDuration);
+        LOG.info("{} on {} ends", fault, node.getAddress());
+        repair.run();
+        node.releaseNode();
+      }
     }
     return true;
   }
@@ -62,6 +96,7 @@ public final class FaultSchedule {
   private Runnable startFault(Fault fault, SimulatedNode<?> node) {
     SimulatedMachine machine = node.getMachine();
     SimulatedDisk disk = machine.getDisk();
+    String name = machine.getHost().getName();
     return switch (fault) {
       case POWER_LOSS -> {
         machine.losePower();
@@ -76,7 +111,7 @@ public final class FaultSchedule {
         yield node.getProcess()::resume;
       }
       case PARTITION -> {
-        simulation.getNetwork().partitionHosts(Set.of(machine.getHost().getName()));
+        simulation.getNetwork().partitionHosts(Set.of(name));
         yield simulation.getNetwork()::healPartition;
       }
       case CONNECTION_RESET -> {
@@ -98,7 +133,39 @@ public final class FaultSchedule {
       }
       case FAILING_WRITES -> startDiskErrors(disk, SimulatedDisk.Operation.WRITE);
       case FAILING_FSYNCS -> startDiskErrors(disk, SimulatedDisk.Operation.SYNC);
+      case FAILING_READS -> startDiskErrors(disk, SimulatedDisk.Operation.READ);
+      case FAILING_METADATA -> startDiskErrors(disk, SimulatedDisk.Operation.METADATA);
+      case ONE_WAY_PARTITION -> {
+        boolean outbound = random.nextBoolean();
+        yield blockLinks((source, target) -> name.equals(outbound ? source : target));
+      }
+      case PARTIAL_PARTITION -> {
+        List<String> peers =
+            nodes.stream()
+                .filter(_ -> random.nextBoolean())
+                .map(peer -> peer.getMachine().getHost().getName())
+                .toList();
+        yield blockLinks(
+            (source, target) ->
+                (name.equals(source) && peers.contains(target))
+                    || (name.equals(target) && peers.contains(source)));
+      }
+      case SLOW_LINK -> {
+        machine.getHost().setBandwidth(SLOW_LINK_BYTES_PER_SECOND);
+        yield () -> machine.getHost().setBandwidth(NetworkHost.DEFAULT_BYTES_PER_SECOND);
+      }
+      case CLOCK_JUMP -> {
+        Duration step =
+            Duration.ofHours(random.nextInt(-MAX_CLOCK_JUMP_HOURS, MAX_CLOCK_JUMP_HOURS));
+        machine.stepWallClock(step);
+        yield () -> machine.stepWallClock(step.negated());
+      }
     };
+  }
+
+  private Runnable blockLinks(BiPredicate<String, String> links) {
+    simulation.getNetwork().blockLinks(links);
+    return simulation.getNetwork()::healPartition;
   }
 
   private static Runnable startDiskErrors(SimulatedDisk disk, SimulatedDisk.Operation operation) {

@@ -26,6 +26,7 @@ public final class Seeds {
         eventCount += outcome.eventCount();
         traceHash = 31 * traceHash + outcome.traceHash();
       } catch (AssertionError failure) {
+        System.out.println(failure.getMessage().replaceAll("\\s+", " "));
         failures.add(failure);
       }
     }

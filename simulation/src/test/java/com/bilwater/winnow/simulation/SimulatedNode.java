@@ -1,5 +1,7 @@
 package com.bilwater.winnow.simulation;
 
+import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,19 +13,41 @@ public abstract class SimulatedNode<S> {
   private final SimulatedMachine machine;
   private SimulatedProcess process;
   private @Nullable S service;
+  private boolean reserved;
 
   protected SimulatedNode(SimulatedMachine machine) {
     this.machine = machine;
   }
 
-  /** Runs on a thread of the new process. */
+  /** Runs on a thread of the new process, and again a second after an {@link IOException}. */
   protected abstract S startService() throws Exception;
 
   /** Starts a new process, and returns before it serves. */
   public final void startProcess() {
     service = null;
     process = machine.startProcess();
-    process.startAction(() -> service = startService());
+    process.startAction(this::startWithRetries);
+  }
+
+  private void startWithRetries() throws Exception {
+    while (service == null) {
+      try {
+        service = startService();
+      } catch (IOException _) {
+        process.sleep(Duration.ofSeconds(1));
+      }
+    }
+  }
+
+  /** Returns whether the caller may apply a fault, because no other one is active on this node. */
+  public final boolean tryReserveNode() {
+    boolean free = !reserved;
+    reserved = true;
+    return free;
+  }
+
+  public final void releaseNode() {
+    reserved = false;
   }
 
   public final SimulatedMachine getMachine() {

@@ -117,7 +117,10 @@ class LayeringTest {
 
   private static final List<JavaClass> CLASSES =
       new ClassFileImporter()
-              .withImportOption(location -> !location.contains("/system-tests/target/"))
+              .withImportOption(
+                  location ->
+                      !location.contains("/system-tests/target/")
+                          && !location.contains("/mock-s3/"))
               .importPackages("com.bilwater.winnow")
               .stream()
               .toList();

@@ -12,12 +12,15 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.api.CoordinatorApi;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.raft.BackupFile;
+import com.bilwater.winnow.server.coordinator.raft.LogStateMachine;
 import com.bilwater.winnow.server.coordinator.raft.RaftConfiguration;
 import com.bilwater.winnow.server.coordinator.raft.RaftNetwork;
 import com.bilwater.winnow.server.coordinator.raft.RatisLog;
+import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CatalogStateMachine;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorHealthAnnouncer;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
@@ -29,11 +32,13 @@ import com.bilwater.winnow.server.node.ProcessInfo;
 import com.bilwater.winnow.server.node.ResourceStack;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,15 +56,27 @@ public final class CoordinatorNode implements AutoCloseable {
   /** The subdirectory of the data directory that holds the log. */
   public static final String RAFT_DIRECTORY_NAME = "raft";
 
+  /** Opens a member's log. A simulation replaces Ratis, which owns its threads. */
+  @FunctionalInterface
+  public interface LogFactory {
+    ReplicatedLog openLog(
+        RaftConfiguration configuration,
+        RaftNetwork network,
+        LogStateMachine stateMachine,
+        Consumer<Throwable> failureHandler)
+        throws IOException;
+  }
+
   private final CoordinatorConfiguration configuration;
   private final ResourceStack resources;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final String version = ProcessInfo.getVersion();
+  private final FileStore fileStore;
   private final String host;
   private final String nodeAddress;
   private final HttpEndpoint endpoint;
   private final RaftConfiguration raftConfiguration;
-  private final RatisLog log;
+  private final ReplicatedLog log;
   private final CoordinatorService service;
   private final CoordinatorHealthAnnouncer announcer;
   private final PeerDirectory peers;
@@ -69,6 +86,7 @@ public final class CoordinatorNode implements AutoCloseable {
       CoordinatorConfiguration configuration,
       AlgorithmRegistry algorithms,
       ManifestEntryParser entryParser,
+      LogFactory logFactory,
       ResourceStack resources)
       throws IOException {
     this.configuration = configuration;
@@ -82,6 +100,7 @@ public final class CoordinatorNode implements AutoCloseable {
             credentials.getClusterId(),
             CoordinatorConfiguration.getNodeId(index)));
 
+    fileStore = Files.getFileStore(configuration.dataDirectory());
     TransportOptions options = TransportOptions.createDefault(configuration.tlsEnabled());
     InetSocketAddress raftAddress = Addresses.parseAddress(raftAddresses.get(index));
     RpcServer<PeerMessage> raftServer =
@@ -130,7 +149,7 @@ public final class CoordinatorNode implements AutoCloseable {
     var stateMachine = new CatalogStateMachine(new Catalog());
     log =
         resources.add(
-            new RatisLog(
+            logFactory.openLog(
                 raftConfiguration, network, stateMachine, termination::completeExceptionally));
     service =
         resources.add(
@@ -168,9 +187,19 @@ public final class CoordinatorNode implements AutoCloseable {
       AlgorithmRegistry algorithms,
       ManifestEntryParser entryParser)
       throws IOException {
+    return start(configuration, algorithms, entryParser, RatisLog::new);
+  }
+
+  /** Starts a coordinator on the log of {@code logFactory}. */
+  public static CoordinatorNode start(
+      CoordinatorConfiguration configuration,
+      AlgorithmRegistry algorithms,
+      ManifestEntryParser entryParser,
+      LogFactory logFactory)
+      throws IOException {
     ResourceStack resources = new ResourceStack();
     try {
-      return new CoordinatorNode(configuration, algorithms, entryParser, resources);
+      return new CoordinatorNode(configuration, algorithms, entryParser, logFactory, resources);
     } catch (IOException | RuntimeException exception) {
       resources.close();
       throw exception;
@@ -265,17 +294,25 @@ public final class CoordinatorNode implements AutoCloseable {
         getHttpUrl(),
         host,
         version,
-        ProcessHandle.current().pid(),
+        NodeRuntime.getCurrent().getProcessId(),
         directory.toString(),
         configuration.memoryBytes(),
         ProcessMemory.readPeakResidentBytes(),
-        directory.toFile().getUsableSpace(),
+        readFreeBytes(),
         raftConfiguration.memberCount(),
         service.isAdmitted(),
         log.findDiskProblem().orElse(null),
         configuration.credentials().getCredentialsId(),
         service.findRejection().orElse(null),
         service.getConfirmedGenerationId());
+  }
+
+  private long readFreeBytes() {
+    try {
+      return fileStore.getUsableSpace();
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private void observePeer(PeerMessage.NodeDescription peer, int peerIndex) {

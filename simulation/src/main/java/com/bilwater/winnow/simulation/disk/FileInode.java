@@ -16,6 +16,7 @@ final class FileInode extends Inode {
   private byte[] cachedBytes = new byte[0];
 
   private int size;
+  private boolean syncFailed;
   private byte[] durableBytes = cachedBytes;
 
   /** Whether a directory has an entry for the file, so that it counts against the capacity. */
@@ -66,6 +67,7 @@ final class FileInode extends Inode {
 
   @Override
   void failSync() {
+    syncFailed = true;
     dirtyPages.clear();
   }
 
@@ -86,9 +88,9 @@ final class FileInode extends Inode {
     }
   }
 
-  /** Returns whether the medium lacks bytes, which after a failed fsync no dirty page shows. */
+  /** Returns whether the medium lacks bytes after an fsync, because an earlier one has failed. */
   boolean differsFromMedium() {
-    return !Arrays.equals(cachedBytes, 0, size, durableBytes, 0, durableBytes.length);
+    return syncFailed && !Arrays.equals(cachedBytes, 0, size, durableBytes, 0, durableBytes.length);
   }
 
   @Override

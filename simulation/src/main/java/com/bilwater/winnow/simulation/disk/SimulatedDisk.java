@@ -7,11 +7,15 @@ import com.bilwater.winnow.simulation.scheduler.WaitQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +68,7 @@ public final class SimulatedDisk {
     return fileSystem;
   }
 
-  /** Creates a durable file and its directories at once, as if the machine's image had them. */
+  /** Creates a durable file and its directories at once, even on a full disk. */
   public void installFile(String location, byte[] content, Instant modifiedTime)
       throws IOException {
     Path path = fileSystem.getPath("/");
@@ -75,13 +79,68 @@ public final class SimulatedDisk {
       if (inodes.findInode(path) == null) {
         Inode inode = inodes.createInode(path, index < file.getNameCount() - 1);
         if (inode instanceof FileInode created) {
+          long capacityBytes = inodes.getCapacityBytes();
+          inodes.setCapacityBytes(Long.MAX_VALUE / 2);
           var _ = inodes.writeFile(created, ByteBuffer.wrap(content), 0);
+          inodes.setCapacityBytes(capacityBytes);
         }
         inode.modifiedMillis = modifiedTime.toEpochMilli();
         var _ = inodes.syncInode(inode);
         var _ = inodes.syncInode(parent);
       }
     }
+  }
+
+  /** Returns the files below {@code directory} by location, at once and in spite of any fault. */
+  public SortedMap<String, byte[]> readFiles(String directory) throws IOException {
+    SortedMap<String, byte[]> contentsByLocation = new TreeMap<>();
+    switch (findInode(directory)) {
+      case DirectoryInode parent -> {
+        for (String name : parent.getEntries().keySet()) {
+          contentsByLocation.putAll(readFiles(directory + "/" + name));
+        }
+      }
+      case FileInode file -> {
+        ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
+        var _ = file.readBytes(content, 0);
+        contentsByLocation.put(directory, content.array());
+      }
+      case null -> {}
+    }
+    return contentsByLocation;
+  }
+
+  /** Deletes a file or a directory tree at once and durably, if it exists. */
+  public void deleteFiles(String location) throws IOException {
+    Path path = fileSystem.getPath(location);
+    Inode inode = findInode(location);
+    if (inode instanceof DirectoryInode directory) {
+      for (String name : List.copyOf(directory.getEntries().keySet())) {
+        deleteFiles(location + "/" + name);
+      }
+    }
+    if (inode != null) {
+      inodes.deleteInode(path);
+      var _ = inodes.syncInode(inodes.getInode(path.resolve("..")));
+    }
+  }
+
+  private @Nullable Inode findInode(String location) throws IOException {
+    try {
+      return inodes.findInode(fileSystem.getPath(location));
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  /** Inverts one byte of a file that is not empty, in the cache and on the medium. */
+  public void corruptFile(String location) throws IOException {
+    FileInode file = (FileInode) inodes.getInode(fileSystem.getPath(location));
+    long position = random.nextLong(file.getSize());
+    ByteBuffer value = ByteBuffer.allocate(1);
+    var _ = file.readBytes(value, position);
+    file.writeBytes(ByteBuffer.wrap(new byte[] {(byte) ~value.get(0)}), position);
+    var _ = inodes.syncInode(file);
   }
 
   /** Makes each later {@code operation} fail with an I/O error with {@code probability}. */

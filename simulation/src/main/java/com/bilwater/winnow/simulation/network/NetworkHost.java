@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The network interface and the sockets of one machine. */
 public final class NetworkHost {
+  public static final long DEFAULT_BYTES_PER_SECOND = 1_250_000_000;
+
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
   private static final Set<String> LOCAL_NAMES = Set.of("localhost", "127.0.0.1", "0.0.0.0");
 
@@ -26,7 +28,7 @@ public final class NetworkHost {
   private final Set<SimulatedSocket> sockets = new LinkedHashSet<>();
 
   private boolean poweredOn = true;
-  private long bytesPerSecond = 1_250_000_000;
+  private long bytesPerSecond = DEFAULT_BYTES_PER_SECOND;
   private long sendEndNanos;
   private long receiveEndNanos;
   private long sentBytes;

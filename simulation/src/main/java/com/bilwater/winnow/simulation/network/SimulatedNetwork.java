@@ -61,7 +61,8 @@ public final class SimulatedNetwork {
     return hostsByName.get(name);
   }
 
-  boolean isReachable(NetworkHost source, NetworkHost target) {
+  /** Returns whether what {@code source} sends now arrives at {@code target}. */
+  public boolean isReachable(NetworkHost source, NetworkHost target) {
     return target.isPoweredOn()
         && (source.equals(target) || !blockedLinks.test(source.getName(), target.getName()));
   }

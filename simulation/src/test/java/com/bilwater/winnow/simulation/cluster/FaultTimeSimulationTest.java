@@ -45,7 +45,9 @@ class FaultTimeSimulationTest {
           simulation -> {
             cluster =
                 new SimulatedCluster(
-                    simulation, WORKER_COUNT, RACK_COUNT, index -> Map.ofEntries(PARTS.get(index)));
+                    simulation,
+                    new SimulatedCluster.Layout(WORKER_COUNT, RACK_COUNT),
+                    index -> Map.ofEntries(PARTS.get(index)));
             for (WorkerHost worker : cluster.getWorkers()) {
               prepareWorker(worker, syncLatency);
             }

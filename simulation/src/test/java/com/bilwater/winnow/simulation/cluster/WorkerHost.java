@@ -1,69 +1,58 @@
 package com.bilwater.winnow.simulation.cluster;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import com.bilwater.winnow.server.worker.WorkerNode;
 import com.bilwater.winnow.simulation.SimulatedMachine;
 import com.bilwater.winnow.simulation.SimulatedNode;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
 /** A real {@link WorkerNode} on a simulated machine. */
 final class WorkerHost extends SimulatedNode<WorkerNode> {
   private static final long MEMORY_BYTES = 256 << 20;
-  private static final Instant INSTALL_TIME = Instant.parse("2029-01-01T00:00:00Z");
 
-  private final WorkerConfiguration configuration;
+  /** What a worker keeps when it moves to another address. Its id is also its machine id. */
+  private record Identity(String id, String rack, String zone) {}
 
-  /**
-   * Installs {@code textsByLocation}, which hold the credentials and inputs, and starts the worker.
-   */
+  private Identity identity;
+  private final List<String> coordinatorAddresses;
+  private final Map<String, String> environment;
+
+  /** Starts the worker on a machine that has the credentials and inputs. */
   WorkerHost(
       SimulatedMachine machine,
       String rack,
-      String coordinatorAddress,
-      Map<String, String> textsByLocation)
-      throws IOException {
+      String zone,
+      List<String> coordinatorAddresses,
+      Map<String, String> environment) {
     super(machine);
-    String name = machine.getHost().getName();
-    Path root = machine.getDisk().getFileSystem().getPath("/");
-    for (Map.Entry<String, String> file : textsByLocation.entrySet()) {
-      machine
-          .getDisk()
-          .installFile(
-              file.getKey(), file.getValue().getBytes(StandardCharsets.UTF_8), INSTALL_TIME);
-    }
-    configuration =
-        new WorkerConfiguration(
-            name,
-            root.resolve("data"),
-            root.resolve("credentials"),
-            List.of(coordinatorAddress),
-            "0.0.0.0",
-            name,
-            7000,
-            8000,
-            false,
-            name,
-            rack,
-            "",
-            MEMORY_BYTES,
-            1,
-            Long.MAX_VALUE,
-            List.of(SimulatedCluster.INPUT_DIRECTORY),
-            List.of(),
-            Map.of(),
-            false,
-            Duration.ofMinutes(10));
+    identity = new Identity(machine.getHost().getName(), rack, zone);
+    this.coordinatorAddresses = coordinatorAddresses;
+    this.environment = environment;
     startProcess();
   }
 
+  String getId() {
+    return identity.id();
+  }
+
+  String getUrl() {
+    return "http://%s:%d".formatted(getMachine().getHost().getName(), CoordinatorHost.HTTP_PORT);
+  }
+
+  /** Takes effect with the next process of each. */
+  void swapIdentity(WorkerHost other) {
+    Identity previous = identity;
+    identity = other.identity;
+    other.identity = previous;
+  }
+
   String getRack() {
-    return configuration.rack();
+    return identity.rack();
   }
 
   boolean isReady() {
@@ -71,15 +60,31 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
     return node != null && node.isReady();
   }
 
-  /** Retries after a disk error, as a service manager would. */
   @Override
-  protected WorkerNode startService() throws InterruptedException {
-    while (true) {
-      try {
-        return WorkerNode.start(configuration, SimulatedCluster.ALGORITHMS);
-      } catch (IOException _) {
-        getProcess().sleep(Duration.ofSeconds(1));
-      }
-    }
+  protected WorkerNode startService() throws IOException {
+    Path root = NodeRuntime.getCurrent().getFileSystem().getPath("/");
+    return WorkerNode.start(
+        new WorkerConfiguration(
+            getId(),
+            root.resolve(SimulatedCluster.DATA_DIRECTORY),
+            root.resolve(SimulatedCluster.CREDENTIALS_DIRECTORY),
+            coordinatorAddresses,
+            "0.0.0.0",
+            getMachine().getHost().getName(),
+            CoordinatorHost.NODE_PORT,
+            CoordinatorHost.HTTP_PORT,
+            false,
+            getId(),
+            identity.rack(),
+            identity.zone(),
+            MEMORY_BYTES,
+            1,
+            Long.MAX_VALUE,
+            List.of(SimulatedCluster.INPUT_DIRECTORY),
+            environment.isEmpty() ? List.of() : List.of(SimulatedCluster.OUTPUT_ROOT),
+            environment,
+            false,
+            Duration.ofMinutes(10)),
+        SimulatedCluster.ALGORITHMS);
   }
 }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.stores.s3;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.HttpResponses;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -87,14 +87,15 @@ final class S3Client {
    *     the last attempt. The driver then retries the task, which meanwhile holds no memory.
    */
   <T> T runWithRetries(Attempt<T> attempt) throws IOException {
-    long startNanos = System.nanoTime();
+    NodeRuntime runtime = NodeRuntime.getCurrent();
+    long startNanos = runtime.getTimeNanos();
     long backoffMillis = MIN_BACKOFF_MILLIS;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return attempt.run();
       } catch (IOException e) {
         if (attemptCount == settings.maxAttemptCount()
-            || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()
+            || runtime.getTimeNanos() - startNanos > RETRY_TIMEOUT.toNanos()
             || e.getCause() instanceof CertificateException) {
           if (e instanceof TemporaryRejection rejection) {
             throw new WinnowException(
@@ -103,7 +104,8 @@ final class S3Client {
           throw e;
         }
         try {
-          Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+          runtime.sleep(
+              Duration.ofMillis(runtime.getRandom().nextLong(backoffMillis / 2, backoffMillis)));
         } catch (InterruptedException _) {
           Thread.currentThread().interrupt();
           throw e;
@@ -241,7 +243,7 @@ final class S3Client {
     } finally {
       if (!sent) {
         // Closing a TLS connection writes to it, which may block as well.
-        Thread.startVirtualThread(connection::disconnect);
+        NodeRuntime.getCurrent().startVirtualThread(connection::disconnect);
       }
     }
   }

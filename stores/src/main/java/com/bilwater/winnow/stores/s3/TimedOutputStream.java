@@ -1,12 +1,12 @@
 package com.bilwater.winnow.stores.s3;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -43,9 +43,9 @@ final class TimedOutputStream extends FilterOutputStream {
               out.flush();
               return true;
             });
-    Thread.startVirtualThread(write);
+    NodeRuntime.getCurrent().startVirtualThread(write);
     try {
-      write.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      NodeRuntime.getCurrent().awaitResult(write, timeout);
     } catch (ExecutionException e) {
       throw new IOException("a write failed: " + e.getCause(), e);
     } catch (TimeoutException e) {

@@ -1,10 +1,11 @@
 package com.bilwater.winnow.systemtest.faults;
 
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.systemtest.s3.MockS3Server;
+import com.bilwater.winnow.mocks3.MockS3Server;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class ExportTarget implements AutoCloseable {
 
   /** Directs the workers of {@code cluster} to a new server, from their next start. */
   ExportTarget(FaultCluster cluster, long seed) throws IOException {
-    server = new MockS3Server(cluster.getClientHost());
+    server = new MockS3Server(new InetSocketAddress(cluster.getClientHost(), 0));
     log = cluster.getLog();
     random = new Random(seed);
     server.setFaultSelector(this::selectFault);

@@ -3,11 +3,11 @@ package com.bilwater.winnow.systemtest.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
-import com.bilwater.winnow.systemtest.s3.MockS3Server;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;

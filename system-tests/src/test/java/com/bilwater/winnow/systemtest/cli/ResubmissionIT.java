@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.systemtest.cli.CommandRunner.Execution;
-import com.bilwater.winnow.systemtest.s3.MockS3Server;
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetSocketAddress;
 import java.net.URI;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
-import com.bilwater.winnow.systemtest.s3.MockS3Server;
-import com.bilwater.winnow.systemtest.s3.MockS3Server.Fault;
+import com.bilwater.winnow.mocks3.MockS3Server;
+import com.bilwater.winnow.mocks3.MockS3Server.Fault;
 import com.sun.net.httpserver.HttpExchange;
 import java.nio.file.Files;
 import java.nio.file.Path;

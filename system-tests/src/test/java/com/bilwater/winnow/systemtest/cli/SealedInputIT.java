@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.systemtest.cli.CommandRunner.Execution;
-import com.bilwater.winnow.systemtest.s3.MockS3Server;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -2,10 +2,10 @@ package com.bilwater.winnow.systemtest.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.systemtest.cli.CommandRunner.Execution;
-import com.bilwater.winnow.systemtest.s3.MockS3Server;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,11 +3,11 @@ package com.bilwater.winnow.systemtest.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.cli.cluster.LoopbackPorts;
+import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
-import com.bilwater.winnow.systemtest.s3.MockS3Server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.mocks3.MockS3Server;
+import com.bilwater.winnow.mocks3.MockS3Server.Fault;
 import com.bilwater.winnow.protocol.message.ExportDescriptor;
 import com.bilwater.winnow.protocol.message.ExportUpload;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
@@ -14,7 +16,6 @@ import com.bilwater.winnow.server.worker.export.ObjectExporter;
 import com.bilwater.winnow.stores.s3.Payload;
 import com.bilwater.winnow.stores.s3.S3ObjectWriter;
 import com.bilwater.winnow.stores.s3.S3OutputStore;
-import com.bilwater.winnow.systemtest.s3.MockS3Server.Fault;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.HashMap;

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.mocks3.MockS3Server;
+import com.bilwater.winnow.mocks3.MockS3Server.Fault;
 import com.bilwater.winnow.stores.InputStores;
 import com.bilwater.winnow.stores.source.InputStore;
-import com.bilwater.winnow.systemtest.s3.MockS3Server.Fault;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;

@@ -40,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -289,17 +288,15 @@ final class AttachmentCheck {
         new TaskMessage.DigestInput(
             location, recorded != null && !recorded.skippedWorkerIds().isEmpty());
     boolean distinct = WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.DISTINCT;
-    return listWorkers().stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                MAX_CONCURRENT_CALLS,
-                worker ->
-                    new WorkerReply(
-                        worker.getId(),
-                        distinct ? worker.getInfo().machineId() : "",
-                        worker.down() && spec.inputVersion() != null,
-                        digestInput(worker, request))))
-        .toList();
+    return ConcurrentCalls.mapElements(
+        listWorkers(),
+        MAX_CONCURRENT_CALLS,
+        worker ->
+            new WorkerReply(
+                worker.getId(),
+                distinct ? worker.getInfo().machineId() : "",
+                worker.down() && spec.inputVersion() != null,
+                digestInput(worker, request)));
   }
 
   private List<WorkerEntry> listWorkers() {

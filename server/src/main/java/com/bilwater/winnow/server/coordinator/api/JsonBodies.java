@@ -5,6 +5,7 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.runtime.NodeLocal;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.google.gson.JsonIOException;
@@ -31,9 +32,10 @@ final class JsonBodies {
   private static final int ACTION_COPY_COUNT = 3;
 
   private static final int LISTED_ITEM_BYTES = 384;
-  private static final RequestHeap ACTION_HEAP =
-      new RequestHeap(Runtime.getRuntime().maxMemory() / 16);
-  static final RequestHeap LISTING_HEAP = new RequestHeap(Runtime.getRuntime().maxMemory() / 8);
+  private static final NodeLocal<RequestHeap> ACTION_HEAP =
+      new NodeLocal<>(() -> new RequestHeap(Runtime.getRuntime().maxMemory() / 16));
+  static final NodeLocal<RequestHeap> LISTING_HEAP =
+      new NodeLocal<>(() -> new RequestHeap(Runtime.getRuntime().maxMemory() / 8));
 
   private JsonBodies() {}
 
@@ -61,9 +63,11 @@ final class JsonBodies {
         return action.apply(converter.apply(parseJson(body, type)));
       }
       reservation =
-          ACTION_HEAP.reserveValue(
-              () -> converter.apply(parseJson(body, type)),
-              value -> ACTION_COPY_COUNT * byteEstimator.applyAsLong(value));
+          ACTION_HEAP
+              .getValue()
+              .reserveValue(
+                  () -> converter.apply(parseJson(body, type)),
+                  value -> ACTION_COPY_COUNT * byteEstimator.applyAsLong(value));
     }
     try (reservation) {
       return action.apply(reservation.value());
@@ -123,8 +127,9 @@ final class JsonBodies {
   static <T> void sendListing(HttpCall call, Supplier<T> query, ToLongFunction<T> itemCounter)
       throws IOException {
     try (RequestHeap.Reservation<T> reservation =
-        LISTING_HEAP.reserveValue(
-            query, value -> LISTED_ITEM_BYTES * itemCounter.applyAsLong(value))) {
+        LISTING_HEAP
+            .getValue()
+            .reserveValue(query, value -> LISTED_ITEM_BYTES * itemCounter.applyAsLong(value))) {
       sendValue(call, reservation.value());
     }
   }

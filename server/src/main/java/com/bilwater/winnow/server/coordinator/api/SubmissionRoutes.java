@@ -25,8 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** The requests that create jobs, or attach to those of earlier submissions. */
 final class SubmissionRoutes {
@@ -88,11 +86,11 @@ final class SubmissionRoutes {
     long deadlineNanos = runtime.getTimeNanos() + BATCH_CHECK_TIMEOUT.toNanos();
     Function<SubmittedJob, Outcome> check =
         job -> checkAttachment(job, Duration.ofNanos(deadlineNanos - runtime.getTimeNanos()));
-    Stream<Outcome> outcomes =
+    List<Outcome> outcomes =
         jobs.stream().anyMatch(job -> job.attachment().isPresent())
-            ? jobs.stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CHECKS, check))
-            : jobs.stream().map(SubmittedJob::outcome);
-    JsonBodies.sendValue(call, new BatchSubmission.Outcomes(outcomes.toList()));
+            ? ConcurrentCalls.mapElements(jobs, MAX_CONCURRENT_CHECKS, check)
+            : jobs.stream().map(SubmittedJob::outcome).toList();
+    JsonBodies.sendValue(call, new BatchSubmission.Outcomes(outcomes));
   }
 
   private Outcome checkAttachment(SubmittedJob job, Duration timeout) {

@@ -193,7 +193,7 @@ public final class RatisLog implements ReplicatedLog {
     }
   }
 
-  /** Returns the reply to a request that another member passed to its {@link RaftNetwork}. */
+  @Override
   public byte[] handleMessage(byte[] message) throws IOException {
     if (stopped.get()) {
       throw new IOException("Coordinator %d has stopped".formatted(configuration.memberIndex()));

@@ -41,6 +41,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns this member's current view of every member, by member index. */
   List<MemberState> getMemberStates();
 
+  /** Returns the reply to a request that another member passed to its {@link RaftNetwork}. */
+  byte[] handleMessage(byte[] message) throws IOException;
+
   /** Returns the random id of this process. */
   long getProcessId();
 

@@ -20,7 +20,7 @@ public final class CatalogStateMachine implements LogStateMachine {
     registrationQuorum = new RegistrationQuorum(catalog);
   }
 
-  Catalog getCatalog() {
+  public Catalog getCatalog() {
     return catalog;
   }
 

@@ -33,8 +33,12 @@ class ListingRoutesTest {
 
       // One reservation cannot take the whole capacity.
       long halfCapacityBytes = Runtime.getRuntime().maxMemory() / 16;
-      try (var _ = JsonBodies.LISTING_HEAP.reserveValue(Object::new, _ -> halfCapacityBytes);
-          var _ = JsonBodies.LISTING_HEAP.reserveValue(Object::new, _ -> halfCapacityBytes)) {
+      try (var _ =
+              JsonBodies.LISTING_HEAP.getValue().reserveValue(Object::new, _ -> halfCapacityBytes);
+          var _ =
+              JsonBodies.LISTING_HEAP
+                  .getValue()
+                  .reserveValue(Object::new, _ -> halfCapacityBytes)) {
         Thread.startVirtualThread(request);
         assertThatThrownBy(() -> request.get(1, TimeUnit.SECONDS))
             .isInstanceOf(TimeoutException.class);

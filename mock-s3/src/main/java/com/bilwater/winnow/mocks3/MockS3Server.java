@@ -1,12 +1,14 @@
-package com.bilwater.winnow.systemtest.s3;
+package com.bilwater.winnow.mocks3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.result.DigestSink;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.ArrayList;
@@ -22,7 +24,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -99,12 +100,13 @@ public final class MockS3Server implements AutoCloseable {
   }
 
   public MockS3Server() throws IOException {
-    this("127.0.0.1");
+    this(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
   }
 
-  public MockS3Server(String host) throws IOException {
-    server = HttpServer.create(new InetSocketAddress(host, 0), 0, "/", this::handleRequest);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+  public MockS3Server(InetSocketAddress address) throws IOException {
+    server = HttpServer.create(address, 0);
+    server.createContext("/", this::handleRequest);
+    server.setExecutor(NodeRuntime.getCurrent()::startVirtualThread);
     server.start();
   }
 

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>com.bilwater.winnow</groupId>
+    <artifactId>winnow-parent</artifactId>
+    <version>4.0.0</version>
+  </parent>
+
+  <artifactId>winnow-mock-s3</artifactId>
+  <description>An S3 server with injected faults, for the simulation and the system tests</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.bilwater.winnow</groupId>
+      <artifactId>winnow-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>
