@@ -34,7 +34,8 @@ record CenterTable(
 
   private static CenterTable readTable(
       ResultFile file, InputSchema inputSchema, boolean requiresDistances) {
-    int columnCount = file.getNames().size();
+    // SiteChecker reads the ids of candidates.
+    int columnCount = file.getNames().size() - (file.getNames().getLast().equals("id") ? 1 : 0);
     int dimensionCount = inputSchema.getCoordinateCount();
     List<String> names = new ArrayList<>(List.of("center"));
     inputSchema.columns().subList(0, dimensionCount).forEach(column -> names.add(column.name()));
@@ -47,11 +48,15 @@ record CenterTable(
     if (inputSchema.weighted() && columnCount > weightIndex) {
       names.add("total_weight");
     }
+    int numberCount = names.size();
+    if (file.getNames().size() > columnCount) {
+      names.add("id");
+    }
     // Releases before 3.0.0 did not rename duplicates.
     if (!file.getNames().equals(names)) {
       file.requireNames(Column.renameDuplicates(names, 1, dimensionCount + 1));
     }
-    List<double[]> columns = readColumns(file, names.size());
+    List<double[]> columns = readColumns(file, numberCount);
     double[] numbers = columns.getFirst();
     double[] pointCounts = columns.get(dimensionCount + 1);
     for (int row = 0; row < numbers.length; row++) {

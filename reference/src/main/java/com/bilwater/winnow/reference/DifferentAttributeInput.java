@@ -3,7 +3,6 @@ package com.bilwater.winnow.reference;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.SideColumn;
-import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -64,8 +63,7 @@ final class DifferentAttributeInput implements BatchInput {
     Stream.of(different.split(",", -1))
         .forEach(name -> columns.add(SideColumn.createText(name.strip())));
     return new DifferentAttributeInput(
-        rows,
-        files.openSideInput(store, location, new SideDeclaration("vertex_table", 1, columns)));
+        rows, files.openSideInput(store, job, "vertex_table", columns));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Edges in primitive arrays, with their endpoints in the order in which they were given. */
@@ -37,6 +39,18 @@ final class EdgeList {
     sources = Arrays.copyOf(sources, capacity);
     targets = Arrays.copyOf(targets, capacity);
     weights = Arrays.copyOf(weights, capacity);
+  }
+
+  void sortByWeight() {
+    int[] order =
+        IntStream.range(0, size)
+            .boxed()
+            .sorted(Comparator.comparingDouble(index -> weights[index]))
+            .mapToInt(index -> index)
+            .toArray();
+    sources = Arrays.stream(order).mapToLong(index -> sources[index]).toArray();
+    targets = Arrays.stream(order).mapToLong(index -> targets[index]).toArray();
+    weights = Arrays.stream(order).mapToDouble(index -> weights[index]).toArray();
   }
 
   Edge getEdge(int index) {

@@ -42,6 +42,7 @@ abstract class EdgeScan implements RecordWriter {
     result.appendRows(batch, edges);
     recordCount += edges.size;
     removeIrrelevantRows();
+    result.reduceWeights(edges);
     if (sourceStates.length < edges.size) {
       sourceStates = new int[edges.sources.length];
       targetStates = new int[edges.sources.length];

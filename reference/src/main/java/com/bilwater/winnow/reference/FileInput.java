@@ -1,7 +1,9 @@
 package com.bilwater.winnow.reference;
 
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
@@ -15,6 +17,7 @@ import com.bilwater.winnow.stores.source.InputStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
@@ -58,6 +61,36 @@ final class FileInput implements BatchInput {
         new InputReader(store),
         store.listFiles(location),
         (sideReader, files) -> sideReader.inspectSideInput(files, layout, declaration));
+  }
+
+  /** Opens the side input {@code name} of {@code job}. */
+  FileInput openSideInput(InputStore store, JobSpec job, String name, List<SideColumn> columns) {
+    return openSideInput(
+        store,
+        Objects.requireNonNull(job.getSideInputs().get(name)),
+        new SideDeclaration(name, 1, columns));
+  }
+
+  /** Returns the values of a small table, in order. */
+  List<List<Object>> readRows() {
+    List<List<Object>> rows = new ArrayList<>();
+    for (int splitIndex = 0; splitIndex < getSplitCount(); splitIndex++) {
+      readSplit(
+          splitIndex,
+          batch -> {
+            for (int row = 0; row < batch.getRowCount(); row++) {
+              List<Object> values = new ArrayList<>();
+              for (int column = 0; column < batch.getTypes().size(); column++) {
+                values.add(
+                    batch.getTypes().get(column) == ColumnType.FLOAT64
+                        ? batch.getDoubles(column)[row] + 0.0
+                        : CombinedInput.getId(batch, column, row));
+              }
+              rows.add(values);
+            }
+          });
+    }
+    return rows;
   }
 
   @Override

@@ -52,7 +52,7 @@ public final class ForestChecker implements Checker {
     this.range = range;
     EdgeList edges = forest.getEdges();
     int reversedIndex = ParallelScan.findFirstIndex(edges.size, this::findReversedEdge);
-    if (forest.hasOrderedIds() && reversedIndex < edges.size) {
+    if (forest.hasIntegerIds() && reversedIndex < edges.size) {
       throw new InvalidResultException(
           "Result edge "
               + forest.describeEdge(reversedIndex)
@@ -99,7 +99,7 @@ public final class ForestChecker implements Checker {
     return new Report(
         evidence.counts()[EdgeScan.EDGE_COUNT_INDEX],
         edges.size,
-        edges.sumWeights(),
+        forest.sumWeights(),
         (long) edges.size + layout.treeCount(),
         layout.treeCount());
   }

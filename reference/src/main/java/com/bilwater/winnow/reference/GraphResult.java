@@ -25,6 +25,8 @@ final class GraphResult {
 
   private final @Nullable NameIndex names;
   private final EdgeList edges;
+  private @Nullable PreviousEdges previous;
+  private double trueWeight;
 
   /**
    * Reads {@code table}, whose ids have the type of the input's. A first pass counts the rows and
@@ -41,9 +43,7 @@ final class GraphResult {
                     splitIndex,
                     batch -> {
                       offsets[splitIndex + 1] += batch.getRowCount();
-                      for (int column = 0; names != null && column < 2; column++) {
-                        names.addNames(batch.getStrings(column), batch.getRowCount());
-                      }
+                      addNames(batch);
                     }));
     Arrays.parallelPrefix(offsets, Math::addExact);
     edges = EdgeList.allocateEdges(offsets[table.getSplitCount()]);
@@ -63,9 +63,55 @@ final class GraphResult {
     return edges;
   }
 
-  /** Returns whether ids have an order. That of string ids depends on the job's seed. */
-  boolean hasOrderedIds() {
+  double sumWeights() {
+    return previous == null ? edges.sumWeights() : trueWeight;
+  }
+
+  boolean hasIntegerIds() {
     return names == null;
+  }
+
+  /**
+   * Returns whether the ids decide between equal weights. The order of string ids depends on the
+   * job's seed, and reduced weights tie by rounding.
+   */
+  boolean hasOrderedIds() {
+    return hasIntegerIds() && previous == null;
+  }
+
+  /** Gives the previous edges their reduced weights, here and in the input, and sorts by those. */
+  void applyPrevious(PreviousEdges previousEdges) {
+    trueWeight = edges.sumWeights();
+    previous = previousEdges;
+    previousEdges.reduceWeights(edges, false);
+    edges.sortByWeight();
+  }
+
+  /** Reduces the weights of the previous ones among the input's {@code inputEdges}. */
+  void reduceWeights(EdgeList inputEdges) {
+    if (previous != null) {
+      previous.reduceWeights(inputEdges, true);
+    }
+  }
+
+  /** Returns the edges of another table. Call it before reading the input. */
+  EdgeList registerEdges(BatchInput table) {
+    EdgeList tableEdges = new EdgeList();
+    for (int splitIndex = 0; splitIndex < table.getSplitCount(); splitIndex++) {
+      table.readSplit(
+          splitIndex,
+          batch -> {
+            addNames(batch);
+            appendRows(batch, tableEdges);
+          });
+    }
+    return tableEdges;
+  }
+
+  private void addNames(RecordBatch batch) {
+    for (int column = 0; names != null && column < 2; column++) {
+      names.addNames(batch.getStrings(column), batch.getRowCount());
+    }
   }
 
   /**

@@ -104,7 +104,7 @@ public final class MatchingChecker implements Checker {
     return new Report(
         evidence.counts()[EdgeScan.EDGE_COUNT_INDEX],
         pairs.size,
-        pairs.sumWeights(),
+        matching.sumWeights(),
         weightOrder ? evidence.leastEdge() == null : null);
   }
 

@@ -31,9 +31,12 @@ public final class ResultVerifier {
   /** Also passes the number of invalid input rows, which were skipped, to {@code skipConsumer}. */
   public static Record verifyResult(
       InputStore store, JobSpec job, String resultLocation, LongConsumer skipConsumer) {
-    InputShape shape = job.type().equals("kmeans") ? InputShape.POINTS : InputShape.EDGES;
+    InputShape shape = getInputShape(job);
     FileInput input = new FileInput(store, job.input(), shape, job.inputOptions());
-    Checker checker = createChecker(store, job, input.getSchema(), resultLocation);
+    Checker checker =
+        shape == InputShape.EDGES && job.getSideInputs().containsKey("previous")
+            ? createStableChecker(store, job, input, resultLocation)
+            : createChecker(store, job, input.getSchema(), resultLocation);
     BatchInput rows =
         CombinedInput.applyStatistics(
             input, () -> new FileInput(store, job.input(), shape, job.inputOptions()), job);
@@ -42,7 +45,56 @@ public final class ResultVerifier {
     skipConsumer.accept(input.checkRows(job));
     Record report = checker.finishCheck(evidence);
     checker.recheckInput(rows, evidence);
-    return report;
+    return job.getSideInputs().containsKey("candidates")
+            && report instanceof ClusteringChecker.Report clustering
+        ? new SiteChecker(store, input, job, resultLocation).checkCandidates(clustering)
+        : report;
+  }
+
+  /** Returns the checker of a graph job with a previous result. */
+  private static Checker createStableChecker(
+      InputStore store, JobSpec job, FileInput input, String resultLocation) {
+    GraphResult result = readGraph(store, resultLocation, input.getSchema());
+    boolean isForest = job.type().equals("msf");
+    if (isForest) {
+      result.requireSortedRows();
+    }
+    PreviousEdges previous = new PreviousEdges(store, input, job, result);
+    result.applyPrevious(previous);
+    Checker checker = createGraphChecker(job, input.getSchema(), result);
+    return new Checker() {
+      @Override
+      public Evidence scanInput(BatchInput rows) {
+        return checker.scanInput(rows);
+      }
+
+      @Override
+      public Record finishCheck(Evidence evidence) {
+        previous.checkWeights();
+        if (!isForest) {
+          previous.checkReplacedPairs(usesWeightOrder(job, input.getSchema()));
+        }
+        return checker.finishCheck(evidence);
+      }
+
+      @Override
+      public void recheckInput(BatchInput rows, Evidence evidence) {
+        checker.recheckInput(rows, evidence);
+      }
+    };
+  }
+
+  private static Checker createGraphChecker(JobSpec job, InputSchema schema, GraphResult result) {
+    WeightRange range = WeightRange.fromJob(job, schema);
+    return job.type().equals("msf")
+        ? new ForestChecker(result, range)
+        : new MatchingChecker(result, range, usesWeightOrder(job, schema));
+  }
+
+  private static boolean usesWeightOrder(JobSpec job, InputSchema schema) {
+    return schema.weighted()
+        && !"random".equalsIgnoreCase(job.parameters().get("edge_order"))
+        && !Boolean.parseBoolean(job.parameters().get("maximize_pairs"));
   }
 
   /**
@@ -54,16 +106,8 @@ public final class ResultVerifier {
       InputStore store, JobSpec job, InputSchema schema, String resultLocation) {
     Map<String, String> parameters = job.parameters();
     return switch (job.type()) {
-      case "msf" ->
-          new ForestChecker(
-              readGraph(store, resultLocation, schema), WeightRange.fromJob(job, schema));
-      case "matching" ->
-          new MatchingChecker(
-              readGraph(store, resultLocation, schema),
-              WeightRange.fromJob(job, schema),
-              schema.weighted()
-                  && !"random".equalsIgnoreCase(parameters.get("edge_order"))
-                  && !Boolean.parseBoolean(parameters.get("maximize_pairs")));
+      case "msf", "matching" ->
+          createGraphChecker(job, schema, readGraph(store, resultLocation, schema));
       case "kmeans" -> {
         CenterTable table =
             CenterTable.readTable(
@@ -89,6 +133,8 @@ public final class ResultVerifier {
     switch (tableName) {
       case "components" ->
           verifyComponents(store, job, resultLocation, tableFile.toAbsolutePath().toString());
+      case "changes" ->
+          verifyChanges(store, job, resultLocation, tableFile.toAbsolutePath().toString());
       case "unmatched" -> verifyUnmatchedList(store, job, resultLocation, tableFile);
       case "assignments" ->
           verifyAssignments(store, job, resultLocation, tableFile.toAbsolutePath().toString());
@@ -96,6 +142,23 @@ public final class ResultVerifier {
           throw new WinnowException(
               ErrorCode.INVALID_PARAMETER, "Table '" + tableName + "' has no checker");
     }
+  }
+
+  private static void verifyChanges(
+      InputStore store, JobSpec job, String resultLocation, String tableLocation) {
+    FileInput input = new FileInput(store, job.input(), getInputShape(job), job.inputOptions());
+    if (getInputShape(job) == InputShape.POINTS) {
+      new SiteChecker(store, input, job, resultLocation).checkChanges(tableLocation);
+      return;
+    }
+    new PreviousEdges(store, input, job, readGraph(store, resultLocation, input.getSchema()))
+        .checkChanges(
+            new ResultFile(store, tableLocation, ColumnType.STRING),
+            input.getSchema().getTypes().getFirst());
+  }
+
+  private static InputShape getInputShape(JobSpec job) {
+    return job.type().equals("kmeans") ? InputShape.POINTS : InputShape.EDGES;
   }
 
   private static void verifyComponents(

@@ -126,6 +126,14 @@ public final class EdgeBatch {
     return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >>> 63);
   }
 
+  /** Makes {@code edge} the only one. */
+  public void setSingleEdge(Edge edge) {
+    keys[0] = edge.key();
+    lowerIds[0] = edge.lowerId();
+    higherIds[0] = edge.higherId();
+    size = 1;
+  }
+
   /** Returns a copy of one edge; not for per-edge loops. */
   public Edge getEdge(int index) {
     return new Edge(keys[index], lowerIds[index], higherIds[index]);

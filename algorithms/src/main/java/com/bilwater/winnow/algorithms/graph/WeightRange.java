@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.RangeChecks;
 import com.bilwater.winnow.core.statistics.WeightLimits;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,8 +35,8 @@ public record WeightRange(long minKey, long maxKey) {
    * @throws WinnowException if a limit is not a finite number or the range is empty
    */
   public static WeightRange parseParameters(Map<String, String> parameters) {
-    double min = parseLimit(parameters, MIN_WEIGHT, -Double.MAX_VALUE);
-    double max = parseLimit(parameters, MAX_WEIGHT, Double.MAX_VALUE);
+    double min = Parameter.parseNumber(parameters, MIN_WEIGHT, -Double.MAX_VALUE);
+    double max = Parameter.parseNumber(parameters, MAX_WEIGHT, Double.MAX_VALUE);
     if (min > max) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
@@ -73,26 +72,6 @@ public record WeightRange(long minKey, long maxKey) {
         ErrorCode.INVALID_PARAMETER,
         "%s is '%s' but the input has no weight column; remove the option or select the column with --columns"
             .formatted(name, value));
-  }
-
-  private static double parseLimit(
-      Map<String, String> parameters, String name, double defaultValue) {
-    String text = parameters.get(name);
-    if (text == null) {
-      return defaultValue;
-    }
-    String message = "%s is '%s' but must be a finite decimal number".formatted(name, text);
-    double value;
-    try {
-      value = new BigDecimal(text.strip()).doubleValue();
-    } catch (NumberFormatException exception) {
-      throw new WinnowException(ErrorCode.INVALID_PARAMETER, message, exception);
-    }
-    if (Double.isInfinite(value)) {
-      throw new WinnowException(ErrorCode.INVALID_PARAMETER, message);
-    }
-    // Adding 0.0 turns -0.0 into 0.0, as loading does.
-    return value + 0.0;
   }
 
   /** Returns whether an edge is part of the graph: in the range, and not a self-loop. */

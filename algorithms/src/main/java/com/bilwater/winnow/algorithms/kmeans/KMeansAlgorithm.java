@@ -1,8 +1,10 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.algorithms.kmeans.planning.KMeansParameters;
 import com.bilwater.winnow.algorithms.kmeans.planning.KMeansPlanner;
 import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
+import com.bilwater.winnow.algorithms.kmeans.planning.SiteParameters;
 import com.bilwater.winnow.algorithms.kmeans.points.CenterRuns;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.SideColumn;
@@ -53,7 +55,12 @@ public final class KMeansAlgorithm implements Algorithm {
 
   @Override
   public List<SideColumn> listSideColumns(JobSpec spec, String name) {
-    return List.of(SideColumn.createCoordinates());
+    return SiteParameters.listSideColumns(name);
+  }
+
+  @Override
+  public List<String> listExtraTables(JobSpec spec) {
+    return ChangeOptions.appendTable(spec, Algorithm.super.listExtraTables(spec));
   }
 
   @Override
@@ -83,7 +90,7 @@ public final class KMeansAlgorithm implements Algorithm {
       schedule.parameters().checkInitialCenterCount(Runs.countRecords(sideInput));
     }
     return new KMeansProgram(
-        new KMeansPlanner(schedule, limits), spec.seed(), statistics.schema(), input, sideInput);
+        new KMeansPlanner(schedule, limits), spec.seed(), statistics, input, sideInput);
   }
 
   @Override

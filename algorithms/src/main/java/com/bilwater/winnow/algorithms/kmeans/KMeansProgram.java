@@ -24,17 +24,21 @@ import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
 import com.bilwater.winnow.core.round.TaskSplits;
 import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the planned rounds. Each one broadcasts the candidates or centers of the previous one. */
 final class KMeansProgram implements JobProgram {
   private final long seed;
   private final InputSchema schema;
   private final List<Run> input;
+  private final @Nullable Surveys surveys;
   private KMeansPlanner planner;
   private boolean seedingEndedEarly;
   private Schedule schedule;
@@ -51,16 +55,19 @@ final class KMeansProgram implements JobProgram {
   KMeansProgram(
       KMeansPlanner planner,
       long seed,
-      InputSchema schema,
+      InputStatistics statistics,
       List<Run> input,
-      List<Run> initialCenters) {
+      List<Run> sideInput) {
     this.planner = planner;
     schedule = planner.getSchedule();
     rounds = planner.planRounds();
     this.seed = seed;
-    this.schema = schema;
+    schema = statistics.schema();
     this.input = input;
-    centers = initialCenters;
+    surveys =
+        schedule.sites() == null ? null : new Surveys(schedule.sites(), statistics, sideInput);
+    centers = surveys == null ? sideInput : List.of();
+    candidateCount = schedule.sampleSizes().isEmpty() ? schedule.maxCandidateCount() : 0;
   }
 
   @Override
@@ -119,7 +126,15 @@ final class KMeansProgram implements JobProgram {
       tasks.add(
           planTask(createMapTask(round, scan, tasks.isEmpty()), inputs, layout, bufferedRecords));
     }
-    return new Step.Round(round.bound().name(), tasks, centers, List.of());
+    return new Step.Round(
+        round.bound().name(),
+        tasks,
+        round.phase() == Phase.SURVEY ? getSurveys().listBroadcast(centers) : centers,
+        round.phase() == Phase.MEASURE && surveys != null ? surveys.getChanges() : List.of());
+  }
+
+  private Surveys getSurveys() {
+    return Objects.requireNonNull(surveys);
   }
 
   private List<List<Run>> divideInput() {
@@ -140,6 +155,9 @@ final class KMeansProgram implements JobProgram {
         Hashing.deriveKey(seed, ((long) round.phase().ordinal() << Integer.SIZE) + round.index());
     if (round.phase() == Phase.SEED) {
       return new SampleTask(schedule.space(), scan, hashKey, getSampleSpec(round));
+    }
+    if (round.phase() == Phase.SURVEY) {
+      return getSurveys().createMapTask(schedule.getFormat(Phase.SURVEY, 1), scan);
     }
     return new AssignTask(
         schedule.getFormat(round.phase(), getRowStride(round)),
@@ -163,6 +181,9 @@ final class KMeansProgram implements JobProgram {
 
   /** Returns the number of candidates or centers to which {@code round} assigns the rows. */
   private int countCells(RoundLayout round) {
+    if (round.phase() == Phase.SURVEY) {
+      return getSurveys().getSpec().getCellCount();
+    }
     int broadcastCount = (int) Runs.countRecords(centers);
     return round.reclusters()
         ? Math.min(broadcastCount, schedule.parameters().centerCount())
@@ -215,6 +236,9 @@ final class KMeansProgram implements JobProgram {
               TaskSplits.appendSplits(
                   partitions.getOrDefault(tasks.size(), List.of()), layout.splitCount(), inputs),
               round.shuffleBufferBytes());
+      if (round.phase() == Phase.MEASURE && surveys != null) {
+        inputs.add(surveys.getSites().slice(start, range.end() - start));
+      }
       tasks.add(planTask(createReduceTask(round, range), inputs, layout, 0));
     }
     return tasks;
@@ -223,7 +247,10 @@ final class KMeansProgram implements JobProgram {
   private KMeansTask createReduceTask(RoundLayout round, CenterRange range) {
     int centerCount = schedule.parameters().centerCount();
     if (round.phase() == Phase.MEASURE) {
-      return new ReportTask(range, centerCount);
+      return new ReportTask(range, centerCount, schedule.sites());
+    }
+    if (round.phase() == Phase.SURVEY) {
+      return getSurveys().createReduceTask(range, schedule.rowCount());
     }
     int rowStride = getRowStride(round);
     if (round.phase() == Phase.LLOYD) {
@@ -242,6 +269,11 @@ final class KMeansProgram implements JobProgram {
       return finishJob(mapOutput, reduceOutput);
     }
     centers = reduceOutput.runs();
+    if (round.phase() == Phase.SURVEY) {
+      boolean changed = getSurveys().recordOutput(reduceOutput);
+      centers = getSurveys().getCenters();
+      roundIndex = changed ? roundIndex : rounds.size() - 2;
+    }
     if (round.phase() == Phase.SEED) {
       candidateCount = (int) Runs.countRecords(centers);
       SelectTask.Estimates estimates =
@@ -287,14 +319,21 @@ final class KMeansProgram implements JobProgram {
                 "empty_center_count",
                 ReportTask.countEmptyCenters(reduceOutput.summaries())));
     List<Column> columns =
-        ReportTask.getColumns(schedule.getFormat(Phase.MEASURE, 1), schema.columns());
+        ReportTask.getColumns(
+            schedule.getFormat(Phase.MEASURE, 1), schema.columns(), schedule.sites());
     List<ResultTable> tables = new ArrayList<>();
     tables.add(new ResultTable(ResultTable.PRIMARY_NAME, columns, reduceOutput.runs()));
     if (schedule.parameters().listAssignments()) {
       tables.add(AssignmentTable.createTable(schema, divideInput(), mapOutput));
     }
-    return new Step.Finish(
-        tables,
-        new ResultMetrics(counts, Map.of("cost", Math.min(cost, Double.MAX_VALUE)), labels));
+    Map<String, Double> values = new TreeMap<>(Map.of("cost", Math.min(cost, Double.MAX_VALUE)));
+    if (surveys != null && surveys.getSpec().candidates() != null) {
+      values.put("overflow_fraction", ReportTask.computeOverflowFraction(reduceOutput.summaries()));
+    }
+    if (surveys != null && surveys.getSpec().previous() != null) {
+      tables.add(surveys.createChangeTable(schema.columns()));
+      counts.putAll(surveys.countChanges());
+    }
+    return new Step.Finish(tables, new ResultMetrics(counts, values, labels));
   }
 }

@@ -4,7 +4,15 @@ import com.bilwater.winnow.core.round.TaskContext;
 
 /** The arguments and the code of one task. */
 sealed interface KMeansTask
-    permits SampleTask, SelectTask, AssignTask, CentroidTask, ReclusterTask, LloydTask, ReportTask {
+    permits SampleTask,
+        SelectTask,
+        AssignTask,
+        CentroidTask,
+        ReclusterTask,
+        LloydTask,
+        SurveyTask,
+        ChooseSitesTask,
+        ReportTask {
   /** Runs the task and returns its summary. */
   byte[] runTask(TaskContext context);
 }

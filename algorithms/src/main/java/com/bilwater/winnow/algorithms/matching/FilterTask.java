@@ -94,7 +94,10 @@ record FilterTask(
     if (matchedCount > 0) {
       matched.mergeBroadcast(context, scanBuffer.byteCount());
     }
-    Edge limitEdge = WindowLimit.readLimit(context, scanBuffer.byteCount());
+    Edge limitEdge =
+        window instanceof EdgeWindow.LightEdges
+            ? WindowLimit.readLimit(context, scanBuffer.byteCount())
+            : null;
     boolean shared = splits.getSplitCount() > 1;
     List<SplitScanner> scanners =
         splits.runSplits(

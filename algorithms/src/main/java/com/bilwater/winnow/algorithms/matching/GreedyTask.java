@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reduce task that merges a round's sorted runs and extends the matching. It commits the new
@@ -16,6 +17,7 @@ import java.util.List;
  *
  * @param windowSampleCount if positive, the input after the sorted runs is the sample of the {@link
  *     WeightWindows}, and the task writes the next {@link WindowLimit}
+ * @param previous null without previous pairs. With them, the state has the vertices of all rounds
  */
 record GreedyTask(
     MatchingGraph graph,
@@ -25,7 +27,8 @@ record GreedyTask(
     int windowSampleCount,
     WindowMerge merge,
     ScanBuffer scanBuffer,
-    int resultPageRows)
+    int resultPageRows,
+    StableMatcher.@Nullable Options previous)
     implements MatchingTask {
   /**
    * What the task reports.
@@ -33,16 +36,28 @@ record GreedyTask(
    * @param weightSum the {@linkplain WeightSum#getExactSum exact sum} of the new pairs' weights
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Summary(byte[] weightSum, long liveSampleCount) {}
+  record Summary(
+      byte[] weightSum, long liveSampleCount, StableMatcher.@Nullable Progress progress) {}
 
-  private long getSetCapacity(boolean readsBroadcast) {
-    return Math.max(0, graph.domain().maxVertexCount() - (readsBroadcast ? 0 : matchedCount));
+  /** Returns the index of the first input with sampled edges or vertex ids. */
+  private int getFirstStateInput() {
+    return merge.getRunCount() + (previous == null ? 0 : previous.inputCount());
+  }
+
+  private boolean readsBroadcast(List<Run> inputs) {
+    return previous != null || inputs.size() > getFirstStateInput();
+  }
+
+  private long getSetCapacity(List<Run> inputs) {
+    return Math.max(
+        0, graph.domain().maxVertexCount() - (readsBroadcast(inputs) ? 0 : matchedCount));
   }
 
   TaskPlan createPlan(List<Run> inputs) {
     return createPlan(
         inputs,
-        graph.getVertexSetBytes(getSetCapacity(inputs.size() > merge.getRunCount()))
+        graph.getVertexSetBytes(getSetCapacity(inputs))
+            + (previous == null ? 0 : StableMatcher.READER_BYTES)
             + Math.max(scanBuffer.byteCount(), merge.getRequiredBytes()),
         Math.max(
                 merge.getBufferedRecords(),
@@ -53,23 +68,32 @@ record GreedyTask(
 
   @Override
   public byte[] runTask(TaskContext context) {
-    boolean readsBroadcast = context.getInputs().size() > merge.getRunCount();
-    VertexSet matched = graph.createVertexSet(context.getMemory(), getSetCapacity(readsBroadcast));
+    VertexSet matched =
+        graph.createVertexSet(context.getMemory(), getSetCapacity(context.getInputs()));
+    boolean mergesSets = matchedCount > 0 && readsBroadcast(context.getInputs());
+    if (mergesSets && previous != null) {
+      matched.mergeBroadcast(context, scanBuffer.byteCount());
+    }
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     PairWriter writer = new PairWriter(context, graph.weighted(), resultPageRows);
-    merge.mergeRuns(
-        context, window instanceof EdgeWindow.RankRange, new GreedyMatcher(matched, writer));
+    boolean ranked = window instanceof EdgeWindow.RankRange;
+    StableMatcher.Progress progress = null;
+    if (previous == null) {
+      merge.mergeRuns(context, ranked, new GreedyMatcher(matched, writer));
+    } else {
+      progress = StableMatcher.matchWindow(context, previous, merge, ranked, matched, writer);
+    }
     BigInteger weightSum = writer.finishRun();
     context.getMemory().releaseTo(allocatedBytes);
     if (!last) {
       matched.writeState(0, 1, context.startRun(OutputKind.ROUND_STATE, 0));
     }
-    if (readsBroadcast && matchedCount > 0) {
+    if (mergesSets && previous == null) {
       matched.mergeBroadcast(context, scanBuffer.byteCount());
     }
     long liveSampleCount = 0;
     if (last) {
-      UnmatchedIds.copyAbsentIds(context, scanBuffer, merge.getRunCount(), matched);
+      UnmatchedIds.copyAbsentIds(context, scanBuffer, getFirstStateInput(), matched);
     } else if (windowSampleCount > 0) {
       EdgeSelector selector = new EdgeSelector();
       liveSampleCount =
@@ -77,9 +101,10 @@ record GreedyTask(
               .writeLimit(
                   context,
                   scanBuffer,
-                  merge.getRunCount(),
+                  getFirstStateInput(),
                   edges -> selector.keepLiveEdges(edges, matched));
     }
-    return RecordCodec.encode(Summary.class, new Summary(weightSum.toByteArray(), liveSampleCount));
+    return RecordCodec.encode(
+        Summary.class, new Summary(weightSum.toByteArray(), liveSampleCount, progress));
   }
 }

@@ -1,7 +1,11 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import com.bilwater.winnow.algorithms.changes.ChangeOptions;
+import com.bilwater.winnow.algorithms.changes.LinkSearch;
 import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.error.ParameterChecks;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobPlan;
@@ -63,13 +67,29 @@ public final class MatchingAlgorithm implements Algorithm {
 
   @Override
   public List<Parameter> getParameters() {
-    return MatchingOptions.PARAMETERS;
+    return ChangeOptions.appendParameters(MatchingOptions.PARAMETERS);
+  }
+
+  @Override
+  public List<SideColumn> listSideColumns(JobSpec spec, String name) {
+    return LinkSearch.SIDE_COLUMNS;
+  }
+
+  @Override
+  public List<String> listExtraTables(JobSpec spec) {
+    return ChangeOptions.appendTable(spec, Algorithm.super.listExtraTables(spec));
   }
 
   @Override
   public void validateSpec(JobSpec spec) {
     Parameter.checkDeclarations(this, spec);
-    MatchingOptions.parseParameters(spec.parameters(), true);
+    ChangeOptions.parseThreshold(spec);
+    ParameterChecks.requireValid(
+        !MatchingOptions.parseParameters(spec.parameters(), true).maximizesPairs()
+            || !ChangeOptions.hasPrevious(spec),
+        "maximize_pairs",
+        true,
+        "omitted with --previous, whose pairs it would replace");
   }
 
   @Override
@@ -89,6 +109,10 @@ public final class MatchingAlgorithm implements Algorithm {
     MatchingPlan plan = planner.apply(limits);
     MatchingProgram program =
         new MatchingProgram(plan, planner, statistics.schema().declaredVertexCount(), input);
+    if (plan.getSearch() != null) {
+      return new PairSearchProgram(
+          program, plan, input, LinkSearch.selectLinks(statistics, sideInput));
+    }
     JobProgram greedy =
         plan.mergesInTwoLevels() ? new TwoLevelMergeProgram(program, plan.getSizes()) : program;
     return plan.getOptions().maximizesPairs()

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import com.bilwater.winnow.algorithms.changes.ChangeOptions;
+import com.bilwater.winnow.algorithms.changes.LinkSearch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.data.ColumnType;
@@ -71,6 +73,7 @@ final class MatchingPlan {
   private final RankPlan rankPlan;
 
   private final boolean twoLevelMerge;
+  private final @Nullable LinkSearch search;
 
   record RankPlan(WindowCostModel costModel, RankSchedule schedule) {}
 
@@ -103,15 +106,19 @@ final class MatchingPlan {
         options.prefersLightEdges() && boundDistinctEdges(orderVertexCount) > getLightEdgeLimit()
             ? WeightWindows.create(getLightEdgeLimit(), distinctEdgeCount, recordCount)
             : null;
+    search =
+        ChangeOptions.hasPrevious(spec) ? LinkSearch.planSearch(spec, statistics, limits) : null;
     oneLevelSizes =
         TaskSizes.chooseSizes(
             graph,
-            graph.getVertexSetBytes(vertexCount),
+            graph.getVertexSetBytes(vertexCount)
+                + (search == null ? 0 : StableMatcher.READER_BYTES),
             recordCount,
             limits,
             options.prefersLightEdges() && weightWindows == null);
     augmentingSizes = options.maximizesPairs() ? chooseAugmentingSizes() : null;
-    int addedRoundCount = options.maximizesPairs() ? 1 : 0;
+    int addedRoundCount =
+        options.maximizesPairs() || (search != null && weightWindows == null) ? 1 : 0;
 
     roundLimit = Math.min(spec.maxRounds(), MAX_WINDOW_COUNT) - addedRoundCount;
     loadLimit =
@@ -148,6 +155,7 @@ final class MatchingPlan {
             vertexCount, distinctEdgeCount, weightWindows == null ? roundLimit : roundLimit - 2);
     twoLevelMerge =
         listRoundNames().equals(List.of(LIGHT_ROUND))
+            && search == null
             && spec.maxRounds() > 1 + addedRoundCount
             && oneLevelSizes.hasSmallPages()
             && oneLevelSizes.estimateFetchCount((double) recordCount) > MAX_ONE_LEVEL_FETCHES
@@ -248,6 +256,11 @@ final class MatchingPlan {
   /** Returns null unless the weight order may need several windows. */
   @Nullable WeightWindows getWeightWindows() {
     return weightWindows;
+  }
+
+  /** Returns null unless the job has a previous result. */
+  @Nullable LinkSearch getSearch() {
+    return search;
   }
 
   RankPlan getRankPlan() {
@@ -367,7 +380,11 @@ final class MatchingPlan {
         pairCount * getMaxRecordBytes()
             + pairCount / sizes.resultPageRows() * PAGE_HEADER_BYTES
             + (options.listsUnmatched() ? vertexCount * Long.BYTES : 0);
-    return new JobPlan(rounds, storedRecords, diskBytes, resultBytes);
+    JobPlan bounds = new JobPlan(rounds, storedRecords, diskBytes, resultBytes);
+    return search == null
+        ? bounds
+        : PairSearchProgram.extendBounds(
+            bounds, search, weightWindows != null, recordCount, pairCount);
   }
 
   /** Appends {@code last}, which runs in any round but the first if the earlier ones end early. */

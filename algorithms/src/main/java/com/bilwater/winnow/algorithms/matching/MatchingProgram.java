@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import com.bilwater.winnow.algorithms.changes.ChangeWriter;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.algorithms.graph.WeightSum;
 import com.bilwater.winnow.core.codec.RecordCodec;
@@ -19,6 +20,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -63,6 +65,7 @@ final class MatchingProgram implements JobProgram {
   private boolean collectedVertices;
   private long vertexCount;
   private int roundCount;
+  private @Nullable PreviousPairs previous;
 
   // The current round.
   private WindowSequence.Window window = new WindowSequence.Window(new EdgeWindow.LightEdges(), 0);
@@ -82,6 +85,11 @@ final class MatchingProgram implements JobProgram {
     graph = plan.getSizes().graph();
     listsUnmatched = plan.getOptions().listsUnmatched();
     windows = new WindowSequence(plan);
+  }
+
+  /** Makes the rounds prefer {@code previousPairs}. No edge has been matched yet. */
+  void setPreviousPairs(PreviousPairs previousPairs) {
+    previous = previousPairs;
   }
 
   @Override
@@ -146,7 +154,13 @@ final class MatchingProgram implements JobProgram {
         plan.getSizes()
             .planFilterTasks(edges, window.edges(), countMatchedVertices(), vertexPartitionCount),
         concatenateRuns(List.of(matchedSets, windowLimit)),
-        concatenateRuns(List.of(pairs, matchedSets, sample, unmatchedCandidates)));
+        concatenateRuns(
+            List.of(
+                pairs,
+                matchedSets,
+                sample,
+                unmatchedCandidates,
+                previous == null ? List.of() : previous.listRetainedRuns())));
   }
 
   private static List<Run> concatenateRuns(List<List<Run>> lists) {
@@ -184,7 +198,11 @@ final class MatchingProgram implements JobProgram {
     tasks.add(
         createGreedyTask(sizes.createMerge(edgeRuns, runEdges))
             .createPlan(
-                concatenateRuns(List.of(edgeRuns, isLastRound() ? unmatchedCandidates : sample))));
+                concatenateRuns(
+                    List.of(
+                        edgeRuns,
+                        previous == null ? List.of() : previous.getRemainingRuns(),
+                        isLastRound() ? unmatchedCandidates : sample))));
     if (!collectsVertices) {
       return tasks;
     }
@@ -212,7 +230,8 @@ final class MatchingProgram implements JobProgram {
         weights == null || sample.isEmpty() ? 0 : weights.windowSampleCount(),
         merge,
         plan.getSizes().scanBuffer(),
-        plan.getSizes().resultPageRows());
+        plan.getSizes().resultPageRows(),
+        previous == null ? null : previous.createOptions(window.end() == 1));
   }
 
   /** Makes the round the last if all live edges are within the load limit; returns its edges. */
@@ -234,7 +253,10 @@ final class MatchingProgram implements JobProgram {
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
     List<Run> records = reduceOutput.getRuns(OutputKind.ROUND_RECORDS);
-    List<Run> stateRuns = reduceOutput.getRuns(OutputKind.ROUND_STATE);
+    List<Run> stateRuns =
+        reduceOutput.getRuns(OutputKind.ROUND_STATE).stream()
+            .filter(run -> run.partition() != ChangeWriter.PARTITION)
+            .toList();
     List<Run> firstTaskState = stateRuns.stream().filter(run -> run.task() == 0).toList();
     int setCount = WindowLimit.countMatchedSets(firstTaskState);
     windowLimit = firstTaskState.subList(setCount, firstTaskState.size());
@@ -258,6 +280,10 @@ final class MatchingProgram implements JobProgram {
           RecordCodec.decode(GreedyTask.Summary.class, reduceOutput.summaries().getFirst());
       pairs.addAll(records);
       weightSum = weightSum.add(new BigInteger(summary.weightSum()));
+      if (previous != null) {
+        previous.recordRound(reduceOutput, Objects.requireNonNull(summary.progress()));
+        matchedSets.clear();
+      }
       if (last) {
         return finishJob(firstTaskState);
       }
@@ -305,8 +331,10 @@ final class MatchingProgram implements JobProgram {
     if (vertexCount > 0 && Runs.countRecords(pairs) == 0) {
       labels.put("note", NO_PAIRS_NOTE);
     }
-    return new Step.Finish(
-        tables, new ResultMetrics(counts, describeWeight(graph, pairs, weightSum), labels));
+    Step.Finish result =
+        new Step.Finish(
+            tables, new ResultMetrics(counts, describeWeight(graph, pairs, weightSum), labels));
+    return previous == null ? result : previous.appendChanges(result);
   }
 
   static Map<String, Double> describeWeight(

@@ -14,7 +14,9 @@ sealed interface MatchingTask
         GreedyTask,
         VertexUnionTask,
         EdgeCountTask,
-        AugmentTask {
+        AugmentTask,
+        PairScanTask,
+        ValidPairsTask {
   /** Runs the task and returns its summary. */
   byte[] runTask(TaskContext context);
 

@@ -1,8 +1,11 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import com.bilwater.winnow.algorithms.changes.ChangeOptions;
+import com.bilwater.winnow.algorithms.changes.LinkSearch;
 import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -10,6 +13,7 @@ import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.round.Run;
@@ -84,17 +88,41 @@ public final class MsfAlgorithm implements Algorithm {
 
   @Override
   public List<Parameter> getParameters() {
-    return WeightRange.declareParameters(LIST_COMPONENTS);
+    return ChangeOptions.appendParameters(WeightRange.declareParameters(LIST_COMPONENTS));
+  }
+
+  @Override
+  public List<SideColumn> listSideColumns(JobSpec spec, String name) {
+    return LinkSearch.SIDE_COLUMNS;
+  }
+
+  @Override
+  public List<String> listExtraTables(JobSpec spec) {
+    return ChangeOptions.appendTable(spec, Algorithm.super.listExtraTables(spec));
   }
 
   @Override
   public void validateSpec(JobSpec spec) {
     Parameter.checkDeclarations(this, spec);
+    ChangeOptions.parseThreshold(spec);
     WeightRange.parseParameters(spec.parameters());
   }
 
   @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    if (!ChangeOptions.hasPrevious(spec)) {
+      return planForest(spec, statistics, limits);
+    }
+    JobPlan plan =
+        DelegatingAlgorithm.planRemainingRounds(
+            getType(),
+            spec.maxRounds() - 1,
+            "--previous takes 1 of the %d rounds".formatted(spec.maxRounds()),
+            roundCount -> planForest(spec.withMaxRounds(roundCount), statistics, limits));
+    return KeepLinksProgram.appendRound(plan, spec, statistics, limits);
+  }
+
+  private JobPlan planForest(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     if (statistics.schema().getTypes().contains(ColumnType.STRING)) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER, "id_type is string, but msf requires integer vertex ids");
@@ -117,6 +145,16 @@ public final class MsfAlgorithm implements Algorithm {
       ClusterLimits limits,
       List<Run> input,
       List<Run> sideInput) {
+    if (!ChangeOptions.hasPrevious(spec)) {
+      return createForestProgram(spec, statistics, limits, input);
+    }
+    JobProgram forest =
+        createForestProgram(spec.withMaxRounds(spec.maxRounds() - 1), statistics, limits, input);
+    return new KeepLinksProgram(forest, spec, statistics, limits, input, sideInput);
+  }
+
+  private JobProgram createForestProgram(
+      JobSpec spec, InputStatistics statistics, ClusterLimits limits, List<Run> input) {
     MsfPlanner planner = new MsfPlanner(spec, statistics, limits);
     boolean listsComponents = LIST_COMPONENTS.parseFlag(spec.parameters());
     // The tasks that list the components run beside the last pass.
@@ -139,6 +177,8 @@ public final class MsfAlgorithm implements Algorithm {
     return switch (RecordCodec.decode(ForestJobTask.class, arguments)) {
       case MsfTask task -> runForestTask(task, context);
       case ComponentTask task -> task.listComponents(context);
+      case LinkScanTask task -> task.search().scanInput(context, task.splits());
+      case KeepLinksTask task -> task.writeForest(context);
     };
   }
 

@@ -36,6 +36,13 @@ final class NamePageWriter {
     pageNameBytes += names.getLength(page.getRowCount());
   }
 
+  void copyText(int column, StringColumn source, int sourceRow) {
+    int length = source.getLength(sourceRow);
+    page.getStrings(column)
+        .setValue(page.getRowCount(), source.getBytes(), source.getOffset(sourceRow), length);
+    pageNameBytes += length;
+  }
+
   void setNumber(int column, double value) {
     page.getDoubles(column)[page.getRowCount()] = value;
   }

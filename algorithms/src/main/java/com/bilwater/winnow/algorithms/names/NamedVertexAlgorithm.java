@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.algorithms.changes.LinkSearch;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Ipv4Addresses;
@@ -15,6 +16,7 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.core.statistics.SideTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +130,11 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
                     * sumLongestIdBytes(
                         bindings.countsByNameBytes(), statistics.maxVertexCount(), 1)
                     * tableCount;
+    SideTable links = SideNames.findNamedLinks(statistics);
+    if (links != null) {
+      resultNameBytes +=
+          links.columns().stream().mapToLong(SideTable.ColumnSummary::textBytes).sum();
+    }
     return new JobPlan(
         rounds,
         storedRecords,
@@ -171,6 +178,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
             + " of max_rounds "
             + spec.maxRounds();
     return planRemainingRounds(
+        getType(),
         graphSpec.maxRounds(),
         explanation,
         _ ->
@@ -246,6 +254,9 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         },
         input,
         Objects.requireNonNull(runsByIsBinding.get(true)),
+        SideNames.findNamedLinks(statistics) == null
+            ? List.of()
+            : LinkSearch.selectLinks(statistics, sideRuns),
         ids);
   }
 
@@ -256,7 +267,9 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
 
   /** Returns whether a string id may be something else than an address. */
   private static boolean hasNames(InputStatistics statistics) {
-    return statistics.schema().hasStringIds() && DictionaryPlan.getBindings(statistics).count() > 0;
+    return statistics.schema().hasStringIds()
+        && (DictionaryPlan.getBindings(statistics).count() > 0
+            || SideNames.findNamedLinks(statistics) != null);
   }
 
   /** Returns whether the result depends on a count that the input's statistics lack. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -44,6 +45,10 @@ final class NamedVertexProgram implements JobProgram {
   private final Supplier<JobProgram> restartedProgram;
   private final List<Run> input;
   private final List<Run> bindings;
+
+  /** The previous result, whose names the input may no longer have. */
+  private final List<Run> previousLinks;
+
   private final GraphProgram.Ids ids;
   private final List<PendingTable> pendingTables = new ArrayList<>();
   private DictionaryPlan plan;
@@ -70,6 +75,7 @@ final class NamedVertexProgram implements JobProgram {
       Supplier<JobProgram> restartedProgram,
       List<Run> input,
       List<Run> bindings,
+      List<Run> previousLinks,
       GraphProgram.Ids ids) {
     this.ids = ids;
     this.planner = planner;
@@ -78,6 +84,7 @@ final class NamedVertexProgram implements JobProgram {
     this.restartedProgram = restartedProgram;
     this.input = input;
     this.bindings = bindings;
+    this.previousLinks = previousLinks;
     graphProgram = wrapProgram(wrappedProgram, List.of());
   }
 
@@ -175,6 +182,7 @@ final class NamedVertexProgram implements JobProgram {
     for (ResultTable table : finish.tables()) {
       int fromTask = tasks.size();
       List<ColumnType> types = Column.getTypes(table.columns());
+      List<Run> links = table.name().equals(ChangeOptions.TABLE_NAME) ? previousLinks : List.of();
       int idColumnCount = Collections.frequency(types, ColumnType.INT64);
       for (List<Run> slice :
           splitInOrder(
@@ -182,8 +190,12 @@ final class NamedVertexProgram implements JobProgram {
         tasks.add(
             plan.planTask(
                 new ResolveNamesTask(
-                    plan.limitNames(idColumnCount * Runs.countRecords(slice)), types, slice.size()),
-                GraphProgram.concatenateRuns(slice, allNames)));
+                    plan.limitNames(idColumnCount * Runs.countRecords(slice)),
+                    types,
+                    slice.size(),
+                    links.size()),
+                GraphProgram.concatenateRuns(
+                    slice, GraphProgram.concatenateRuns(allNames, links))));
       }
       pendingTables.add(new PendingTable(table, fromTask, tasks.size()));
     }

@@ -10,7 +10,9 @@ import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A map task that replaces the ids in a slice of a result table with names, keeping the row order.
@@ -21,8 +23,10 @@ import java.util.List;
  *
  * @param types the table's column types; every INT64 column holds vertex ids
  * @param sliceRunCount the inputs that form the slice; the dictionary follows them
+ * @param linkRunCount the last inputs, whose two columns have further names
  */
-record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRunCount)
+record ResolveNamesTask(
+    DictionaryPlan plan, List<ColumnType> types, int sliceRunCount, int linkRunCount)
     implements NameTask {
   /** The slots and names of a batch stay in the CPU cache until they are copied. */
   private static final int BATCH_ROWS = 256;
@@ -120,18 +124,37 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
   }
 
   private boolean resolveIds(TaskContext context, NameIds nameIds, NameTable table) {
+    int inputCount = context.getInputs().size();
+    return resolveIds(context, nameIds, table, sliceRunCount, inputCount - linkRunCount, 1)
+        && resolveIds(context, nameIds, table, inputCount - linkRunCount, inputCount, 2);
+  }
+
+  private boolean resolveIds(
+      TaskContext context,
+      NameIds nameIds,
+      NameTable table,
+      int fromInput,
+      int toInput,
+      int columnCount) {
+    if (fromInput == toInput) {
+      return true;
+    }
     StringIdHasher hasher = new StringIdHasher(plan.hash());
-    RecordBatch batch = new RecordBatch(NameIds.NAME_TYPES);
+    RecordBatch batch = new RecordBatch(Collections.nCopies(columnCount, ColumnType.STRING));
     long[] ids = new long[batch.getCapacity()];
     return plan.scanBatches(
         context,
-        sliceRunCount,
-        context.getInputs().size(),
+        fromInput,
+        toInput,
         batch,
-        names -> {
-          nameIds.computeIds(hasher, names.getStrings(0), names.getRowCount(), ids);
-          return table.resolveIds(ids, names.getStrings(0), names.getRowCount());
-        });
+        names ->
+            IntStream.range(0, columnCount)
+                .mapToObj(names::getStrings)
+                .allMatch(
+                    column -> {
+                      nameIds.computeIds(hasher, column, names.getRowCount(), ids);
+                      return table.resolveIds(ids, column, names.getRowCount());
+                    }));
   }
 
   private void findSlots(RecordBatch rows, int rowCount, NameTable table, long[][] slots) {
@@ -153,6 +176,8 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
       for (int column = 0; column < types.size(); column++) {
         if (types.get(column) == ColumnType.INT64) {
           writer.setVertex(column, rows.getLongs(column)[row], slots[column][row]);
+        } else if (types.get(column) == ColumnType.STRING) {
+          writer.copyText(column, rows.getStrings(column), row);
         } else {
           writer.setNumber(column, rows.getDoubles(column)[row]);
         }

@@ -1,7 +1,9 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The vertex columns of one side input that are stored as text.
@@ -47,11 +50,29 @@ record SideNames(int partition, List<ColumnType> storedTypes, List<Integer> vert
     return tables;
   }
 
+  private static boolean hasNames(SideTable.ColumnSummary column) {
+    return column.minInteger() == Ipv4Addresses.NO_ADDRESS;
+  }
+
+  /** Returns the previous result if it has names, which its removed edges bring into a result. */
+  static @Nullable SideTable findNamedLinks(InputStatistics statistics) {
+    SideTable links = statistics.sideTables().get(ChangeOptions.PREVIOUS);
+    return links != null
+            && listNameColumns(links.schema()).stream()
+                .map(links.columns()::get)
+                .anyMatch(SideNames::hasNames)
+        ? links
+        : null;
+  }
+
   private static SideTable convertTable(SideTable table) {
     List<Column> columns = new ArrayList<>(table.schema().columns());
     List<SideTable.ColumnSummary> summaries = new ArrayList<>(table.columns());
     for (int column : listNameColumns(table.schema())) {
       columns.set(column, new Column(columns.get(column).name(), ColumnType.INT64));
+      if (!hasNames(summaries.get(column))) {
+        continue;
+      }
       summaries.set(
           column,
           new SideTable.ColumnSummary(

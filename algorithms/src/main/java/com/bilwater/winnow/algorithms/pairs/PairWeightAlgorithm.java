@@ -58,6 +58,7 @@ public final class PairWeightAlgorithm extends DelegatingAlgorithm {
         "--pair-weight and --direction-weight take 1 of the %d rounds".formatted(spec.maxRounds());
     return plan.prependRound(
         planRemainingRounds(
+            getType(),
             spec.maxRounds() - 1,
             explanation,
             roundCount ->

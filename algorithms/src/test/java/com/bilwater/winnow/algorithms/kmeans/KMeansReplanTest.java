@@ -136,7 +136,7 @@ class KMeansReplanTest {
           new KMeansProgram(
               createPlanner(schedule, limits, oldReducerCount),
               spec.seed(),
-              statistics.schema(),
+              statistics,
               input,
               sideInput);
       return new JobProgram() {

@@ -158,7 +158,7 @@ class PlanCoverageTest {
           limits.taskMemoryBytes() == ONE_THREAD.taskMemoryBytes()
               && splitCount < countSplits(schedule, limits.withInputFraction(1)));
       return new KMeansProgram(
-          createPlanner(schedule, limits), spec.seed(), statistics.schema(), input, sideInput);
+          createPlanner(schedule, limits), spec.seed(), statistics, input, sideInput);
     }
 
     private int countSplits(Schedule schedule, ClusterLimits limits) {

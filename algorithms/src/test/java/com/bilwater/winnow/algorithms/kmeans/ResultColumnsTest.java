@@ -19,7 +19,8 @@ class ResultColumnsTest {
             CellTotals.Kind.COUNTS,
             20);
     assertThat(
-            ReportTask.getColumns(format, List.of(new Column("point_count", ColumnType.FLOAT64))))
+            ReportTask.getColumns(
+                format, List.of(new Column("point_count", ColumnType.FLOAT64)), null))
         .extracting(Column::name)
         .containsExactly("center", "point_count_1", "point_count");
   }

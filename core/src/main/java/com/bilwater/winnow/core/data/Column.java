@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A named column of an input or a result. */
 public record Column(String name, ColumnType type) {
@@ -33,5 +34,13 @@ public record Column(String name, ColumnType type) {
       }
     }
     return uniqueNames;
+  }
+
+  /** Applies {@link #renameDuplicates} to the names of {@code columns}. */
+  public static List<Column> renameDuplicateColumns(List<Column> columns, int start, int end) {
+    List<String> names = renameDuplicates(columns.stream().map(Column::name).toList(), start, end);
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> new Column(names.get(index), columns.get(index).type()))
+        .toList();
   }
 }

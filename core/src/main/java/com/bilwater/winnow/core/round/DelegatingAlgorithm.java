@@ -98,14 +98,14 @@ public abstract class DelegatingAlgorithm implements Algorithm {
   }
 
   /**
-   * Returns the delegate's plan for the {@code roundCount} rounds that this algorithm leaves to it.
+   * Returns the plan for the {@code roundCount} rounds that an option leaves to a job {@code type}.
    * A refusal for its rounds starts with {@code explanation}.
    */
-  protected final JobPlan planRemainingRounds(
-      int roundCount, String explanation, IntFunction<JobPlan> planner) {
+  public static JobPlan planRemainingRounds(
+      String type, int roundCount, String explanation, IntFunction<JobPlan> planner) {
     if (roundCount < 1) {
       throw new WinnowException(
-          ErrorCode.ROUND_LIMIT_EXCEEDED, explanation + ", which leaves none for " + getType());
+          ErrorCode.ROUND_LIMIT_EXCEEDED, explanation + ", which leaves none for " + type);
     }
     try {
       return planner.apply(roundCount);

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.ParameterChecks;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -59,6 +60,27 @@ public record Parameter(
         "'" + value + "'",
         "true or false");
     return Boolean.parseBoolean(value);
+  }
+
+  /** Returns the finite number {@code name}, or {@code defaultValue}, or refuses the value. */
+  public static double parseNumber(
+      Map<String, String> parameters, String name, double defaultValue) {
+    String text = parameters.get(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    String message = "%s is '%s' but must be a finite decimal number".formatted(name, text);
+    double value;
+    try {
+      value = new BigDecimal(text.strip()).doubleValue();
+    } catch (NumberFormatException exception) {
+      throw new WinnowException(ErrorCode.INVALID_PARAMETER, message, exception);
+    }
+    if (Double.isInfinite(value)) {
+      throw new WinnowException(ErrorCode.INVALID_PARAMETER, message);
+    }
+    // Adding 0.0 turns -0.0 into 0.0, as loading does.
+    return value + 0.0;
   }
 
   /**

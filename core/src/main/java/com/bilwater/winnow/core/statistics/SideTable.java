@@ -19,6 +19,7 @@ public record SideTable(
   /**
    * The values of one column. A component is 0 if the column has no value of its type.
    *
+   * @param minInteger of strings, the least IPv4 address, or -1 if one is no address
    * @param textBytes the total length of the strings, also of names that an algorithm reads as
    *     integers
    * @param maxTextBytes the length of the longest string

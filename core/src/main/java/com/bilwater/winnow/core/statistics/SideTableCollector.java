@@ -1,6 +1,7 @@
 package com.bilwater.winnow.core.statistics;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.data.StringColumn;
@@ -96,9 +97,11 @@ public final class SideTableCollector {
       }
       case STRING -> {
         StringColumn values = batch.getStrings(column);
+        long[] addresses = new long[rowCount];
+        new Ipv4Parser().parseAddresses(values, rowCount, addresses);
         yield new SideTable.ColumnSummary(
-            0,
-            0,
+            Arrays.stream(addresses).min().orElse(0),
+            Arrays.stream(addresses).max().orElse(0),
             0,
             0,
             values.getOffset(rowCount),

@@ -74,15 +74,31 @@ public class CostModel {
   }
 
   private int estimateMapTasks(int searchedCount, int outputCount) {
+    // Merging a task's wide totals can take longer than dispatching it.
+    return balanceMapTasks(
+        searchedCount,
+        outputCount,
+        schedule.isDense()
+            ? estimateMergeNanos(schedule.getFormat(Phase.LLOYD, 1), outputCount)
+                / Math.max(1, estimateScanNanos(searchedCount) / MAP_NANOS_PER_REDUCER)
+            : 0);
+  }
+
+  /** Returns the map task count of a survey, whose only reducer merges the cells of every task. */
+  public int countSurveyTasks(int siteCount, int cellCount) {
+    return balanceMapTasks(
+        siteCount,
+        cellCount,
+        estimateMergeNanos(schedule.getFormat(Phase.SURVEY, 1), cellCount)
+            / limits.getWorkerSlotCount());
+  }
+
+  /** Returns the map task count if each task prolongs the reduce stage by {@code mergeNanos}. */
+  private int balanceMapTasks(int searchedCount, int outputCount, double mergeNanos) {
     double nanos = estimateScanNanos(searchedCount);
     // The reducers connect to the worker of each task, in some of the rounds.
-    double overheadNanos = network.estimateDispatchNanos(1) + network.estimateHandshakeNanos(0.5);
-    if (schedule.isDense()) {
-      // Merging a task's wide totals can take longer than dispatching it.
-      overheadNanos +=
-          estimateMergeNanos(schedule.getFormat(Phase.LLOYD, 1), outputCount)
-              / Math.max(1, nanos / MAP_NANOS_PER_REDUCER);
-    }
+    double overheadNanos =
+        network.estimateDispatchNanos(1) + network.estimateHandshakeNanos(0.5) + mergeNanos;
     // Fewer tasks than workers must read most of their rows from other machines.
     double remoteNanos =
         2
@@ -144,8 +160,10 @@ public class CostModel {
     double mergeNanos =
         estimateMergeNanos(
             schedule.getFormat(phase, 1), schedule.getMaxShuffledCount(cellCount, taskCount));
-    // After several reducers, every map task of the next round repeats the reclustering.
-    if (phase == Phase.WEIGH && isOneWeighingReducerCheaper(cellCount, taskCount)) {
+    // After several reducers, every map task of the next round repeats the reclustering, which
+    // those of a survey cannot.
+    if (phase == Phase.WEIGH
+        && (schedule.sites() != null || isOneWeighingReducerCheaper(cellCount, taskCount))) {
       return 1;
     }
     int maxCount =

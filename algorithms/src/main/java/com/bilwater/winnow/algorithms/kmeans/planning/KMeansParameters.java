@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.kmeans.planning;
 
+import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -7,6 +8,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Parameter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The validated parameters of a k-means job. */
 public record KMeansParameters(int centerCount, boolean reportDistances, boolean listAssignments) {
@@ -29,14 +31,19 @@ public record KMeansParameters(int centerCount, boolean reportDistances, boolean
           "k-means: also list the nearest center of each row, in NAME.assignments.csv.");
 
   public static final List<Parameter> PARAMETERS =
-      List.of(
-          Parameter.createValue(
-              CENTER_COUNT, Parameter.Type.INTEGER, "K", "k-means: the number of centers."),
-          Parameter.createTable(
-              JobSpec.DEFAULT_SIDE_INPUT,
-              "k-means: start from these k centers, such as an earlier result."),
-          DISTANCES,
-          LIST_ASSIGNMENTS);
+      Stream.of(
+              List.of(
+                  Parameter.createValue(
+                      CENTER_COUNT, Parameter.Type.INTEGER, "K", "k-means: the number of centers."),
+                  Parameter.createTable(
+                      JobSpec.DEFAULT_SIDE_INPUT,
+                      "k-means: start from these k centers, such as an earlier result."),
+                  DISTANCES,
+                  LIST_ASSIGNMENTS),
+              SiteParameters.PARAMETERS,
+              ChangeOptions.PARAMETERS)
+          .flatMap(List::stream)
+          .toList();
 
   public static KMeansParameters parseSpec(JobSpec spec) {
     boolean reportDistances = DISTANCES.parseFlag(spec.parameters());
@@ -56,6 +63,7 @@ public record KMeansParameters(int centerCount, boolean reportDistances, boolean
           "Parameter k is '%s' but must be an integer from 1 to %d"
               .formatted(count, MAX_CENTER_COUNT));
     }
+    SiteParameters.checkSpec(spec);
     return new KMeansParameters(centerCount, reportDistances, listAssignments);
   }
 

@@ -10,6 +10,13 @@ import com.bilwater.winnow.algorithms.kmeans.search.CenterCache;
 import com.bilwater.winnow.algorithms.kmeans.search.CenterIndex;
 import com.bilwater.winnow.algorithms.kmeans.search.PointTree;
 import com.bilwater.winnow.algorithms.kmeans.seeding.DistinctSample;
+import com.bilwater.winnow.algorithms.kmeans.sites.Demand;
+import com.bilwater.winnow.algorithms.kmeans.sites.SiteCells;
+import com.bilwater.winnow.algorithms.kmeans.sites.SiteOutput;
+import com.bilwater.winnow.algorithms.kmeans.sites.SitePool;
+import com.bilwater.winnow.algorithms.kmeans.sites.SiteRow;
+import com.bilwater.winnow.algorithms.kmeans.sites.SiteSearch;
+import com.bilwater.winnow.algorithms.kmeans.sites.SiteSpec;
 import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
@@ -22,6 +29,7 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Lays out a {@link Schedule} on a cluster: task counts, reservations and worst-case bounds.
@@ -76,6 +84,9 @@ public final class KMeansPlanner {
       rounds.add(planAssignment(Phase.LLOYD, index, reclusters));
       reclusters = false;
     }
+    for (int index = 0; index < schedule.surveyCount(); index++) {
+      rounds.add(planSurvey(Objects.requireNonNull(schedule.sites()), index));
+    }
     rounds.add(planAssignment(Phase.MEASURE, 0, reclusters));
     return rounds;
   }
@@ -107,16 +118,17 @@ public final class KMeansPlanner {
         bounds.set(index, combineBounds(bounds.get(index), alternatives.get(index)));
       }
     }
+    // The last round replaces any survey after the first if the sites no longer change.
+    for (int index = bounds.size() - schedule.surveyCount(); index < bounds.size(); index++) {
+      bounds.set(index, bounds.get(index).includeBound(bounds.getLast()));
+    }
     return bounds;
   }
 
   private static RoundBound combineBounds(RoundBound first, RoundBound second) {
-    return new RoundBound(
-        first.name().equals(second.name()) ? first.name() : first.name() + " or " + second.name(),
-        Math.max(first.taskMemoryBytes(), second.taskMemoryBytes()),
-        Math.max(first.taskRecords(), second.taskRecords()),
-        Math.max(first.shuffleRecords(), second.shuffleRecords()),
-        Math.max(first.outputRecords(), second.outputRecords()));
+    String name =
+        first.name().equals(second.name()) ? first.name() : first.name() + " or " + second.name();
+    return new RoundBound(name, 0, 0, 0, 0).includeBound(first).includeBound(second);
   }
 
   /** Returns the bounds of a job whose string ids have {@code rowIdBytes} in all. */
@@ -137,14 +149,16 @@ public final class KMeansPlanner {
             + stateRecords * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
     long centerValueCount =
         (long) centerCount * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
+    long siteBytes = schedule.sites() == null ? 0 : SiteOutput.boundStoredBytes(schedule.sites());
     // The input has two copies of each id, and the table has three.
     return new JobPlan(
         bounds,
         inputRecords + listedRecords,
-        valueCount * Long.BYTES + 5 * rowIdBytes,
+        valueCount * Long.BYTES + 5 * (rowIdBytes + siteBytes),
         centerValueCount * Long.BYTES
             + (listedRecords == 0 ? 0 : boundAssignmentBytes())
-            + rowIdBytes);
+            + rowIdBytes
+            + siteBytes);
   }
 
   /**
@@ -207,6 +221,52 @@ public final class KMeansPlanner {
         bound);
   }
 
+  private RoundLayout planSurvey(SiteSpec sites, int index) {
+    CellTotals.Format format = schedule.getFormat(Phase.SURVEY, 1);
+    int siteCount = sites.getSiteCount();
+    int cellCount = sites.getCellCount();
+    int taskCount = model.countSurveyTasks(siteCount, cellCount);
+    long poolBytes = SitePool.getRequiredBytes(sites) + PADDING_BYTES;
+    MapStage map =
+        planMapStage(
+            taskCount,
+            model.countMapSplits(siteCount, cellCount, taskCount),
+            siteCount,
+            poolBytes + SiteCells.getRequiredBytes(sites),
+            format.getRequiredBytes(cellCount));
+    int cellRecords = format.getCellRecordCount();
+    int bufferBytes =
+        getShuffleBufferBytes(format.getColumnCount(), cellCount * cellRecords, taskCount);
+    long pointCount = schedule.getMaxShuffledCount(cellCount, 1);
+    long sharedBytes = poolBytes + Demand.getRequiredBytes(dimensionCount, pointCount);
+    long splitBytes = TaskMemory.alignSize(format.getMergeBytes(cellCount, bufferBytes));
+    int splitCount =
+        fitSplits(model.countReduceSplits(format, cellCount, taskCount), sharedBytes, splitBytes);
+    long searchBytes =
+        Math.max(
+            SiteSearch.getRequiredBytes(siteCount, pointCount), SiteOutput.getRequiredBytes(sites));
+    long reduceBytes = checkBytes(sharedBytes + Math.max(splitCount * splitBytes, searchBytes));
+    long shuffleRecords = schedule.getMaxShuffledCount(cellCount, taskCount) * cellRecords;
+    RoundBound bound =
+        new RoundBound(
+            "survey " + (index + 1),
+            Math.max(map.tasks().memoryBytes(), reduceBytes),
+            shuffleRecords,
+            shuffleRecords,
+            SiteOutput.countMaxRecords(sites));
+    return new RoundLayout(
+        Phase.SURVEY,
+        index,
+        false,
+        map.tasks(),
+        map.buffers(),
+        map.optionalBytes(),
+        map.splitBytes(),
+        new RoundLayout.Tasks(1, splitCount, splitCount, reduceBytes),
+        bufferBytes,
+        bound);
+  }
+
   private RoundLayout planAssignment(Phase phase, int index, boolean mapsRecluster) {
     CellTotals.Format format = schedule.getFormat(phase, 1);
     int cellCount = phase == Phase.WEIGH ? schedule.maxCandidateCount() : centerCount;
@@ -231,7 +291,8 @@ public final class KMeansPlanner {
     boolean reducerReclusters = phase == Phase.WEIGH && reducerCount == 1;
     long sharedBytes =
         getPointBytes(cellCount)
-            + (reducerReclusters ? PointSet.getRequiredBytes(dimensionCount, centerCount) : 0);
+            + (reducerReclusters ? PointSet.getRequiredBytes(dimensionCount, centerCount) : 0)
+            + (phase == Phase.MEASURE && schedule.sites() != null ? SiteRow.getBufferBytes() : 0);
     long splitBytes = TaskMemory.alignSize(format.getMergeBytes(partitionSize, bufferBytes));
     int splitCount =
         fitSplits(
@@ -368,9 +429,12 @@ public final class KMeansPlanner {
     if (requiredBytes > limits.taskMemoryBytes()) {
       throw new WinnowException(
           ErrorCode.MEMORY_LIMIT_EXCEEDED,
-          "A task for k = %d in %d dimensions requires at least %d bytes but the task memory is %d bytes"
+          "A task for k = %d%s in %d dimensions requires at least %d bytes but the task memory is %d bytes"
               .formatted(
                   centerCount,
+                  schedule.sites() == null
+                      ? ""
+                      : " of %d sites".formatted(schedule.sites().getSiteCount()),
                   schedule.space().getColumnCount(),
                   requiredBytes,
                   limits.taskMemoryBytes()));

@@ -8,6 +8,8 @@ public enum Phase {
   WEIGH,
   /** Moves each center toward the centroid of its points. */
   LLOYD,
+  /** Sums the rows around each site of a pool, and chooses k of the sites. */
+  SURVEY,
   /** Computes the point counts and the cost of the final centers. */
   MEASURE
 }

@@ -5,6 +5,7 @@ import com.bilwater.winnow.algorithms.kmeans.search.CenterGrid;
 import com.bilwater.winnow.algorithms.kmeans.seeding.CostConcentration;
 import com.bilwater.winnow.algorithms.kmeans.seeding.CostEstimate;
 import com.bilwater.winnow.algorithms.kmeans.seeding.SampleSpec;
+import com.bilwater.winnow.algorithms.kmeans.sites.SiteSpec;
 import com.bilwater.winnow.algorithms.kmeans.totals.BinnedSums;
 import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -12,6 +13,8 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every choice that affects the output. It is a function of the input and the job's parameters,
@@ -19,6 +22,9 @@ import java.util.List;
  *
  * @param maxCandidateCount the most candidates of all seeding rounds together
  * @param sampleSizes the most candidates that each seeding round adds; empty with initial centers
+ *     or candidates
+ * @param sites null unless the centers are chosen from a pool
+ * @param surveyCount the most rounds that choose from it
  */
 public record Schedule(
     PointSpace space,
@@ -26,11 +32,14 @@ public record Schedule(
     long rowCount,
     int maxCandidateCount,
     List<Integer> sampleSizes,
-    int lloydRoundCount) {
+    int lloydRoundCount,
+    @Nullable SiteSpec sites,
+    int surveyCount) {
   /** The index of the seeding round that looks for groups without a candidate, if one follows. */
   private static final int COARSE_ROUND_INDEX = 1;
 
   private static final int MAX_LLOYD_ROUND_COUNT = 100;
+  private static final int MAX_SURVEY_COUNT = 3;
   private static final double LONG_STEP_LENGTH = 1.7;
 
   /** Without a grid, few rows are near a boundary, and a longer last step mostly overshoots. */
@@ -85,22 +94,16 @@ public record Schedule(
     long rowCount = statistics.recordCount();
     parameters.checkRowCount(rowCount);
     PointSpace space = PointSpace.create(statistics);
-    int minRoundCount = spec.sideInput() == null ? 3 : 1;
-    if (spec.maxRounds() < minRoundCount) {
-      throw new WinnowException(
-          ErrorCode.ROUND_LIMIT_EXCEEDED,
-          "Job requires %d rounds but --max-rounds is %d"
-              .formatted(minRoundCount, spec.maxRounds()));
-    }
-    int freeRoundCount = spec.maxRounds() - minRoundCount;
-    if (spec.sideInput() != null) {
+    SiteSpec sites = SiteParameters.createSpec(spec, statistics, space, parameters.centerCount());
+    int freeRoundCount = countFreeRounds(spec);
+    if (sites != null && sites.candidates() != null) {
+      int surveyCount = Math.min(1 + freeRoundCount, MAX_SURVEY_COUNT);
       return new Schedule(
-          space,
-          parameters,
-          rowCount,
-          0,
-          List.of(),
-          Math.min(freeRoundCount, MAX_LLOYD_ROUND_COUNT));
+          space, parameters, rowCount, sites.getSiteCount(), List.of(), 0, sites, surveyCount);
+    }
+    if (spec.sideInput() != null) {
+      int lloydCount = Math.min(freeRoundCount, MAX_LLOYD_ROUND_COUNT);
+      return new Schedule(space, parameters, rowCount, 0, List.of(), lloydCount, null, 0);
     }
     int candidateCount =
         countCandidates(rowCount, space.dimensionCount(), parameters.centerCount());
@@ -113,7 +116,21 @@ public record Schedule(
         rowCount,
         candidateCount,
         sampleSizes,
-        Math.min(1 + usefulRoundCount - sampleSizes.size(), MAX_LLOYD_ROUND_COUNT));
+        Math.min(1 + usefulRoundCount - sampleSizes.size(), MAX_LLOYD_ROUND_COUNT),
+        sites,
+        sites == null ? 0 : 1);
+  }
+
+  /** Returns the rounds of a job beyond those that it requires, or refuses the job. */
+  static int countFreeRounds(JobSpec spec) {
+    int minRoundCount = SiteParameters.countMinRounds(spec);
+    if (spec.maxRounds() < minRoundCount) {
+      throw new WinnowException(
+          ErrorCode.ROUND_LIMIT_EXCEEDED,
+          "Job requires %d rounds but --max-rounds is %d"
+              .formatted(minRoundCount, spec.maxRounds()));
+    }
+    return spec.maxRounds() - minRoundCount;
   }
 
   /**
@@ -202,7 +219,9 @@ public record Schedule(
         rowCount,
         maxCandidateCount,
         List.of(sampleSizes.getFirst(), getMaxSampleSize(COARSE_ROUND_INDEX)),
-        Math.min(lloydRoundCount + 1, MAX_LLOYD_ROUND_COUNT));
+        Math.min(lloydRoundCount + 1, MAX_LLOYD_ROUND_COUNT),
+        sites,
+        surveyCount);
   }
 
   /** Returns whether a round may use a sample of the rows, if the cost is not concentrated. */
@@ -240,7 +259,7 @@ public record Schedule(
 
   /** Returns the stride of round {@code index} of {@code phase} for an input without outliers. */
   public int getMaxRowStride(Phase phase, int index) {
-    if (space.weighted() || lloydRoundCount == 0) {
+    if (space.weighted() || lloydRoundCount + surveyCount == 0) {
       return 1;
     }
     boolean dense = isDense();
@@ -287,6 +306,11 @@ public record Schedule(
           parameters.reportDistances() ? CellTotals.Kind.DISTANCES : CellTotals.Kind.COUNTS,
           binBits);
     }
-    return new CellTotals.Format(space, CellTotals.Kind.CENTROIDS, binBits);
+    return new CellTotals.Format(
+        space,
+        phase == Phase.SURVEY
+            ? Objects.requireNonNull(sites).getTotalsKind()
+            : CellTotals.Kind.CENTROIDS,
+        binBits);
   }
 }

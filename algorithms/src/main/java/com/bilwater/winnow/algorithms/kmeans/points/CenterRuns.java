@@ -100,7 +100,7 @@ public final class CenterRuns {
     if (Math.abs(coordinate) > MAX_COORDINATE) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "An initial center has a coordinate of magnitude above %s, so its squared distance to the input overflows; correct --initial-centers"
+          "An initial center or a site has a coordinate of magnitude above %s, so its squared distance to the input overflows; correct --initial-centers, --candidates or --previous"
               .formatted(Math.scalb(MAX_COORDINATE, -space.coordinateExponent())));
     }
   }

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -121,6 +122,13 @@ public record PointSpace(
       coordinates[dimension] = removeScale(point[dimension]);
     }
     return coordinates;
+  }
+
+  /** Returns the point at a {@code position} in the coordinates of the input. */
+  public double[] convertPosition(double[] position) {
+    return geographic
+        ? Sphere.convertToVector(position)
+        : Arrays.stream(position).map(value -> Math.scalb(value, coordinateExponent)).toArray();
   }
 
   /** Converts a coordinate or a distance to the unit of the input. */

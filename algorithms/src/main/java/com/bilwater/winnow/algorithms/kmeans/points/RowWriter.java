@@ -53,6 +53,11 @@ public final class RowWriter {
     stringBytes += length;
   }
 
+  public void setString(int column, byte[] value) {
+    batch.getStrings(column).setValue(row, value, 0, value.length);
+    stringBytes += value.length;
+  }
+
   public void setDoubles(int firstColumn, double[] values) {
     for (int index = 0; index < values.length; index++) {
       setDouble(firstColumn + index, values[index] + 0.0);

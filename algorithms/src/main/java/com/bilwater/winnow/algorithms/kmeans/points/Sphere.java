@@ -75,12 +75,14 @@ public final class Sphere {
 
   /** Replaces {@code vector} with the unit vector of its rounded latitude and longitude. */
   static void projectToSurface(double[] vector) {
-    double[] degrees = convertToDegrees(vector);
+    System.arraycopy(convertToVector(convertToDegrees(vector)), 0, vector, 0, DIMENSION_COUNT);
+  }
+
+  /** Returns the unit vector of a latitude and a longitude. */
+  static double[] convertToVector(double[] degrees) {
     double[][] columns = new double[DIMENSION_COUNT][1];
     convertToVectors(new double[] {degrees[0]}, new double[] {degrees[1]}, 1, columns);
-    for (int dimension = 0; dimension < DIMENSION_COUNT; dimension++) {
-      vector[dimension] = columns[dimension][0];
-    }
+    return new double[] {columns[0][0], columns[1][0], columns[2][0]};
   }
 
   /** Returns the great-circle distance between two unit vectors that are {@code chord} apart. */

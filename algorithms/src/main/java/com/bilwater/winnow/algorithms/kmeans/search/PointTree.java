@@ -25,7 +25,7 @@ public final class PointTree {
   private static final int MIN_SUBTREE_SIZE = 1024;
 
   /** Keeps incrementally computed bounds below the rounded distances. */
-  private static final double BOUND_FACTOR = 1 - 1e-9;
+  static final double BOUND_FACTOR = 1 - 1e-9;
 
   private final PointSet points;
 
@@ -103,7 +103,7 @@ public final class PointTree {
   /**
    * Returns the first position of the node that is {@code offset} after {@code node} in its level.
    */
-  private int getBoundary(int node, int offset) {
+  int getBoundary(int node, int offset) {
     int depth = 31 - Integer.numberOfLeadingZeros(node);
     return (int) ((((long) node + offset - (1L << depth)) * pointCount) >> depth);
   }
@@ -184,6 +184,24 @@ public final class PointTree {
     return order.getIndex(position);
   }
 
+  /** Returns the number of leaves, which is also the first leaf node. */
+  int getLeafCount() {
+    return leafCount;
+  }
+
+  int getLeaf(int index) {
+    return leaves.get(index);
+  }
+
+  int getDimension(int node) {
+    return dimensions.get(node);
+  }
+
+  /** Returns how far {@code coordinate} is outside the plane of {@code child}; negative within. */
+  double computeGap(int child, double coordinate) {
+    return coordinate * (1 - 2 * (child & 1)) - planes.get(child);
+  }
+
   /** Rereads the coordinates and the weight of point {@code index}. */
   public void updatePoint(int index) {
     double inverseWeight = 1 / points.getWeight(index);
@@ -255,7 +273,7 @@ public final class PointTree {
               + (int) (Double.doubleToRawLongBits(planes.get(2L * node) - query[dimension]) >>> 63);
       int child = nearChild;
       do {
-        double gap = query[dimension] * (1 - 2 * (child & 1)) - planes.get(child);
+        double gap = computeGap(child, query[dimension]);
         double squaredGap = Math.max(previousGap, gap * Math.abs(gap));
         double distance = minDistance + (squaredGap - previousGap);
         double divisor =

@@ -31,7 +31,9 @@ public final class CellTotals {
   public enum Kind {
     COUNTS,
     DISTANCES,
-    CENTROIDS
+    CENTROIDS,
+    /** Centroids, and weight x squared distance. */
+    MOMENTS
   }
 
   /** The layout of the totals; {@code binBits} is that of {@link BinnedSums}. */
@@ -40,7 +42,7 @@ public final class CellTotals {
       return switch (kind) {
         case COUNTS -> 0;
         case DISTANCES -> 1;
-        case CENTROIDS -> space.dimensionCount();
+        case CENTROIDS, MOMENTS -> space.dimensionCount();
       };
     }
 
@@ -57,9 +59,13 @@ public final class CellTotals {
       return 1 + BinnedSums.getFieldCount(getRecordComponentCount());
     }
 
+    private int getCostColumn() {
+      return getWeightColumn() + (space.weighted() ? BinnedSums.getFieldCount(1) : 0);
+    }
+
     public int getColumnCount() {
-      return getWeightColumn()
-          + (space.weighted() ? BinnedSums.getFieldCount(1) : 0)
+      return getCostColumn()
+          + (kind == Kind.MOMENTS ? BinnedSums.getFieldCount(1) : 0)
           + (kind == Kind.DISTANCES ? 1 : 0);
     }
 
@@ -79,9 +85,10 @@ public final class CellTotals {
   private final int cellCount;
   private final BinnedSums sums;
   private final @Nullable BinnedSums weights;
+  private final @Nullable BinnedSums costs;
   private final @Nullable DoubleArray maxDistances;
   private final double[][] terms;
-  private final double[][] weightTerms;
+  private final double[][] scalarTerms;
   private final double[] bounds;
 
   public CellTotals(TaskMemory memory, Format format, int firstCenter, int cellCount) {
@@ -92,6 +99,10 @@ public final class CellTotals {
     sums = new BinnedSums(memory, cellCount, componentCount, format.binBits());
     weights =
         format.space().weighted() ? new BinnedSums(memory, cellCount, 1, format.binBits()) : null;
+    costs =
+        format.kind() == Kind.MOMENTS
+            ? new BinnedSums(memory, cellCount, 1, format.binBits())
+            : null;
     maxDistances =
         format.kind() == Kind.DISTANCES
             ? DoubleArray.allocate(memory, "maximum distances", cellCount)
@@ -101,11 +112,16 @@ public final class CellTotals {
     }
     bounds = new double[PointBatch.getMaxRowCount(format.space().dimensionCount())];
     terms = new double[format.getComponentCount()][bounds.length];
-    weightTerms = new double[weights == null ? 0 : 1][bounds.length];
+    scalarTerms = new double[1][bounds.length];
   }
 
   /** Adds a searched batch. The totals must cover all {@code centers}. */
   public void addBatch(PointBatch batch, PointSet centers) {
+    addBatch(batch, centers, batch.nearestCenters);
+  }
+
+  /** Adds a searched batch to {@code cells}, each of which has rows of only one center. */
+  public void addBatch(PointBatch batch, PointSet centers, int[] cells) {
     Arrays.fill(bounds, 0);
     if (maxDistances != null) {
       computeDistances(batch, maxDistances);
@@ -114,15 +130,22 @@ public final class CellTotals {
         computeOffsets(batch, centers, dimension);
       }
     }
-    sums.addRows(batch.nearestCenters, terms, bounds, batch.rowCount);
+    sums.addRows(cells, terms, bounds, batch.rowCount);
     if (weights != null) {
       // A reported sum of positive weights stays positive, so that its underflow is noticed.
       double minWeight = format.kind() == Kind.CENTROIDS ? 0 : BinnedSums.MIN_TERM;
       for (int row = 0; row < batch.rowCount; row++) {
         bounds[row] = batch.weights[row] > 0 ? Math.max(batch.weights[row], minWeight) : 0;
-        weightTerms[0][row] = bounds[row];
+        scalarTerms[0][row] = bounds[row];
       }
-      weights.addRows(batch.nearestCenters, weightTerms, bounds, batch.rowCount);
+      weights.addRows(cells, scalarTerms, bounds, batch.rowCount);
+    }
+    if (costs != null) {
+      for (int row = 0; row < batch.rowCount; row++) {
+        bounds[row] = batch.weights[row] * batch.squaredDistances[row];
+        scalarTerms[0][row] = bounds[row];
+      }
+      costs.addRows(cells, scalarTerms, bounds, batch.rowCount);
     }
   }
 
@@ -165,6 +188,9 @@ public final class CellTotals {
     if (weights != null) {
       weights.addCells(Objects.requireNonNull(source.weights), start, end);
     }
+    if (costs != null) {
+      costs.addCells(Objects.requireNonNull(source.costs), start, end);
+    }
     for (int cell = start; maxDistances != null && cell < end; cell++) {
       maxDistances.set(
           cell, Math.max(maxDistances.get(cell), source.getMaxDistance(firstCenter + cell)));
@@ -196,6 +222,9 @@ public final class CellTotals {
     sums.writePart(cell, part, format.getRecordComponentCount(), writer, 1);
     if (weights != null) {
       weights.writePart(cell, part, 1, writer, format.getWeightColumn());
+    }
+    if (costs != null) {
+      costs.writePart(cell, part, 1, writer, format.getCostColumn());
     }
     if (maxDistances != null) {
       writer.setLong(
@@ -234,6 +263,9 @@ public final class CellTotals {
     if (weights != null) {
       weights.mergeParts(cells, parts, 1, batch, format.getWeightColumn());
     }
+    if (costs != null) {
+      costs.mergeParts(cells, parts, 1, batch, format.getCostColumn());
+    }
   }
 
   public long getRowCount(int center) {
@@ -242,6 +274,11 @@ public final class CellTotals {
 
   public double getWeight(int center) {
     return weights == null ? (double) getRowCount(center) : weights.getSum(center - firstCenter, 0);
+  }
+
+  /** Returns the cost of a cell against its center; 0 unless the kind is {@link Kind#MOMENTS}. */
+  public double getCost(int center) {
+    return costs == null ? 0 : costs.getSum(center - firstCenter, 0);
   }
 
   /** Returns a weighted mean offset or distance; 0 for a cell without weight. */

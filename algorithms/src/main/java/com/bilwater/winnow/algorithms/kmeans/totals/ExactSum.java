@@ -14,6 +14,10 @@ public final class ExactSum {
 
   private final long[] carries = new long[EXPONENT_COUNT];
 
+  public void addValue(double value) {
+    addProducts(new double[] {value}, new double[] {1}, 1);
+  }
+
   /** Adds the first {@code count} rounded products of {@code first} and {@code second}. */
   public void addProducts(double[] first, double[] second, int count) {
     for (int index = 0; index < count; index++) {

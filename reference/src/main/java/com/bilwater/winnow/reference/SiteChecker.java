@@ -1,0 +1,193 @@
+package com.bilwater.winnow.reference;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.SideColumn;
+import com.bilwater.winnow.core.data.SideDeclaration;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.stores.source.InputStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Checks a k-means result against its candidates and its previous result. A row of either is the
+ * coordinates and then an id, which is empty if there is none.
+ */
+final class SiteChecker {
+  /** Statistics of a valid result with candidates. */
+  public record Report(
+      long inputPointCount, long centerCount, double cost, double overflowFraction) {}
+
+  private static final Set<String> TRUE_VALUES = Set.of("true", "t", "yes", "1", "1.0");
+
+  private final InputStore store;
+  private final FileInput input;
+  private final JobSpec job;
+  private final CenterTable table;
+  private final List<List<Object>> ids;
+  private final int dimensionCount;
+  private final boolean hasCandidates;
+
+  SiteChecker(InputStore store, FileInput input, JobSpec job, String resultLocation) {
+    this.store = store;
+    this.input = input;
+    this.job = job;
+    table = CenterTable.readTable(store, resultLocation, input.getSchema(), false);
+    dimensionCount = table.coordinates().length;
+    hasCandidates = job.getSideInputs().containsKey("candidates");
+    ids =
+        hasCandidates
+            ? readIds(new ResultFile(store, resultLocation, ColumnType.STRING))
+            : List.of();
+  }
+
+  private static List<List<Object>> readIds(ResultFile result) {
+    if (!result.getNames().getLast().equals("id")) {
+      throw new InvalidResultException(
+          "The result lacks the last column 'id', which --candidates adds");
+    }
+    return result
+        .selectColumns(List.of(ColumnType.STRING), List.of(result.getNames().size() - 1))
+        .readRows();
+  }
+
+  private List<Object> getCenter(int center) {
+    List<Object> row = new ArrayList<>();
+    Arrays.stream(table.coordinates()).forEach(column -> row.add(column[center] + 0.0));
+    row.add(hasCandidates ? ids.get(center).getFirst() : "");
+    return row;
+  }
+
+  /**
+   * Checks that the centers are distinct candidates, the fixed ones included. Adds the overflow.
+   */
+  Report checkCandidates(ClusteringChecker.Report report) {
+    List<SideColumn> columns =
+        List.of(
+            SideColumn.createCoordinates(),
+            SideColumn.createText("id"),
+            SideColumn.createNumber("capacity").toOptional(),
+            SideColumn.createText("fixed").toOptional());
+    Map<Object, List<Object>> unusedById = new LinkedHashMap<>();
+    for (List<Object> row : input.openSideInput(store, job, "candidates", columns).readRows()) {
+      unusedById.put(row.get(dimensionCount), row);
+    }
+    double maxLoad = Double.parseDouble(job.parameters().getOrDefault("max_load", "Infinity"));
+    double totalLoad = 0;
+    double overflow = 0;
+    for (int center = 0; center < report.centerCount(); center++) {
+      List<Object> candidate = unusedById.remove(ids.get(center).getFirst());
+      if (candidate == null
+          || !candidate.subList(0, dimensionCount + 1).equals(getCenter(center))) {
+        throw new InvalidResultException(
+            "Center %d is %s, which is no candidate or repeats one"
+                .formatted(center, getCenter(center)));
+      }
+      double capacity = (Double) candidate.get(dimensionCount + 1);
+      double load =
+          table.totalWeights().length > 0
+              ? table.totalWeights()[center]
+              : (double) table.pointCounts()[center];
+      totalLoad += load;
+      overflow += Math.max(0, load - (Double.isFinite(capacity) ? capacity : maxLoad));
+    }
+    unusedById.forEach(
+        (id, row) -> {
+          if (TRUE_VALUES.contains(row.getLast().toString().strip().toLowerCase(Locale.ROOT))) {
+            throw new InvalidResultException("The result lacks the fixed candidate " + id);
+          }
+        });
+    return new Report(
+        report.inputPointCount(), report.centerCount(), report.cost(), overflow / totalLoad);
+  }
+
+  /** Checks that the previous sites, less the removed and with the added ones, are the centers. */
+  void checkChanges(String location) {
+    List<SideColumn> columns =
+        List.of(SideColumn.createCoordinates(), SideColumn.createText("id").toOptional());
+    List<List<Object>> previous = input.openSideInput(store, job, "previous", columns).readRows();
+    if (!hasCandidates) {
+      previous.forEach(row -> row.set(dimensionCount, ""));
+    }
+    Map<String, NavigableMap<Long, List<Object>>> rowsByChange = new HashMap<>();
+    List<List<Object>> centers =
+        IntStream.range(0, table.pointCounts().length).mapToObj(this::getCenter).toList();
+    rowsByChange.put("removed", indexRows(previous));
+    rowsByChange.put("added", indexRows(centers));
+    Map<Object, Object> changesBySite = new HashMap<>();
+    for (List<Object> row : readChanges(location)) {
+      List<Object> site = row.subList(2, row.size());
+      Map<Long, List<Object>> rows = rowsByChange.get(row.getFirst().toString());
+      if (rows == null
+          || !site.equals(rows.remove((Long) row.get(1)))
+          || !changesBySite
+              .computeIfAbsent(identifySite(site), _ -> row.getFirst())
+              .equals(row.getFirst())) {
+        throw new InvalidResultException(
+            "The changes have the row %s, which is no change".formatted(row));
+      }
+    }
+    checkKeptSites(
+        Objects.requireNonNull(rowsByChange.get("removed")).values(),
+        Objects.requireNonNull(rowsByChange.get("added")).values());
+  }
+
+  private static NavigableMap<Long, List<Object>> indexRows(List<List<Object>> rows) {
+    NavigableMap<Long, List<Object>> rowsByIndex = new TreeMap<>();
+    rows.forEach(row -> rowsByIndex.put((long) rowsByIndex.size(), row));
+    return rowsByIndex;
+  }
+
+  private List<List<Object>> readChanges(String location) {
+    ResultFile changes = new ResultFile(store, location, ColumnType.STRING);
+    changes.requireNames(List.of("change", "center"));
+    List<ColumnType> types = new ArrayList<>(List.of(ColumnType.STRING, ColumnType.INT64));
+    types.addAll(Collections.nCopies(dimensionCount, ColumnType.FLOAT64));
+    List<List<Object>> rows =
+        changes.selectColumns(types, IntStream.range(0, types.size()).boxed().toList()).readRows();
+    // A removed site may have no id, which only the reader of side inputs allows.
+    List<SideColumn> columns =
+        List.of(SideColumn.createText("change"), SideColumn.createText("id").toOptional());
+    List<List<Object>> idRows =
+        input.openSideInput(store, location, new SideDeclaration("changes", 1, columns)).readRows();
+    for (int row = 0; row < rows.size(); row++) {
+      rows.get(row).add(hasCandidates ? idRows.get(row).getLast() : "");
+    }
+    return rows;
+  }
+
+  /** A site is its id, or without one its coordinates. */
+  private Object identifySite(List<Object> site) {
+    return site.getLast().equals("") ? site.subList(0, dimensionCount) : site.getLast();
+  }
+
+  private void checkKeptSites(Collection<List<Object>> previous, Collection<List<Object>> centers) {
+    Map<Object, Integer> counts = new HashMap<>();
+    for (List<Object> center : centers) {
+      Stream.of(identifySite(center), center.subList(0, dimensionCount))
+          .distinct()
+          .forEach(key -> counts.merge(key, 1, Integer::sum));
+    }
+    for (List<Object> site : previous) {
+      if (counts.merge(identifySite(site), -1, Integer::sum) < 0) {
+        throw new InvalidResultException("The changes do not list %s as removed".formatted(site));
+      }
+    }
+    if (centers.size() > previous.size()) {
+      throw new InvalidResultException(
+          "The changes do not list %d added centers".formatted(centers.size() - previous.size()));
+    }
+  }
+}

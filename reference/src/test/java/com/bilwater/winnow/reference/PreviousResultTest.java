@@ -1,0 +1,117 @@
+package com.bilwater.winnow.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.source.InputStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tests the checks of results with candidates or a previous result. A space separates two rows. */
+class PreviousResultTest {
+  private final InputStore store = InputStores.createUnrestricted(Map.of());
+
+  @TempDir Path directory;
+
+  private String writeTable(String name, String rows) throws IOException {
+    return Files.writeString(directory.resolve(name), rows.strip().replace(' ', '\n') + "\n")
+        .toString();
+  }
+
+  private Record verifyTables(JobSpec job, String result, String changes) throws IOException {
+    String location = writeTable("result.csv", result);
+    Record report = ResultVerifier.verifyResult(store, job, location);
+    ResultVerifier.verifyTable(
+        store, job, location, "changes", Path.of(writeTable("result.changes.csv", changes)));
+    return report;
+  }
+
+  private void assertOutcome(JobSpec job, String result, String changes, String error)
+      throws IOException {
+    if (error.isEmpty()) {
+      verifyTables(job, result, changes);
+    } else {
+      assertThatThrownBy(() -> verifyTables(job, result, changes))
+          .isInstanceOf(InvalidResultException.class)
+          .hasMessageContaining(error);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "msf|0.1|2,3,9 3,4,9.5 1,2,10|added,2,3 added,3,4 removed,8,9|''",
+        "msf|0.1|2,3,9 1,3,9.2 3,4,9.5|added,2,3|not minimum",
+        "msf|0.05|2,3,9 3,4,9.5 1,2,10|added,2,3|not minimum",
+        "msf|0.1|1,2,9 2,3,9 3,4,9.5|added,2,3|has the weight 10.0 in the input",
+        "msf|0.1|1,2,10 2,3,9 3,4,9.5|added,2,3|not in (weight",
+        "msf|0.1|2,3,9 3,4,9.5 1,2,10|added,2,3 added,3,4|do not list (8, 9) as removed",
+        "msf|0.1|2,3,9 3,4,9.5 1,2,10|added,1,2|list (1, 2) as added",
+        "matching|0.1|1,2,10 3,4,9.5|removed,8,9 added,3,4|''",
+        "matching|0.1|2,3,9|removed,8,9 removed,1,2 added,2,3|without a sufficient gain",
+        "matching|0.05|2,3,9|removed,8,9 removed,1,2 added,2,3|''",
+        "matching|0.05|1,2,10 3,4,9.5|removed,8,9 added,3,4|not in weight order",
+        "matching|0.1|1,2,10|removed,8,9|not maximal"
+      })
+  void checksGraphsWithReducedWeights(
+      String type, String threshold, String result, String changes, String error)
+      throws IOException {
+    String input = writeTable("edges.csv", "source,target,weight 1,2,10 2,3,9 1,3,9.2 3,4,9.5");
+    JobSpec job =
+        JobSpec.builder(type, input)
+            .parameter("change_threshold", threshold)
+            .sideInput("previous", writeTable("previous.csv", "source,target,weight 2,1,7 8,9,1"))
+            .build();
+
+    assertOutcome(job, "source,target,weight " + result, "change,source,target " + changes, error);
+  }
+
+  private JobSpec createSiteJob() throws IOException {
+    return JobSpec.builder("kmeans", writeTable("points.csv", "x,y 0.5,0 1.5,0 2.5,0 9.5,0"))
+        .parameters(Map.of("k", "2", "max_load", "2"))
+        .sideInput(
+            "candidates",
+            writeTable(
+                "sites.csv", "id,x,y,capacity,fixed a,1,0,,true b,9,0,5, c,8,0,,false d,2,0,,"))
+        .sideInput(
+            "previous", writeTable("previous.csv", "center,x,y,point_count,id 0,1,0,1,a 1,7,0,1,z"))
+        .build();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "0,1,0,3,a 1,9,0,1,b|removed,1,7,0,z added,1,9,0,b|''",
+        "0,1,0,3,a 1,9,0,1,c|removed,1,7,0,z added,1,9,0,c|is no candidate",
+        "0,1,0,4,a 1,1,0,0,a|removed,1,7,0,z added,1,1,0,a|repeats one",
+        "0,2,0,3,d 1,9,0,1,b|removed,1,7,0,z|lacks the fixed candidate a",
+        "0,1,0,3,a 1,9,0,1,b|added,1,9,0,b|as removed",
+        "0,1,0,3,a 1,9,0,1,b|removed,1,7,0,z|do not list 1 added",
+        "0,1,0,3,a 1,9,0,1,b|removed,0,1,0,a added,0,1,0,a|is no change"
+      })
+  void checksSites(String result, String changes, String error) throws IOException {
+    assertOutcome(
+        createSiteJob(),
+        "center,x,y,point_count,id " + result,
+        "change,center,x,y,id " + changes,
+        error);
+  }
+
+  @Test
+  void reportsTheOverflow() throws IOException {
+    String result = writeTable("result.csv", "center,x,y,point_count,id 0,1,0,3,a 1,9,0,1,b");
+
+    assertThat(ResultVerifier.verifyResult(store, createSiteJob(), result))
+        .isEqualTo(new SiteChecker.Report(4, 2, 3, 0.25));
+  }
+}
