@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The node transport under the faults that loopback sockets cannot show. */
 class TransportSimulationTest {
@@ -36,15 +38,24 @@ class TransportSimulationTest {
     final SimulatedMachine clientMachine;
     final SimulatedMachine serverMachine;
     final SimulatedProcess clientProcess;
-    final SimulatedProcess serverProcess;
     final RpcClient<String> client;
+    final ClusterCredentials credentials = ClusterCredentials.generateInMemory();
+    SimulatedProcess serverProcess;
     int releasedBufferCount;
 
     Pair(Simulation simulation) throws Exception {
-      ClusterCredentials credentials = ClusterCredentials.generateInMemory();
       clientMachine = simulation.addMachine("client");
       clientProcess = clientMachine.startProcess();
       serverMachine = simulation.addMachine("server");
+      startServer();
+      client =
+          clientProcess
+              .submitTask(() -> RpcClient.create(String.class, credentials, OPTIONS))
+              .get();
+      assertThat(tryCall(CALL_TIMEOUT)).isTrue();
+    }
+
+    void startServer() throws Exception {
       serverProcess = serverMachine.startProcess();
       serverProcess
           .submitTask(
@@ -54,11 +65,6 @@ class TransportSimulationTest {
                 return true;
               })
           .get();
-      client =
-          clientProcess
-              .submitTask(() -> RpcClient.create(String.class, credentials, OPTIONS))
-              .get();
-      assertThat(tryCall(CALL_TIMEOUT)).isTrue();
     }
 
     boolean tryCall(Duration timeout) throws Exception {
@@ -198,6 +204,37 @@ class TransportSimulationTest {
           pair.serverProcess.resume();
 
           assertThat(reply.get()).isEqualTo("long");
+          assertThat(pair.tryCall(CALL_TIMEOUT)).isTrue();
+        });
+  }
+
+  /** The client has sent its greeting, so TCP has nothing to repeat that would show the restart. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesAConnectionWhoseServerLostPowerDuringTheHandshake(boolean largeMessage) {
+    Seeds.runSeeds(
+        5,
+        simulation -> {
+          Pair pair = new Pair(simulation);
+          pair.serverProcess.pause();
+          pair.runOnClient(() -> pair.client.cancelCalls(ADDRESS));
+          pair.runOnClient(
+              () -> pair.client.sendMessage(ADDRESS, "x".repeat(largeMessage ? 100_000 : 1)));
+          sleepSeconds(1);
+          pair.serverMachine.losePower();
+          pair.startServer();
+
+          for (int count = 0; count < 30; count++) {
+            if (!largeMessage) {
+              pair.runOnClient(
+                  () ->
+                      pair.client
+                          .callAsync(ADDRESS, "overlapping", Duration.ofSeconds(3))
+                          .isDone());
+            }
+            sleepSeconds(1);
+          }
+
           assertThat(pair.tryCall(CALL_TIMEOUT)).isTrue();
         });
   }

@@ -512,13 +512,15 @@ final class Connection {
     FrameReader input = reader;
     boolean stalled;
     boolean occupied;
+    if (output == null && lastInputNanos < staleNanos) {
+      // A peer that vanishes during the handshake is never pinged, and calls may always overlap.
+      retireConnection();
+    }
     synchronized (this) {
       // A caller's own timeout decides how long it waits.
       stalled =
           callsById.isEmpty()
-              && (output == null
-                  ? ownStreamCount == 0 && lastInputNanos < staleNanos
-                  : unansweredPingNanos < staleNanos);
+              && (output == null ? lastInputNanos : unansweredPingNanos) < staleNanos;
       occupied = retired || !streamsById.isEmpty() || (output != null && !output.isIdle());
     }
     if (stalled) {

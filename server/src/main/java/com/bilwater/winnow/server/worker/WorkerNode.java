@@ -390,7 +390,7 @@ public final class WorkerNode implements AutoCloseable {
                 membership,
                 executor,
                 this::postReport)),
-        resources.add(new StageEnvironment(tasks, storage, workerInfo.slotCount())));
+        resources.add(new StageEnvironment(tasks, storage, membership, workerInfo.slotCount())));
   }
 
   private DriverHost createDriverHost(AlgorithmRegistry algorithms, DriverSettings settings) {

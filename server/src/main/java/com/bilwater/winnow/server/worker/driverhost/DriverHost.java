@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.worker.driverhost;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.memory.MemoryAccount;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -64,8 +63,8 @@ public final class DriverHost implements AutoCloseable {
       new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   private final ColumnBudget columnBudget = new ColumnBudget(Runtime.getRuntime().maxMemory() / 5);
   private final ScheduledExecutorService eventLoop = runtime.startEventLoop("driver");
-  private final MemoryAccount reportAccount =
-      new MemoryAccount("driver reports", Runtime.getRuntime().maxMemory() / 12);
+  private final ReportQueue reports =
+      new ReportQueue(eventLoop, Runtime.getRuntime().maxMemory() / 12);
 
   public DriverHost(
       WorkerInfo host,
@@ -115,24 +114,15 @@ public final class DriverHost implements AutoCloseable {
         : reply;
   }
 
-  /**
-   * Passes {@code report} to its driver. If too many wait for the drivers' thread, it is dropped or
-   * loses its outputs, and the driver fetches those at its own pace.
-   */
+  /** Passes {@code report} to its driver, as far as the {@link ReportQueue} has room. */
   public void postReport(DriverMessage.Report report, int encodedBytes) {
     HostedDriver hosted = drivers.get(report.lease());
-    if (hosted == null) {
-      return;
-    }
-    if (reportAccount.tryReserve(encodedBytes)) {
-      eventLoop.execute(
-          () -> {
-            reportAccount.releaseBytes(encodedBytes);
-            hosted.runEvent(() -> hosted.runOnDriver(driver -> driver.handleReport(report)));
-          });
-    } else if (report instanceof DriverMessage.StageReport stageReport) {
-      DriverMessage.Report summary = stageReport.withoutOutputs();
-      hosted.postEvent(() -> hosted.runOnDriver(driver -> driver.handleReport(summary)));
+    if (hosted != null) {
+      reports.postReport(
+          report,
+          encodedBytes,
+          queued ->
+              hosted.runEvent(() -> hosted.runOnDriver(driver -> driver.handleReport(queued))));
     }
   }
 

@@ -50,7 +50,7 @@ final class InputTask {
   private final MemoryReservation memory;
   private final InputReader reader;
 
-  /** Distinct worker parts can have equal keys, so a source is registered just before its read. */
+  /** The files that are being read, by their key from {@link #registerFile}. */
   private final Map<InputFile, TaskWork.SourceFile> sourcesByFile = new HashMap<>();
 
   private @Nullable MemorySegment uploadBuffer;
@@ -318,9 +318,19 @@ final class InputTask {
     }
   }
 
+  /**
+   * Returns the file by which the reader knows {@code source}. Distinct parts of two machines can
+   * have the same path, size and version, so the version of a remote one names its holders.
+   */
   private InputFile registerFile(TaskWork.SourceFile source) {
-    sourcesByFile.put(source.file(), source);
-    return source.file();
+    InputFile listed = source.file();
+    InputFile file =
+        source.remoteCopies() == null
+            ? listed
+            : new InputFile(
+                listed.location(), listed.sizeBytes(), source.remoteCopies().toString());
+    sourcesByFile.put(file, source);
+    return file;
   }
 
   private ByteSource openFile(InputFile file) throws IOException {

@@ -1,11 +1,19 @@
 package com.bilwater.winnow.server.worker.task;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.memory.MemoryPool;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -16,7 +24,9 @@ import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.stores.listing.MarkerFile;
+import com.bilwater.winnow.stores.source.BufferSource;
 import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.ByteSourceOpener;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
 import com.bilwater.winnow.stores.source.SourceInputStream;
@@ -40,6 +50,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class RemotePartSourceTest {
@@ -157,6 +169,55 @@ class RemotePartSourceTest {
         assertThat(new SourceInputStream(file, source, 0, 1000).readAllBytes())
             .isEqualTo(Arrays.copyOfRange(content, 1000 * index, 1000 * (index + 1)));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inspectsTheFirstOfDistinctPartsWithEqualPathSizeAndVersion(boolean namesFirst)
+      throws IOException {
+    TaskWork.SourceFile numbers = createTextPart(0, "1,2,3\n4,5,6\n");
+    TaskWork.SourceFile names = createTextPart(100, "a,b,3\nb,c,6\n");
+
+    TaskWork.InspectionSummary summary =
+        inspectParts(namesFirst ? List.of(names, numbers) : List.of(numbers, names), "");
+
+    assertThat(summary.inspection().schema().hasStringIds()).isEqualTo(namesFirst);
+  }
+
+  @Test
+  void countsALocalPartInsteadOfItsRemoteNamesake() throws IOException {
+    TaskWork.SourceFile remote = createTextPart(0, "1,2,3\n4,5,6\n");
+    TaskWork.SourceFile local = new TaskWork.SourceFile(remote.file(), null, true, null);
+
+    TaskWork.InspectionSummary summary = inspectParts(List.of(local, remote), "100,200,300\n");
+
+    assertThat(summary.count()).isEqualTo(new TaskWork.FileCount(12, 1));
+  }
+
+  private TaskWork.SourceFile createTextPart(int contentOffset, String text) throws IOException {
+    System.arraycopy(text.getBytes(UTF_8), 0, content, contentOffset, text.length());
+    return new TaskWork.SourceFile(
+        new InputFile("/part.csv", text.length(), "a"),
+        null,
+        true,
+        List.of(new TaskWork.PartCopy(startHolder(contentOffset), "a")));
+  }
+
+  private TaskWork.InspectionSummary inspectParts(
+      List<TaskWork.SourceFile> parts, String localText) {
+    TaskWork.InspectInput work =
+        new TaskWork.InspectInput(
+            parts, InputShape.EDGES, InputOptions.DEFAULTS, null, null, Long.MAX_VALUE, 0, true);
+    Attempt attempt = new Attempt(1, "inspect", 0, 0, 0, 0, true, 0, 0, 1, null, work);
+    AttemptContext context =
+        new AttemptContext(new JobLease(1, 1), address, attempt, () -> false, () -> {});
+    try (MemoryPool pool = new MemoryPool(80 << 20);
+        MemoryReservation memory = pool.tryReserve(pool.getCapacityBytes())) {
+      ByteSourceOpener opener = _ -> new BufferSource(ByteBuffer.wrap(localText.getBytes(UTF_8)));
+      return RecordCodec.decode(
+          TaskWork.InspectionSummary.class,
+          new InputTask(context, opener, client, null, memory).inspectInput(work));
     }
   }
 
