@@ -78,6 +78,24 @@ class ReleasedResultsTest {
   void resultEqualsThatOfTheFirstRelease(
       int rowCount, int vertexCount, long idStride, long seed, String edgeOrder, String digest)
       throws NoSuchAlgorithmException {
+    assertEquals(digest, computeDigest(rowCount, vertexCount, idStride, seed, edgeOrder));
+  }
+
+  /** The digests are those of version 4 of the algorithm. A change must raise that version. */
+  @ParameterizedTest
+  @CsvSource({
+    "1000000000039,164337015,5554654bb4838df437558bc6cf22f024",
+    "2,1,800d47a61882c2a0330eb6adcbdb6050",
+    "1,2,ff7c84f2db5c8a1d7d215c63b86096c0"
+  })
+  void largeWeightedResultIsUnchanged(long idStride, long seed, String digest)
+      throws NoSuchAlgorithmException {
+    assertEquals(digest, computeDigest(200_000, 30_000, idStride, seed, "weight"));
+  }
+
+  private static String computeDigest(
+      int rowCount, int vertexCount, long idStride, long seed, String edgeOrder)
+      throws NoSuchAlgorithmException {
     JobInput input =
         JobInput.createEdges(
             createColumn(rowCount, 0, vertexCount).map(vertex -> vertex * idStride).toArray(),
@@ -91,7 +109,7 @@ class ReleasedResultsTest {
             .mapToObj(row -> pairs.getLong(row, 0) + "," + pairs.getLong(row, 1) + "\n")
             .collect(Collectors.joining());
     byte[] actual = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-    assertEquals(digest, HexFormat.of().formatHex(actual, 0, 16));
+    return HexFormat.of().formatHex(actual, 0, 16);
   }
 
   @Test

@@ -109,7 +109,6 @@ class JobRemovalTest {
             .mapToObj(
                 "{\"name\": \"job%d\", \"type\": \"msf\", \"input\": \"links.csv\"}"::formatted)
             .collect(Collectors.joining(",", "{\"jobs\": [", "]}")));
-    cluster.submissionState = JobState.REFUSED;
     Map<String, Integer> statusesByCommand = new ConcurrentHashMap<>();
     cluster.requestHook =
         request -> {
@@ -130,7 +129,7 @@ class JobRemovalTest {
         .contains("CANCELLED")
         .doesNotContain("ERROR");
 
-    assertThat(cluster.runCommand(BATCH)).isEqualTo(ExitStatus.REFUSED);
+    assertThat(cluster.runCommand(BATCH)).isZero();
     assertThat(cluster.jobsByRequestId).hasSize(BatchSubmission.MAX_JOB_COUNT + 1);
   }
 

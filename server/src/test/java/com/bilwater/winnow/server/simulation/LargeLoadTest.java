@@ -33,6 +33,12 @@ class LargeLoadTest extends ScriptedScenario {
             0);
     waitForAcceptance();
 
+    List<SentMessage> stores = sentMessages.stream().filter(LargeLoadTest::storesInput).toList();
+    List<SentMessage> syncs = stores.stream().filter(LargeLoadTest::isLocal).toList();
+    assertThat(stores.subList(0, stores.indexOf(syncs.get(syncs.size() / 2))))
+        .as("copies are deferred while every core parses")
+        .allMatch(LargeLoadTest::isLocal);
+
     Map<String, Map<String, Long>> copyCounts =
         sentMessages.stream()
             .filter(sent -> storesInput(sent) && !isLocal(sent))
@@ -102,20 +108,22 @@ class LargeLoadTest extends ScriptedScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"100000, true", "2000000, false"})
-  void smallPartsAreShortTasksOnlyInASmallInput(long rowCount, boolean expectedShort) {
+  @CsvSource({"100000, 32, true", "100000, 64, true", "2000000, 32, false", "2000000, 64, false"})
+  void smallPartsAreShortTasksOnlyInASmallInput(
+      long rowCount, int partCount, boolean expectedShort) {
     startCluster(8, 1, LARGE_DISK_BYTES);
     job =
         cluster.submitJob(
             new JobShape(1, 1, 1, 1, false, 8),
-            new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, 32, 8),
+            new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, partCount, 8),
             1,
             0);
     assertJobSucceeds();
 
     assertThat(getStartedAttempts())
         .filteredOn(attempt -> attempt.work() instanceof TaskWork.LoadInput)
-        .filteredOn(load -> load.workBytes() < 1 << 20)
+        // 64 parts share tasks, which may then be larger.
+        .filteredOn(load -> partCount == 64 || load.workBytes() < 1 << 20)
         .isNotEmpty()
         .allMatch(load -> load.expectedShort() == expectedShort);
   }

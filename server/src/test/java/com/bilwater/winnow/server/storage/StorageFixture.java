@@ -28,6 +28,7 @@ import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
@@ -38,6 +39,8 @@ import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +48,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -276,5 +280,20 @@ public abstract class StorageFixture {
 
   private RpcServer<Message> bindServer() throws IOException {
     return RpcServer.bind("127.0.0.1:0", Message.class, credentials, OPTIONS);
+  }
+
+  /**
+   * Returns {@code stream} without the calls whose method name and arguments {@code filter}
+   * rejects.
+   */
+  @SuppressWarnings("unchecked")
+  protected static MessageStream<Message> interceptCalls(
+      MessageStream<Message> stream, BiPredicate<String, Object[]> filter) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            filter.test(method.getName(), arguments) ? method.invoke(stream, arguments) : null;
+    return (MessageStream<Message>)
+        Proxy.newProxyInstance(
+            MessageStream.class.getClassLoader(), new Class<?>[] {MessageStream.class}, handler);
   }
 }

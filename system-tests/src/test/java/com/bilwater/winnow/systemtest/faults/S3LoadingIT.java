@@ -21,6 +21,7 @@ import com.bilwater.winnow.generator.GraphSpec.Topology;
 import com.bilwater.winnow.generator.GraphSpec.Weights;
 import com.bilwater.winnow.generator.PartSelection;
 import com.bilwater.winnow.mocks3.MockS3Server;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
@@ -30,15 +31,21 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -86,7 +93,17 @@ class S3LoadingIT {
       WinnowClient client = cluster.getAccess().createClient(Polling.TIMEOUT);
       String expectedDigest = computeForestDigest(client, "local", input.toString());
 
-      server.setFaultSelector(exchange -> injectFault(exchange, cluster));
+      Map<String, Long> earlierLoadCounts = new HashMap<>();
+      Map<String, HttpRequest> metricsRequests = new HashMap<>();
+      for (ClusterStatus.Node node : client.getClusterStatus().nodes()) {
+        if (cluster.findWorker(node.id()).isPresent()) {
+          metricsRequests.put(node.id(), createMetricsRequest(node, cluster));
+          earlierLoadCounts.put(node.id(), countStartedLoads(metricsRequests.get(node.id())));
+        }
+      }
+      Predicate<String> loading =
+          id -> countStartedLoads(metricsRequests.get(id)) > earlierLoadCounts.get(id);
+      server.setFaultSelector(exchange -> injectFault(exchange, cluster, loading));
       assertThat(computeForestDigest(client, "s3", "s3://bucket/edges")).isEqualTo(expectedDigest);
       synchronized (this) {
         assertThat(failedWorkers).hasSize(2);
@@ -206,16 +223,18 @@ class S3LoadingIT {
   }
 
   /**
-   * Truncates every third response. Of the workers that read beyond the start of the last part,
-   * kills the first and pauses the second.
+   * Truncates every third response. Of the workers whose load reads beyond the start of the last
+   * part, kills the first and pauses the second.
    */
-  private synchronized MockS3Server.Fault injectFault(HttpExchange exchange, FaultCluster cluster) {
+  private synchronized MockS3Server.Fault injectFault(
+      HttpExchange exchange, FaultCluster cluster, Predicate<String> loading) {
     String range = exchange.getRequestHeaders().getFirst("Range");
     NodeProcess worker = cluster.findWorker(MockS3Server.getAccessKey(exchange)).orElseThrow();
     if (exchange.getRequestURI().getPath().endsWith("/" + (PART_COUNT - 1))
         && Long.parseLong(range.substring(range.indexOf('-') + 1)) >= HEADER_BYTES
         && failedWorkers.size() < 2
-        && !failedWorkers.contains(worker)) {
+        && !failedWorkers.contains(worker)
+        && loading.test(worker.getId())) {
       try {
         if (failedWorkers.isEmpty()) {
           worker.killProcess();
@@ -228,6 +247,27 @@ class S3LoadingIT {
       failedWorkers.add(worker);
     }
     return requestCount++ % 3 == 0 ? MockS3Server.Fault.TRUNCATED_BODY : MockS3Server.Fault.NONE;
+  }
+
+  private static HttpRequest createMetricsRequest(ClusterStatus.Node node, FaultCluster cluster) {
+    URI nodeAddress = URI.create("//" + node.address());
+    String url = "http://%s:%d/metrics".formatted(nodeAddress.getHost(), nodeAddress.getPort() - 1);
+    return HttpRequest.newBuilder(URI.create(url))
+        .header("Authorization", "Bearer " + cluster.getAccess().credentials().getToken())
+        .build();
+  }
+
+  private static long countStartedLoads(HttpRequest metricsRequest) {
+    try (HttpClient httpClient = HttpClient.newHttpClient()) {
+      return httpClient
+          .sendAsync(metricsRequest, HttpResponse.BodyHandlers.ofString())
+          .join()
+          .body()
+          .lines()
+          .filter(line -> line.startsWith("winnow_started_attempts_total{work=\"LoadInput\"}"))
+          .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' ') + 1)))
+          .sum();
+    }
   }
 
   private static JobStatus runForest(WinnowClient client, String name, String input)

@@ -47,6 +47,9 @@ final class ChunkReader implements AutoCloseable {
   /** More would not stay in the CPU cache until it is verified and decoded. */
   private static final int MAX_LOCAL_CREDIT_BYTES = PageFormat.MAX_PAGE_BYTES;
 
+  /** A credit that follows a required page holds it, so this many in a row show a defect. */
+  private static final int MAX_REQUIRED_PAGE_COUNT = 1000;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /**
@@ -234,6 +237,7 @@ final class ChunkReader implements AutoCloseable {
     private @Nullable Credit localCredit;
     private @Nullable SliceStream stream;
     private @Nullable PageRange requiredPage;
+    private int requiredPageCount;
 
     /** The first record that the consumer has not got. */
     private long nextRecord;
@@ -368,6 +372,7 @@ final class ChunkReader implements AutoCloseable {
               endRecord - nextRecord,
               getStreamOffset());
       nextRecord = endRecord;
+      requiredPageCount = 0;
       if (endRecord == getEndRecord()) {
         cursors.removeFirst().close();
       }
@@ -385,6 +390,12 @@ final class ChunkReader implements AutoCloseable {
 
     @Override
     public void requirePage(PageRange page) {
+      // Each repetition counts as the attempt's progress, so no timeout would end them.
+      if (++requiredPageCount > MAX_REQUIRED_PAGE_COUNT) {
+        throw new IllegalStateException(
+            "%d credits in a row were too small for %s of %s"
+                .formatted(MAX_REQUIRED_PAGE_COUNT, page, key));
+      }
       window.observeRequiredPage(page);
       requiredPage = page;
     }

@@ -13,6 +13,7 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.protocol.message.AttemptUpdate;
 import com.bilwater.winnow.protocol.message.AttemptWait;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.OpenRead;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
@@ -225,6 +226,29 @@ class ReadSessionTest extends StorageFixture {
             new ReplicaFailure(blockId, reader.getAddress(), true));
     assertThrowsCode(
         ErrorCode.BLOCK_UNAVAILABLE, () -> readRun(reader, locateStream(blocks, stopped, empty)));
+  }
+
+  @Test
+  void failsInsteadOfSpinningIfNoCreditHoldsTheNextPage() throws IOException {
+    TestNode holder = startNode();
+    List<BlockInfo> blocks = writeBlocks(holder, 10);
+    holder.streamFilter =
+        stream ->
+            interceptCalls(
+                stream,
+                (method, arguments) -> {
+                  if (method.equals("sendHeader")
+                      && arguments[0] instanceof BlockMessage.PageRange range) {
+                    long recordCount = holder.creditedRecordCounts.getLast() + 1;
+                    arguments[0] =
+                        new BlockMessage.PageRange(
+                            range.kind(), 0, recordCount, range.byteCount(), 1L << 40);
+                  }
+                  return !method.equals("endStream");
+                });
+
+    assertThatThrownBy(() -> readRun(startNode(), locateStream(blocks, holder)))
+        .hasMessageContaining("credits in a row were too small");
   }
 
   @Test

@@ -27,12 +27,11 @@ import com.bilwater.winnow.server.storage.TestNode;
 import com.bilwater.winnow.server.storage.replication.AttemptOwner;
 import com.bilwater.winnow.server.storage.store.BlockDirectory;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
@@ -86,40 +85,40 @@ class TaskOutputWriterTest extends StorageFixture {
   void writesRemoteBlocksAlthoughEveryFirstReplyIsLost() throws IOException {
     TestNode writer = startNode();
     TestNode target = startNode();
-    target.streamFilter = loseEveryOtherConfirmation();
+    target.streamFilter = loseEveryFirstReply(target);
     maxBlockRecords = 150_000;
     try (TaskOutputWriter output = openOutput(writer, target)) {
       writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 200_000, 4096);
       List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
 
-      assertThat(target.getRequests(BlockMessage.OpenWrite.class)).hasSizeGreaterThan(6);
+      assertThat(target.getRequests(BlockMessage.OpenWrite.class)).hasSizeGreaterThan(8);
       assertThat(target.listBlocks()).hasSize(2).isEqualTo(blocks);
       assertThat(writer.listFiles()).isEmpty();
       assertThat(readRun(writer, locateStream(blocks, target))).isEmpty();
     }
   }
 
-  /** Breaks a stream in place of the first confirmation of each group of pages. */
-  @SuppressWarnings("unchecked")
-  private static UnaryOperator<MessageStream<Message>> loseEveryOtherConfirmation() {
+  /** Breaks a stream in place of each first reply: a block's admission, a credit, or its end. */
+  private static UnaryOperator<MessageStream<Message>> loseEveryFirstReply(TestNode target) {
+    Set<Long> admittedBlockIds = ConcurrentHashMap.newKeySet();
     AtomicInteger confirmationCount = new AtomicInteger();
     return stream -> {
+      long blockId = target.getRequests(BlockMessage.OpenWrite.class).getLast().blockId();
       AtomicBoolean opened = new AtomicBoolean();
-      InvocationHandler handler =
-          (_, method, arguments) -> {
-            boolean confirming =
-                Set.of("grantCredit", "endStream").contains(method.getName())
-                    && opened.getAndSet(true);
-            if (confirming && confirmationCount.getAndIncrement() % 2 == 0) {
+      return interceptCalls(
+          stream,
+          (method, _) -> {
+            boolean lost =
+                Set.of("grantCredit", "endStream").contains(method)
+                    && (opened.getAndSet(true)
+                        ? confirmationCount.getAndIncrement() % 2 == 0
+                        : admittedBlockIds.add(blockId));
+            if (lost) {
               stream.resetStream(
                   new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "Injected loss of a reply"));
-              return null;
             }
-            return method.invoke(stream, arguments);
-          };
-      return (MessageStream<Message>)
-          Proxy.newProxyInstance(
-              MessageStream.class.getClassLoader(), new Class<?>[] {MessageStream.class}, handler);
+            return !lost;
+          });
     };
   }
 
@@ -177,6 +176,7 @@ class TaskOutputWriterTest extends StorageFixture {
       writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 110, 10);
 
       assertThat(target.writtenRecordCounts).containsExactly(30L, 30L, 30L);
+      assertThat(target.listBlocks()).extracting(BlockInfo::recordCount).containsExactly(90L);
     }
   }
 

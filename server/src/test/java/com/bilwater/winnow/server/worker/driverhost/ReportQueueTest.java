@@ -41,8 +41,7 @@ class ReportQueueTest {
   private void postReport(int attemptId) {
     TaskOutput output = new TaskOutput(List.of(), new byte[REPORT_BYTES], 0);
     AttemptStatus status =
-        new AttemptStatus(
-            attemptId, AttemptStatus.State.SUCCEEDED, 1, 0, output, null, List.of(), List.of());
+        new AttemptStatus(attemptId, AttemptStatus.State.SUCCEEDED, 1, 0, output, null, List.of());
     queue.postReport(
         new DriverMessage.StageReport(
             new JobLease(1, 1), "worker", 1, attemptId, 1, 0, List.of(), List.of(status), 0, false),

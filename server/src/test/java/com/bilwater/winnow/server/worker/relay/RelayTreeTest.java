@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.ClusterView;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,6 +45,9 @@ class RelayTreeTest {
   private final Set<String> silentAddresses = new HashSet<>();
   private final Set<String> suspectIds = new HashSet<>();
   private final List<String> reportedAddresses = new ArrayList<>();
+  private final Set<String> stoppedAddresses = new HashSet<>();
+  private final Map<String, String> relaysByCallee = new LinkedHashMap<>();
+  private long replyDelayMillis;
   private long timeMillis;
   private int eventCount;
 
@@ -138,6 +142,39 @@ class RelayTreeTest {
   }
 
   @Test
+  void repeatsACallDirectlyAtOnceIfItsRelayHasStopped() {
+    startWorkers(2000);
+    String callee = findRelayedWorker();
+    stoppedAddresses.add(relaysByCallee.get(callee));
+
+    assertThat(callWorker(callee)).isCompletedWithValue(new Message.Ack());
+    assertThat(peersByAddress.get(ORIGIN)).contains(callee);
+  }
+
+  @Test
+  void reportsTheFailureOfTheDirectCallToAStoppedWorker() {
+    startWorkers(2000);
+    String callee = findRelayedWorker();
+    stoppedAddresses.add(callee);
+
+    assertThat(callWorker(callee).exceptionNow())
+        .hasMessage(callee + " refused a connection from " + ORIGIN);
+  }
+
+  @Test
+  void waitsForASlowWorkerWithoutBypassingItsRelay() {
+    startWorkers(2000);
+    String callee = findRelayedWorker();
+    replyDelayMillis = CALL_TIMEOUT_MILLIS * 2 / 5;
+
+    CompletableFuture<Message> reply = callWorker(callee);
+    runEvents();
+
+    assertThat(reply).isCompletedWithValue(new Message.Ack());
+    assertThat(peersByAddress.get(ORIGIN)).doesNotContain(callee);
+  }
+
+  @Test
   void callsAnOriginThroughTheRelayOfItsLastMessage() {
     startWorkers(2000);
     scatterProbe(List.copyOf(workers.values()));
@@ -152,6 +189,20 @@ class RelayTreeTest {
     assertThat(peersByAddress.values())
         .filteredOn(peers -> peers.contains(ORIGIN))
         .hasSizeLessThanOrEqualTo(64);
+  }
+
+  private String findRelayedWorker() {
+    callWorkers();
+    return relaysByCallee.keySet().stream()
+        .filter(address -> !peersByAddress.get(ORIGIN).contains(address))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private CompletableFuture<Message> callWorker(String address) {
+    return trees
+        .get(ORIGIN)
+        .callWorker(createView(), address, new Message.Probe(0), CALL_TIMEOUT_MILLIS);
   }
 
   private List<CompletableFuture<Message>> callWorkers() {
@@ -260,10 +311,22 @@ class RelayTreeTest {
       if (silentAddresses.contains(target)) {
         return new CompletableFuture<>();
       }
-      return request instanceof Message.Forward forward
-          ? new FakeEnvironment(target)
-              .startCall(forward.address(), Message.decodeMessage(forward.request()), timeoutMillis)
-          : CompletableFuture.completedFuture(new Message.Ack());
+      if (stoppedAddresses.contains(target)) {
+        return CompletableFuture.failedFuture(
+            new IOException(target + " refused a connection from " + address));
+      }
+      if (request instanceof Message.Forward forward) {
+        relaysByCallee.put(forward.address(), target);
+        return new FakeEnvironment(target)
+            .startCall(forward.address(), Message.decodeMessage(forward.request()), timeoutMillis);
+      }
+      CompletableFuture<Message> reply = new CompletableFuture<>();
+      if (replyDelayMillis == 0) {
+        reply.complete(new Message.Ack());
+      } else {
+        scheduleAction(replyDelayMillis, () -> reply.complete(new Message.Ack()));
+      }
+      return reply;
     }
 
     @Override
