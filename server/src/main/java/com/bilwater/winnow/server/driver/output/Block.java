@@ -219,9 +219,12 @@ public final class Block {
    * most.
    */
   List<String> getCopySources() {
+    return listCopySources().stream().map(holder -> holder.getInfo().address()).toList();
+  }
+
+  List<WorkerState> listCopySources() {
     return getHolders().reversed().stream()
         .sorted(Comparator.comparing(holder -> !holder.isHealthy()))
-        .map(holder -> holder.getInfo().address())
         .toList();
   }
 

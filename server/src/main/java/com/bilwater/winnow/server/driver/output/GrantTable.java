@@ -37,6 +37,7 @@ public final class GrantTable {
   private final Map<Long, Grant> copyingGrantsById = new LinkedHashMap<>();
 
   private final Map<WorkerState, Integer> copyingGrantCounts = new HashMap<>();
+ private long nextCheckMillis;
 
   /**
    * The ids of a range, and what it is expected to store.
@@ -263,6 +264,10 @@ public final class GrantTable {
 
   /** Takes over the copies of the writers that are lost. */
   public void checkWriters() {
+    if (context.getTimeMillis() < nextCheckMillis) {
+      return;
+    }
+    nextCheckMillis = context.getTimeMillis() + DriverContext.TICK_MILLIS;
     for (Grant grant : List.copyOf(copyingGrantsById.values())) {
       WorkerState writer = grant.output.writer;
       if (writer.isLost()

@@ -1,5 +1,8 @@
 package com.bilwater.winnow.server.driver.output;
 
+import java.util.Optional;
+import java.util.stream.Stream;
+
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
@@ -303,8 +306,9 @@ public final class Placement {
    * Returns a worker on a machine without a replica of {@code block}, if one has capacity.
    *
    * @param holders the workers whose replicas count or soon will
+   * @param isBusy whether a worker has enough pending copies, so that the rest of its cell goes first
    */
-  @Nullable WorkerState chooseReplicaWorker(Block block, List<WorkerInfo> holders) {
+  @Nullable WorkerState chooseReplicaWorker(Block block, List<WorkerInfo> holders, Predicate<WorkerState> isBusy) {
     Request request =
         new Request(
             getTopology(block),
@@ -312,7 +316,12 @@ public final class Placement {
             holders,
             block.getCappedRecords(),
             worker -> isEligible(worker, block) && !sharesMachine(worker, block.replicas));
-    WorkerState worker = chooseEmptiestWorker(request, 1);
+    List<WorkerState> candidates = listCandidates(request, _ -> true, 1);
+    WorkerState worker =
+        findEmptiest(candidates.stream().filter(isBusy.negate()))
+            .filter(idle -> getUnplannedRecords(idle) >= cap.storedRecords() / 2)
+            .or(() -> findEmptiest(candidates.stream()))
+            .orElse(null);
     return worker != null && getUnplannedRecords(worker) < cap.storedRecords() / 2
         ? chooseOverflowWorker(request)
         : worker;
@@ -375,7 +384,7 @@ public final class Placement {
         return candidates.getFirst();
       }
     }
-    return chooseEmptiestWorker(request, Integer.MAX_VALUE);
+    return findEmptiest(listCandidates(request, _ -> true, Integer.MAX_VALUE).stream()).orElse(null);
   }
 
   /**
@@ -387,10 +396,8 @@ public final class Placement {
             >= workers.getRing().size() / 3;
   }
 
-  private @Nullable WorkerState chooseEmptiestWorker(Request request, int machineCount) {
-    return listCandidates(request, _ -> true, machineCount).stream()
-        .reduce((best, worker) -> isEmptier(worker, best) ? worker : best)
-        .orElse(null);
+  private Optional<WorkerState> findEmptiest(Stream<WorkerState> candidates) {
+    return candidates.reduce((best, worker) -> isEmptier(worker, best) ? worker : best);
   }
 
   private List<WorkerState> listCandidates(

@@ -1,5 +1,8 @@
 package com.bilwater.winnow.server.driver.output;
 
+import java.util.HashMap;
+import com.bilwater.winnow.server.policy.Topology;
+
 import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -35,6 +38,9 @@ public final class Replicator {
 
   private static final int MAX_COPIES_PER_WORKER = 16;
 
+  /** Fills the link between two workers, which carries a fraction of what either can. */
+  private static final long MAX_COPY_BYTES_PER_LINK = 4L * WriteGrant.BLOCK_BYTES;
+
   /** Leaves a worker's network and disk to tasks and to the copies that a commit waits for. */
   private static final int MAX_REPAIR_COPIES_PER_WORKER = 4;
 
@@ -44,7 +50,9 @@ public final class Replicator {
   /** For this long, those copies wait for idle targets while other jobs are active. */
   private static final long MAX_OPTIONAL_DEFERRAL_MILLIS = 59_000;
 
-  private static final int MAX_UNPLACEABLE_BLOCKS = 256;
+  private static final int MIN_SCANNED_BLOCKS = 32;
+ private static final int SCANNED_BLOCKS_PER_MILLI = 50;
+ private static final int MAX_UNPLACEABLE_BLOCKS = 256;
   private static final long COPY_RETRY_MILLIS = 100;
 
   /** Allows for the deletions and moves that make room for a third replica. */
@@ -69,6 +77,9 @@ public final class Replicator {
 
     /** The copies and fsyncs. */
     int storeCount;
+
+    /** The bytes of the copies that other workers fetch from this one. */
+    final Map<WorkerState, Long> sentBytesByTarget = new HashMap<>();
   }
 
   private final WorkerMap<PendingRequests> pendingRequests = new WorkerMap<>(PendingRequests::new);
@@ -90,6 +101,7 @@ public final class Replicator {
   private long optionalDeadlineMillis = Long.MAX_VALUE;
   private boolean thirdReplicasRequired;
   private int moveCount;
+ private long scanMillis;
   private boolean shortOfCapacity;
 
   Replicator(DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
@@ -214,6 +226,7 @@ public final class Replicator {
     changedBlocks.clear();
     shortOfCapacity = false;
     queues.forEach(this::replicateBlocks);
+ scanMillis = context.getTimeMillis();
   }
 
   /** Returns the priority with which {@code block} is queued, or null if it needs no replica. */
@@ -248,13 +261,18 @@ public final class Replicator {
         priority == Priority.OPTIONAL
             ? Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY)
             : context.getRequestLimits().storeCount();
+    // Only the blocks that get no request count, so a long queue limits no rate of requests.
+    long idleBlockLimit =
+        MIN_SCANNED_BLOCKS + SCANNED_BLOCKS_PER_MILLI * (context.getTimeMillis() - scanMillis);
     for (int count = Math.min(queue.size(), 2 * requestLimit);
-        count > 0 && pendingRequestCount < requestLimit;
+        count > 0 && idleBlockLimit > 0 && pendingRequestCount < requestLimit;
         count--) {
       Block block = queue.removeFirst();
+      int previousCount = pendingRequestCount;
       if (enqueueBlock(block) == priority) {
         replicateBlock(block, priority);
       }
+      idleBlockLimit -= pendingRequestCount == previousCount ? 1 : 0;
     }
   }
 
@@ -312,9 +330,9 @@ public final class Replicator {
       }
     }
     int requiredCount = getRequiredCount(block);
-    while (!isSufficient(block, expectedHolders, requiredCount)) {
+    while (!isSufficient(block, expectedHolders, requiredCount) && !areLinksFull(block)) {
       // A slow holder does not count for the spread, so that a hedge can replace it.
-      WorkerState worker = placement.chooseReplicaWorker(block, expectedHolders);
+      WorkerState worker = placement.chooseReplicaWorker(block, expectedHolders, target -> isAtCopyLimit(target, block));
       if (worker == null && requiredCount == ReplicaCounts.FULL_REPLICAS) {
         worker = placement.chooseFallbackWorker(block);
       }
@@ -349,13 +367,29 @@ public final class Replicator {
         && (view.busy() || (targetId != null && !view.idleWorkerIds().contains(targetId)));
   }
 
+  private Map<WorkerState, Long> getSentBytes(Block block) {
+    List<WorkerState> sources = block.listCopySources();
+    return sources.isEmpty()
+        ? new HashMap<>()
+        : pendingRequests.getValue(sources.getFirst()).sentBytesByTarget;
+  }
+
+  /** Returns whether the source of {@code block} fills as many links as a cell gives it. */
+  private boolean areLinksFull(Block block) {
+    long byteCount = 0;
+    for (Map.Entry<WorkerState, Long> link : getSentBytes(block).entrySet()) {
+      byteCount += link.getKey().isHealthy() ? link.getValue() : 0;
+    }
+    return byteCount >= (Topology.MACHINES_PER_CELL - 1) * MAX_COPY_BYTES_PER_LINK;
+  }
+
   /** Concurrent large copies over the slow link of a fallback target would all time out. */
   private boolean isAtCopyLimit(WorkerState worker, Block block) {
     PendingRequests pending = pendingRequests.getValue(worker);
     return pending.copyCount
             >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)
-        || (worker.isFallbackTarget()
-            && pending.copyCount > 0
+        || getSentBytes(block).getOrDefault(worker, 0L) >= MAX_COPY_BYTES_PER_LINK
+        || (worker.isFallbackTarget() && pending.copyCount > 0
             && pending.copyBytes + block.info.byteCount() > WriteGrant.BLOCK_BYTES);
   }
 
@@ -369,7 +403,7 @@ public final class Replicator {
         .filter(
             block -> {
               WorkerState worker =
-                  placement.chooseReplicaWorker(block, block.listConfirmedHolders());
+                  placement.chooseReplicaWorker(block, block.listConfirmedHolders(), _ -> false);
               return worker == null || worker.disk.estimateFreeBytes() < block.info.byteCount();
             })
         .toList();
@@ -400,6 +434,8 @@ public final class Replicator {
     pendingRequests.getValue(replica.worker).copyBytes += copyBytes;
     pendingRequests.getValue(replica.worker).storeCount++;
     pendingRequestCount++;
+    Map<WorkerState, Long> sentBytes = getSentBytes(block);
+    addSentBytes(sentBytes, replica.worker, copyBytes);
     BlockMessage.StoreBlock request =
         new BlockMessage.StoreBlock(
             context.lease,
@@ -424,8 +460,14 @@ public final class Replicator {
           pendingRequests.getValue(replica.worker).copyCount -= copyCount;
           pendingRequests.getValue(replica.worker).copyBytes -= copyBytes;
           pendingRequests.getValue(replica.worker).storeCount--;
+          addSentBytes(sentBytes, replica.worker, -copyBytes);
           handleReply(block, replica, request, reply);
         });
+  }
+
+  private static void addSentBytes(Map<WorkerState, Long> sentBytes, WorkerState target, long byteCount) {
+    sentBytes.merge(target, byteCount, Long::sum);
+    sentBytes.remove(target, 0L);
   }
 
   private void handleReply(
