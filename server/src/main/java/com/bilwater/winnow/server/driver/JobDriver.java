@@ -26,6 +26,7 @@ import com.bilwater.winnow.server.driver.phase.OutputCheckPhase;
 import com.bilwater.winnow.server.driver.phase.Phase;
 import com.bilwater.winnow.server.driver.phase.RecoveryPhase;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -49,8 +50,6 @@ public final class JobDriver {
   private static final long SHORTAGE_DELAY_MILLIS = 5_000;
 
   private static final long MAX_ADVANCE_DELAY_MILLIS = 100;
-
-  private static final long MAX_ISOLATED_WAIT_MILLIS = 15_000;
 
   private final JobServices job;
   private final AlgorithmRegistry algorithms;
@@ -90,7 +89,7 @@ public final class JobDriver {
   }
 
   private void runTick() {
-    if (job.context.getWaitMillis() > MAX_ISOLATED_WAIT_MILLIS
+    if (job.context.getWaitMillis() > Timeouts.ISOLATED_DRIVER_MILLIS
         && job.workers.isMajorityUnreachable()) {
       job.context.stopDriver("losing contact with most healthy workers");
       return;

@@ -1,8 +1,9 @@
 package com.bilwater.winnow.server.policy;
 
 /**
- * The times after which one node takes another for failed, in milliseconds. They depend on each
- * other across nodes, so they are all defined here, and {@code TimeoutsTest} checks their order.
+ * The times after which one node takes another for failed, or a job for stalled, in milliseconds.
+ * They depend on each other across nodes, so they are all defined here, and {@code TimeoutsTest}
+ * checks their order.
  *
  * <p>A silent worker is first late, then loses its drivers, and then is down. An instance has the
  * leader's timeouts for one state of the fleet.
@@ -19,8 +20,53 @@ public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDela
   /** A host of drivers is unreachable after this many unanswered probes in a row. */
   public static final int MAX_FAILED_HOST_PROBES = 2;
 
-  /** A reader's wait for the only holder of a block, before it asks for another location. */
+  /** A reader's wait for a holder of a block, before it tries the next one. */
+  public static final long READ_FAILOVER_MILLIS = 500;
+
+  /**
+   * A reader's wait for the only holder of a block, before it asks for another location. Its driver
+   * then avoids that holder for as long.
+   */
   public static final long READ_MILLIS = 2_000;
+
+  /** A reader's last wait for a holder that is not suspect. */
+  public static final long LAST_READ_MILLIS = 8_000;
+
+  /** A worker that has not listed its blocks by then is unreachable. */
+  public static final long INVENTORY_MILLIS = 5_000;
+
+  /** A worker that has not answered a driver's call about its attempts by then is unreachable. */
+  public static final long ATTEMPT_UPDATE_MILLIS = 10_000;
+
+  /** A disk hangs if one call of a probe takes this long. */
+  public static final long HUNG_DISK_MILLIS = 8_000;
+
+  /** A copy or an fsync has failed after this time. */
+  public static final long STORE_MILLIS = 60_000;
+
+  /** A driver takes over the copies of a closed grant after this time without a report. */
+  public static final long COPY_REPORT_MILLIS = 120_000;
+
+  /** A job that has lacked capacity for this long logs the counts of its stopped workers. */
+  public static final long LOGGED_COUNT_MILLIS = 2_000;
+
+  /** Then it uses draining workers, and keeps recomputable blocks in one zone. */
+  public static final long RELAXED_PLACEMENT_MILLIS = 3_000;
+
+  /** Then it uses degraded workers, and discards its later stages. */
+  public static final long STALL_MILLIS = 5_000;
+
+  /** Then it does without third replicas, having had the time to make room for them. */
+  public static final long THIRD_REPLICA_MILLIS = 10_000;
+
+  /** A waiting driver that reaches only a minority of the healthy workers stops after this time. */
+  public static final long ISOLATED_DRIVER_MILLIS = 15_000;
+
+  /** A worker that restarts within this time causes neither a new plan nor a lost result. */
+  public static final long RESTART_MILLIS = 30_000;
+
+  /** A driver that reaches no coordinator for this long stops; the next leader replaces it. */
+  public static final long NO_COORDINATOR_MILLIS = 120_000;
 
   /** The time in which workers find a new leader. */
   public static final long FAILOVER_GRACE_MILLIS = 1_000;
@@ -37,8 +83,11 @@ public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDela
   /** How long the leader remembers a loss that a rejected worker has shown. */
   public static final long LOSS_EVIDENCE_MILLIS = 10_000;
 
+  /** A worker reports on its running attempts at least this often. */
+  public static final long MAX_REPORT_INTERVAL_MILLIS = 10_000;
+
   /** A driver sends a message at least this often to each worker that has its attempts. */
-  public static final long MAX_DRIVER_KEEPALIVE_MILLIS = 10_000;
+  public static final long ATTEMPT_KEEPALIVE_MILLIS = 15_000;
 
   /** A worker cancels an attempt about which no driver has asked for this long. */
   public static final long ORPHANED_ATTEMPT_MILLIS = 60_000;
@@ -49,6 +98,9 @@ public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDela
   /** How long a worker keeps the status of an attempt about which no driver has asked. */
   public static final long ATTEMPT_STATUS_MILLIS = 180_000;
 
+  private static final long MIN_OVERDUE_MILLIS = 400;
+  private static final long MAX_OVERDUE_MILLIS = 4_000;
+  private static final int OVERDUE_LATENCY_FACTOR = 6;
   private static final int MIN_INTERVAL_MILLIS = 100;
   private static final int MAX_HEARTBEATS_PER_SECOND = 1_000;
 
@@ -67,6 +119,16 @@ public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDela
   /** Returns whether an idle worker may omit every second heartbeat without becoming late. */
   public static boolean canSkipHeartbeat(int intervalMillis) {
     return intervalMillis <= FULL_RATE_INTERVAL_MILLIS;
+  }
+
+  /**
+   * Returns the age at which a driver's call is overdue. It follows the workers' latency, so
+   * overload is not taken for failure.
+   */
+  public static long getOverdueMillis(double meanLatencyMillis) {
+    return Math.min(
+        MAX_OVERDUE_MILLIS,
+        MIN_OVERDUE_MILLIS + (long) (OVERDUE_LATENCY_FACTOR * meanLatencyMillis));
   }
 
   /** Returns the time between two heartbeats. Hosts of drivers keep the full rate. */

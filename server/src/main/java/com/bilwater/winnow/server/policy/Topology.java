@@ -82,7 +82,7 @@ public final class Topology {
     }
     cells.replaceAll(List::copyOf);
     return new Topology(List.copyOf(cells), positionsById, false, false)
-        .withStorageWorkers(worker -> worker.state() == WorkerInfo.State.UP);
+        .withStorageWorkers(WorkerEligibility::isInService);
   }
 
   /**

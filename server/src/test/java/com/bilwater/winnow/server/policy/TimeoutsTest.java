@@ -13,7 +13,8 @@ class TimeoutsTest {
   void ordersTheTimeoutsOfDifferentNodes() {
     assertThat(
             List.of(
-                2 * Timeouts.MAX_DRIVER_KEEPALIVE_MILLIS,
+                Timeouts.MAX_REPORT_INTERVAL_MILLIS,
+                2 * Timeouts.ATTEMPT_KEEPALIVE_MILLIS,
                 Timeouts.ORPHANED_ATTEMPT_MILLIS,
                 Timeouts.LOST_ATTEMPT_MILLIS,
                 Timeouts.ATTEMPT_STATUS_MILLIS))
@@ -27,6 +28,31 @@ class TimeoutsTest {
         .isSorted()
         .doesNotHaveDuplicates();
     assertThat(Timeouts.IDLE_REPORT_MILLIS).isLessThanOrEqualTo(Timeouts.FAILOVER_GRACE_MILLIS);
+  }
+
+  @Test
+  void triesTheCheaperRemedyFirst() {
+    assertThat(
+            List.of(
+                Timeouts.LOGGED_COUNT_MILLIS,
+                Timeouts.RELAXED_PLACEMENT_MILLIS,
+                Timeouts.STALL_MILLIS,
+                Timeouts.THIRD_REPLICA_MILLIS,
+                Timeouts.ISOLATED_DRIVER_MILLIS,
+                Timeouts.RESTART_MILLIS))
+        .isSorted()
+        .doesNotHaveDuplicates();
+    assertThat(
+            List.of(
+                Timeouts.READ_FAILOVER_MILLIS,
+                Timeouts.READ_MILLIS,
+                Timeouts.getOverdueMillis(60_000),
+                Timeouts.LAST_READ_MILLIS,
+                Timeouts.ATTEMPT_UPDATE_MILLIS,
+                Timeouts.STORE_MILLIS,
+                Timeouts.COPY_REPORT_MILLIS))
+        .isSorted()
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -72,6 +73,29 @@ class LargeLoadTest extends ScriptedScenario {
         .as("the shuffle is replicated")
         .isNotEmpty()
         .allMatch(slice -> slice.addresses().size() == 2);
+  }
+
+  @Test
+  void successorSpreadsTheDeferredCopiesOfEachWriter() {
+    startCluster(new SimulatedCluster.Topology(8, 1, 0, 3, LARGE_DISK_BYTES));
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 8 * 120_000_000L, 24, 26);
+    job = cluster.submitJob(new JobShape(1, 24, 1, 1, false, 8), input, 1, 0);
+    waitUntil("the scans start", () -> !getStartedAttempts(_ -> true).isEmpty());
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    waitForAcceptance();
+
+    Map<String, Map<String, Long>> copyCounts = new HashMap<>();
+    for (SentMessage sent : sentMessages) {
+      if (sent.message() instanceof BlockMessage.StoreBlock store
+          && !store.sourceAddresses().contains(sent.target())) {
+        copyCounts
+            .computeIfAbsent(store.sourceAddresses().getFirst(), _ -> new HashMap<>())
+            .merge(sent.target(), 1L, Long::sum);
+      }
+    }
+    assertThat(copyCounts.values()).hasSize(8).allMatch(counts -> isBalanced(counts, 3));
+    assertJobSucceeds();
   }
 
   /** The victim is a writer with a backlog, and also the successor of other writers. */

@@ -8,7 +8,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.storage.replication.StoreLatency;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -50,7 +50,7 @@ class SlowWorkerTest extends ScriptedScenario {
     waitForAcceptance();
     waitUntil("the job has finished", () -> getEntry().isFinished());
 
-    assertThat(loop.getTimeMillis()).isLessThan(StoreLatency.REQUEST_TIMEOUT_MILLIS / 4);
+    assertThat(loop.getTimeMillis()).isLessThan(Timeouts.STORE_MILLIS / 4);
     assertThat(getMessages(DriverMessage.CopyReport.class))
         .anyMatch(report -> report.slowAddresses().contains("worker-3"));
     assertThat(getEntry().getResult().holderIds()).doesNotContain("worker-3");
@@ -129,7 +129,7 @@ class SlowWorkerTest extends ScriptedScenario {
     waitUntil("the driver orders two copies", () -> hungTargets.size() == 2);
     assertThat(getHolders(block)).hasSize(1);
 
-    loop.advanceTime(StoreLatency.REQUEST_TIMEOUT_MILLIS / 10);
+    loop.advanceTime(Timeouts.STORE_MILLIS / 10);
     assertThat(getHolders(block))
         .extracting(holder -> holder.address)
         .hasSizeGreaterThanOrEqualTo(2)
@@ -226,6 +226,29 @@ class SlowWorkerTest extends ScriptedScenario {
 
     waitUntil("the job has finished", () -> getEntry().isFinished());
     assertThat(loop.getTimeMillis()).isLessThan(20_000);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void rerunsTheFinishedTaskOfASilentWorkerBeforeItsStageEnds() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    cluster.attemptDelayMillis = attempt -> attempt.label().endsWith("(map) task=0") ? 10_000 : 0;
+    submitJob(new JobShape(1, 6, 3, 50, false, 8), 4_000_000, 1);
+    Predicate<SyntheticTask> isMapTask = task -> !task.isReduceTask();
+    waitUntil("five scans end", () -> getWrittenBlocks(getStartedAttempts(isMapTask)).size() >= 5);
+    SimulatedBlock block =
+        getWrittenBlocks(getStartedAttempts(isMapTask)).stream()
+            .filter(written -> !getHolders(written).contains(getDriverHost()))
+            .findFirst()
+            .orElseThrow();
+    getHolders(block).getFirst().pauseProcess(25_000);
+    loop.advanceTime(3000);
+
+    assertThat(getStartedAttempts(SyntheticTask::isReduceTask)).isEmpty();
+    assertThat(getStartedAttempts(isMapTask))
+        .extracting(Attempt::label)
+        .filteredOn(label -> !label.endsWith("task=0"))
+        .hasSize(6);
     assertJobSucceeds();
   }
 

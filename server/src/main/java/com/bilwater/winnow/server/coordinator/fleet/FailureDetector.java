@@ -13,6 +13,7 @@ import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.Timeouts;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -355,6 +356,19 @@ public final class FailureDetector {
   /** Returns whether a live worker is late or reports that it is slow. */
   public boolean isSuspect(WorkerEntry worker) {
     return isSuspect(getLiveness(worker));
+  }
+
+  public WorkerEligibility.LeaderVerdict getVerdict(WorkerEntry worker) {
+    if (worker.down()) {
+      return new WorkerEligibility.LeaderVerdict(worker.getState(), true, true, true, false);
+    }
+    Liveness liveness = getLiveness(worker);
+    return new WorkerEligibility.LeaderVerdict(
+        worker.getState(),
+        isLate(liveness),
+        isUnreachable(liveness),
+        isSuspect(liveness),
+        health.findHostingProblem(worker.getInfo()) != null);
   }
 
   /** Returns whether a live worker neither sends heartbeats nor answers probes. */

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.health;
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Severity;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Compares each worker's disk probe with those of the others. */
 final class DiskAssessment {
   private static final long MIN_SLOW_MILLIS = 1_000;
-  private static final long MIN_HUNG_MILLIS = 8_000;
   private static final double MIN_SLOWDOWN = 8;
   private static final long PERSISTENCE_MILLIS = 1_500;
 
@@ -34,9 +34,10 @@ final class DiskAssessment {
 
   @Nullable Finding assessDisk(ObservedWorker worker, long nowMillis) {
     HealthReport.Disk disk = worker.report.disk();
-    boolean hung = disk.probeMillis() >= MIN_HUNG_MILLIS && isAboveFleet(worker);
+    boolean hung = disk.probeMillis() >= Timeouts.HUNG_DISK_MILLIS && isAboveFleet(worker);
     // A probe has many calls. A disk that completes each of them can still store replicas.
-    worker.diskFailing = disk.error() != null || (hung && disk.maxCallMillis() >= MIN_HUNG_MILLIS);
+    worker.diskFailing =
+        disk.error() != null || (hung && disk.maxCallMillis() >= Timeouts.HUNG_DISK_MILLIS);
     if (disk.error() != null) {
       return new Finding("its disk fails: " + disk.error(), Severity.FAILING);
     }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import com.bilwater.winnow.stores.listing.InputPattern;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -138,18 +139,13 @@ public final class DriverPlacement {
     List<WorkerEntry> candidates = new ArrayList<>();
     long minCost = Long.MAX_VALUE;
     // A drain of all workers waits for the accepted jobs.
-    WorkerInfo.State hostState =
-        slotClass != SlotClass.LOADING && !catalog.getWorkers().hasWorkerUp()
-            ? WorkerInfo.State.DRAINING
-            : WorkerInfo.State.UP;
+    boolean draining = slotClass != SlotClass.LOADING && !catalog.getWorkers().hasWorkerUp();
     for (WorkerEntry worker : catalog.getWorkers().getEntries()) {
       boolean previous = worker.getProcess().equals(previousHost);
       int driverCount = driverCounts.getOrDefault(worker.getId(), 0) - (previous ? 1 : 0);
       long otherOfferBytes =
           heldOfferBytes.getOrDefault(worker.getProcess(), 0L) - (previous ? offerBytes : 0);
-      if (worker.getState() != hostState
-          || detector.isLate(worker)
-          || detector.isUnreachable(worker)
+      if (!WorkerEligibility.canStartDriver(detector.getVerdict(worker), draining)
           || problemFinder.apply(worker.getInfo()) != null
           || driverCount >= slotClass.maxDriverCount
           || (offerBytes > 0

@@ -18,6 +18,7 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -333,11 +334,8 @@ public final class DriverSupervisor {
       return "a worker that is up";
     }
     return catalog.getWorkers().getEntries().stream()
-            .anyMatch(
-                worker ->
-                    worker.getState() == WorkerInfo.State.UP
-                        && !detector.isUnreachable(worker)
-                        && detector.getHealth().findHostingProblem(worker.getInfo()) == null)
+            .map(detector::getVerdict)
+            .anyMatch(WorkerEligibility::canHostDrivers)
         ? null
         : "a worker that accepts requests from the leading coordinator";
   }

@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import com.bilwater.winnow.server.migration.LegacyExports;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,8 +92,8 @@ public final class ExportCleaner {
   private void startAttempt(ExportLease lease, RetryState state) {
     List<WorkerInfo> workers =
         catalog.getWorkers().getEntries().stream()
-            .filter(worker -> worker.getState() == WorkerInfo.State.UP)
             .map(WorkerEntry::getInfo)
+            .filter(WorkerEligibility::isInService)
             .toList();
     if (workers.isEmpty()) {
       state.nextAttemptMillis = environment.getTimeMillis() + MIN_BACKOFF_MILLIS;

@@ -5,13 +5,13 @@ import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.InputPolicy;
-import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.HashMap;
 import java.util.Map;
@@ -112,8 +112,8 @@ public final class InputMonitor {
       state.sideInputProbe.sendProbes(
           job,
           catalog.getWorkers().getEntries().stream()
-              .filter(worker -> worker.getState() == WorkerInfo.State.UP)
               .map(WorkerEntry::getInfo)
+              .filter(WorkerEligibility::isInService)
               .toList());
     }
     if (isUploadForced(job)) {

@@ -11,6 +11,7 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.health.FleetHealth;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -89,7 +90,7 @@ final class InputPartitionTable {
     return catalog.getWorkers().getEntries().stream()
         .anyMatch(
             worker ->
-                worker.getState() == WorkerInfo.State.UP
+                WorkerEligibility.isInService(worker.getInfo())
                     && !health.isDegraded(worker.getInfo())
                     && isReachable(loadHost, worker.getInfo()));
   }

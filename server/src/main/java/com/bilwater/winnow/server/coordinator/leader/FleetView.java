@@ -15,6 +15,7 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.jobs.DriverSupervisor;
 import com.bilwater.winnow.server.coordinator.repair.RepairSupervisor;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -176,11 +177,9 @@ public final class FleetView {
             .collect(
                 Collectors.groupingBy(
                     worker ->
-                        (detector.isSuspect(worker)
-                                    || detector.getHealth().findHostingProblem(worker.getInfo())
-                                        != null
-                                ? 2
-                                : 0)
+                        (WorkerEligibility.isPreferredForDownloads(detector.getVerdict(worker))
+                                ? 0
+                                : 2)
                             + (result.isHeldBy(worker.getId()) ? 0 : 1),
                     TreeMap::new,
                     Collectors.toList()));

@@ -18,6 +18,7 @@ import com.bilwater.winnow.server.coordinator.jobs.DriverSupervisor;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import com.bilwater.winnow.server.migration.ChecksumClient;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,8 +50,6 @@ import org.slf4j.LoggerFactory;
  * at a time. It takes no slot of the others, and stops when its result is due for one of them.
  */
 public final class RepairSupervisor {
-  /** How long the holders of a block may be silent, as during a restart, before it is lost. */
-  public static final long LOSS_TIMEOUT_MILLIS = 30_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RepairSupervisor.class);
   private static final long MIN_RETRY_DELAY_MILLIS = 1_000;
@@ -464,7 +463,7 @@ public final class RepairSupervisor {
     state.lossDeadlineMillis =
         unavailableBlock == null
             ? Long.MAX_VALUE
-            : Math.min(state.lossDeadlineMillis, nowMillis + LOSS_TIMEOUT_MILLIS);
+            : Math.min(state.lossDeadlineMillis, nowMillis + Timeouts.RESTART_MILLIS);
     if (unavailableBlock != null
         && !unavailableBlock.workerIds().isEmpty()
         && nowMillis < state.lossDeadlineMillis

@@ -65,7 +65,7 @@ final class ReplicaTargets {
   }
 
   List<WorkerInfo> listUpWorkers() {
-    return getRing().stream().filter(worker -> worker.state() == WorkerInfo.State.UP).toList();
+    return getRing().stream().filter(WorkerEligibility::isInService).toList();
   }
 
   Set<WorkerProcess> listDrainingProcesses() {

@@ -18,6 +18,7 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.repair.ReplicaInventory.Holder;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.Topology;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -54,7 +55,6 @@ final class ResultRepair {
   private static final int MAX_BLOCKS_PER_STEP = 4096;
 
   static final int MIN_REPLICA_COUNT = 2;
-  private static final long LIST_TIMEOUT_MILLIS = 5_000;
   private static final long BLOCK_TIMEOUT_MILLIS = 30_000;
   private static final long FALLBACK_BLOCK_TIMEOUT_MILLIS = 60_000;
 
@@ -216,7 +216,7 @@ final class ResultRepair {
         callWorker(
             worker,
             new BlockMessage.ListBlocks(lease),
-            LIST_TIMEOUT_MILLIS,
+            Timeouts.INVENTORY_MILLIS,
             reply -> applyListing(holder, reply));
       }
     }

@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -37,9 +38,6 @@ public final class DriverContext {
   private static final Logger LOG = LoggerFactory.getLogger(DriverContext.class);
   private static final long COORDINATOR_RETRY_MILLIS = 50;
   private static final int MAX_RERUN_WORKER_IDS = 8;
-
-  /** A driver that reaches no coordinator for this long stops; the next leader replaces it. */
-  private static final long COORDINATOR_TIMEOUT_MILLIS = 120_000;
 
   public final JobAssignment assignment;
   public final JobLease lease;
@@ -296,7 +294,7 @@ public final class DriverContext {
    * entry is too large for the log or the catalog.
    */
   public void commitEntry(CatalogMessage entry, Runnable onCommit) {
-    sendEntry(entry, onCommit, getTimeMillis() + COORDINATOR_TIMEOUT_MILLIS);
+    sendEntry(entry, onCommit, getTimeMillis() + Timeouts.NO_COORDINATOR_MILLIS);
   }
 
   private void sendEntry(CatalogMessage entry, Runnable onCommit, long deadlineMillis) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -65,6 +66,6 @@ final class MemoryTiers {
   }
 
   private static boolean isUp(WorkerInfo worker) {
-    return worker.state() == WorkerInfo.State.UP;
+    return WorkerEligibility.isInService(worker);
   }
 }

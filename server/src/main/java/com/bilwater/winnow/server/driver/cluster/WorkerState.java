@@ -4,7 +4,9 @@ import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.Addresses;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
+import com.bilwater.winnow.server.policy.WorkerHealth;
 import java.util.OptionalLong;
 
 /**
@@ -13,7 +15,6 @@ import java.util.OptionalLong;
  */
 public final class WorkerState {
   private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
-  private static final long UNREADABLE_MILLIS = 2000;
   private static final long MAX_FAULTY_DISK_BACKOFF_MILLIS = 30_000;
 
   /** Dense, and fixed for the life of the driver. */
@@ -227,13 +228,12 @@ public final class WorkerState {
     return getHealth() == WorkerHealth.DEGRADED;
   }
 
-  /** Returns whether its blocks can be read and its attempts can be expected to finish. */
   public boolean isResponsive() {
-    return getHealth().compareTo(WorkerHealth.OVERDUE) < 0;
+    return getHealth().isResponsive();
   }
 
   public boolean isLost() {
-    return getHealth().compareTo(WorkerHealth.UNREACHABLE) >= 0;
+    return getHealth().isLost();
   }
 
   public boolean isDown() {
@@ -247,7 +247,7 @@ public final class WorkerState {
 
   /** Returns whether it is up, answers, and has listed its blocks. */
   public boolean isReady() {
-    return info.state() == WorkerInfo.State.UP && isResponsive() && inventoried;
+    return WorkerEligibility.canTakeWork(info, getHealth(), inventoried);
   }
 
   /** Returns whether it is degraded, but gets third replicas for lack of healthy machines. */
@@ -263,7 +263,7 @@ public final class WorkerState {
 
   /** Returns whether its replicas count toward a block's replication. */
   public boolean isRetainingReplicas() {
-    return WorkerEligibility.canStoreReplicas(info, diskFault.failing()) && !isLost();
+    return WorkerEligibility.isRetainingReplicas(info, getHealth(), diskFault.failing());
   }
 
   /** Returns whether a copy or fsync on it should not be relied on. */
@@ -300,7 +300,7 @@ public final class WorkerState {
 
   /** Treats it as unresponsive for a while, because a peer cannot read from it. */
   void recordUnreadable(long nowMillis) {
-    unreadableUntilMillis = nowMillis + UNREADABLE_MILLIS;
+    unreadableUntilMillis = nowMillis + Timeouts.READ_MILLIS;
   }
 
   public boolean isUnreadable(long nowMillis) {

@@ -6,8 +6,10 @@ import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.Topology;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
+import com.bilwater.winnow.server.policy.WorkerHealth;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,18 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers and machines of the cluster, as one driver sees them. */
 public final class WorkerTable {
-  private static final long MIN_OVERDUE_MILLIS = 400;
   private static final int MIN_CREDIBLE_SUSPECTS = 16;
   private static final int WORKERS_PER_CREDIBLE_SUSPECT = 8;
-  private static final long MAX_OVERDUE_MILLIS = 4000;
   private static final int WORKERS_PER_CHEAP_PASS = 128;
   private static final int SCANNED_WORKERS_PER_MILLI = 32;
-
-  /** A job that has waited this long, as at a tight cap, uses degraded workers as a last choice. */
-  private static final long MAX_EXCLUSION_WAIT_MILLIS = 5000;
-
-  /** Shorter than the stall after which a job discards its later stages. */
-  private static final long MAX_DRAIN_WAIT_MILLIS = 3000;
 
   private final DriverContext context;
   private final Map<String, WorkerState> workersById = new HashMap<>();
@@ -94,7 +88,7 @@ public final class WorkerTable {
               info ->
                   WorkerEligibility.canStoreReplicas(info, disks.getFault(info.id()).failing()));
     }
-    degradedWorkersRequired |= context.getWaitMillis() > MAX_EXCLUSION_WAIT_MILLIS;
+    degradedWorkersRequired |= context.getWaitMillis() > Timeouts.STALL_MILLIS;
     if (membershipChanged || disksChanged || !degradedWorkerIds.equals(view.degradedWorkerIds())) {
       degradedWorkerIds = view.degradedWorkerIds();
       upMachineCount =
@@ -142,7 +136,7 @@ public final class WorkerTable {
 
   /** Returns whether a stalled job has just been given workers whose drain waits for it. */
   private boolean addRequiredDrainingWorkers() {
-    return context.hasWaitedForCapacity(MAX_DRAIN_WAIT_MILLIS)
+    return context.hasWaitedForCapacity(Timeouts.RELAXED_PLACEMENT_MILLIS)
         && requiredDrainingIds.addAll(
             ring.stream()
                 .filter(this::isDrainWaiting)
@@ -192,7 +186,7 @@ public final class WorkerTable {
         ring.stream()
             .filter(isOmitted.negate())
             .map(WorkerState::getInfo)
-            .filter(info -> info.state() == WorkerInfo.State.UP)
+            .filter(WorkerEligibility::isInService)
             .map(WorkerInfo::machineId)
             .distinct()
             .count();
@@ -336,7 +330,7 @@ public final class WorkerTable {
 
   /** Returns a timeout that follows the workers' latency, so overload is not taken for failure. */
   public long getOverdueMillis() {
-    return Math.min(MAX_OVERDUE_MILLIS, MIN_OVERDUE_MILLIS + (long) (6 * meanLatencyMillis));
+    return Timeouts.getOverdueMillis(meanLatencyMillis);
   }
 
   public void recordLatency(long latencyMillis) {

@@ -9,6 +9,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.BlockTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.output.ShareIssuer;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,9 +31,6 @@ public final class StoppedWorkerLog {
 
   /** Bounds a job's size in the catalog. Further workers have an unknown record count. */
   private static final int MAX_WORKER_COUNT = 16;
-
-  /** Shorter than the stall after which a job discards its later stages. */
-  private static final long MAX_CAPACITY_WAIT_MILLIS = 2000;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -64,7 +62,7 @@ public final class StoppedWorkerLog {
 
   /** Commits the changed counts, or unless {@code countsKnown} only removes obsolete ones. */
   public void commitChangesIfDue(boolean countsKnown) {
-    hostLogged &= !context.hasWaitedForCapacity(MAX_CAPACITY_WAIT_MILLIS);
+    hostLogged &= !context.hasWaitedForCapacity(Timeouts.LOGGED_COUNT_MILLIS);
     if (commitPending || !workers.isFullPass() || context.getTimeMillis() < nextCommitMillis) {
       return;
     }

@@ -9,6 +9,7 @@ import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,8 +27,6 @@ import java.util.stream.Stream;
  * stored on one, that worker deletes every block of the grant that the driver does not count.
  */
 public final class GrantTable {
-  /** The copies of a closed grant are taken over after this time, in case its report was lost. */
-  private static final long REPORT_TIMEOUT_MILLIS = 120_000;
 
   private final DriverContext context;
   private final BlockTable blocks;
@@ -37,7 +36,7 @@ public final class GrantTable {
   private final Map<Long, Grant> copyingGrantsById = new LinkedHashMap<>();
 
   private final Map<WorkerState, Integer> copyingGrantCounts = new HashMap<>();
- private long nextCheckMillis;
+  private long nextCheckMillis;
 
   /**
    * The ids of a range, and what it is expected to store.
@@ -272,7 +271,7 @@ public final class GrantTable {
       WorkerState writer = grant.output.writer;
       if (writer.isLost()
           || writer.getInfo().incarnation() != grant.writerIncarnation
-          || context.getTimeMillis() - REPORT_TIMEOUT_MILLIS > grant.closedMillis) {
+          || context.getTimeMillis() - Timeouts.COPY_REPORT_MILLIS > grant.closedMillis) {
         revokeCopies(grant);
       }
     }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.Set;
  * driver, and afterwards each worker that restarted or missed a request.
  */
 public final class Inventory {
-  private static final long TIMEOUT_MILLIS = 5000;
   private static final long RETRY_MILLIS = 200;
 
   private static final class RequestState {
@@ -158,7 +158,7 @@ public final class Inventory {
         needsTakeOver(worker)
             ? new AdoptionMessage.TakeOver(context.lease, context.environment.getHost().address())
             : new BlockMessage.ListBlocks(context.lease),
-        TIMEOUT_MILLIS,
+        Timeouts.INVENTORY_MILLIS,
         reply -> {
           requests.getValue(worker).pending = false;
           requests.getValue(worker).nextMillis = context.getTimeMillis() + RETRY_MILLIS;

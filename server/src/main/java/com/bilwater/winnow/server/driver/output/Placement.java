@@ -1,8 +1,5 @@
 package com.bilwater.winnow.server.driver.output;
 
-import java.util.Optional;
-import java.util.stream.Stream;
-
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
@@ -15,13 +12,16 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.policy.TargetCondition;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +33,6 @@ public final class Placement {
 
   /** A smaller part of the largest block is not worth a file. */
   public static final int SMALL_BLOCK_DIVISOR = 4;
-
-  /** Shorter than the stall after which a job discards its later stages. */
-  private static final long MAX_ZONE_WAIT_MILLIS = 3000;
 
   /** About as many records as a reader's buffer holds. */
   private static final long MAX_PREFETCH_RECORDS = 1 << 18;
@@ -214,7 +211,7 @@ public final class Placement {
   void relaxZonesIfStalled() {
     if (zonesRequiredForAll
         && workers.getTopology().hasSeveralZones()
-        && context.hasWaitedForCapacity(MAX_ZONE_WAIT_MILLIS)) {
+        && context.hasWaitedForCapacity(Timeouts.RELAXED_PLACEMENT_MILLIS)) {
       zonesRequiredForAll = false;
       context.logEvent(
           "lacks capacity, and no longer waits for recomputable blocks to reach a second zone");
@@ -306,9 +303,11 @@ public final class Placement {
    * Returns a worker on a machine without a replica of {@code block}, if one has capacity.
    *
    * @param holders the workers whose replicas count or soon will
-   * @param isBusy whether a worker has enough pending copies, so that the rest of its cell goes first
+   * @param isBusy whether a worker has enough pending copies, so that the rest of its cell goes
+   *     first
    */
-  @Nullable WorkerState chooseReplicaWorker(Block block, List<WorkerInfo> holders, Predicate<WorkerState> isBusy) {
+  @Nullable WorkerState chooseReplicaWorker(
+      Block block, List<WorkerInfo> holders, Predicate<WorkerState> isBusy) {
     Request request =
         new Request(
             getTopology(block),
@@ -384,7 +383,8 @@ public final class Placement {
         return candidates.getFirst();
       }
     }
-    return findEmptiest(listCandidates(request, _ -> true, Integer.MAX_VALUE).stream()).orElse(null);
+    return findEmptiest(listCandidates(request, _ -> true, Integer.MAX_VALUE).stream())
+        .orElse(null);
   }
 
   /**

@@ -1,8 +1,5 @@
 package com.bilwater.winnow.server.driver.output;
 
-import java.util.HashMap;
-import com.bilwater.winnow.server.policy.Topology;
-
 import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -17,10 +14,13 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.Timeouts;
+import com.bilwater.winnow.server.policy.Topology;
 import com.bilwater.winnow.server.storage.replication.StoreLatency;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,12 +51,9 @@ public final class Replicator {
   private static final long MAX_OPTIONAL_DEFERRAL_MILLIS = 59_000;
 
   private static final int MIN_SCANNED_BLOCKS = 32;
- private static final int SCANNED_BLOCKS_PER_MILLI = 50;
- private static final int MAX_UNPLACEABLE_BLOCKS = 256;
+  private static final int SCANNED_BLOCKS_PER_MILLI = 50;
+  private static final int MAX_UNPLACEABLE_BLOCKS = 256;
   private static final long COPY_RETRY_MILLIS = 100;
-
-  /** Allows for the deletions and moves that make room for a third replica. */
-  private static final long MAX_THIRD_REPLICA_WAIT_MILLIS = 10_000;
 
   /** The order in which blocks get requests. */
   private enum Priority {
@@ -101,7 +98,7 @@ public final class Replicator {
   private long optionalDeadlineMillis = Long.MAX_VALUE;
   private boolean thirdReplicasRequired;
   private int moveCount;
- private long scanMillis;
+  private long scanMillis;
   private boolean shortOfCapacity;
 
   Replicator(DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
@@ -160,7 +157,7 @@ public final class Replicator {
    */
   private int getReachableReplicaCount() {
     return Math.min(
-        !thirdReplicasRequired && context.hasWaitedForCapacity(MAX_THIRD_REPLICA_WAIT_MILLIS)
+        !thirdReplicasRequired && context.hasWaitedForCapacity(Timeouts.THIRD_REPLICA_MILLIS)
             ? ReplicaCounts.MIN_DURABLE_REPLICAS
             : ReplicaCounts.FULL_REPLICAS,
         workers.getStorageMachineCount());
@@ -226,7 +223,7 @@ public final class Replicator {
     changedBlocks.clear();
     shortOfCapacity = false;
     queues.forEach(this::replicateBlocks);
- scanMillis = context.getTimeMillis();
+    scanMillis = context.getTimeMillis();
   }
 
   /** Returns the priority with which {@code block} is queued, or null if it needs no replica. */
@@ -332,7 +329,9 @@ public final class Replicator {
     int requiredCount = getRequiredCount(block);
     while (!isSufficient(block, expectedHolders, requiredCount) && !areLinksFull(block)) {
       // A slow holder does not count for the spread, so that a hedge can replace it.
-      WorkerState worker = placement.chooseReplicaWorker(block, expectedHolders, target -> isAtCopyLimit(target, block));
+      WorkerState worker =
+          placement.chooseReplicaWorker(
+              block, expectedHolders, target -> isAtCopyLimit(target, block));
       if (worker == null && requiredCount == ReplicaCounts.FULL_REPLICAS) {
         worker = placement.chooseFallbackWorker(block);
       }
@@ -389,7 +388,8 @@ public final class Replicator {
     return pending.copyCount
             >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)
         || getSentBytes(block).getOrDefault(worker, 0L) >= MAX_COPY_BYTES_PER_LINK
-        || (worker.isFallbackTarget() && pending.copyCount > 0
+        || (worker.isFallbackTarget()
+            && pending.copyCount > 0
             && pending.copyBytes + block.info.byteCount() > WriteGrant.BLOCK_BYTES);
   }
 
@@ -454,7 +454,7 @@ public final class Replicator {
     context.callWorker(
         replica.worker,
         request,
-        StoreLatency.REQUEST_TIMEOUT_MILLIS,
+        Timeouts.STORE_MILLIS,
         reply -> {
           replica.requestPending = false;
           pendingRequests.getValue(replica.worker).copyCount -= copyCount;
@@ -465,7 +465,8 @@ public final class Replicator {
         });
   }
 
-  private static void addSentBytes(Map<WorkerState, Long> sentBytes, WorkerState target, long byteCount) {
+  private static void addSentBytes(
+      Map<WorkerState, Long> sentBytes, WorkerState target, long byteCount) {
     sentBytes.merge(target, byteCount, Long::sum);
     sentBytes.remove(target, 0L);
   }

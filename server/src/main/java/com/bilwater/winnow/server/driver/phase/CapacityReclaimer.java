@@ -7,6 +7,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerDisk;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.List;
 
 /**
@@ -19,7 +20,6 @@ import java.util.List;
  * more than it planned to at that stage.
  */
 public final class CapacityReclaimer {
-  private static final long STALL_MILLIS = 5000;
   private static final int MIN_DISK_FAILURES = 16;
 
   private final JobServices job;
@@ -48,7 +48,7 @@ public final class CapacityReclaimer {
     if (job.context.pollDiskFailures(MIN_DISK_FAILURES + job.workers.getRing().size() / 16)) {
       reduceReplication(getInputReplicaCount());
       deleteUnplannedBlocks();
-      if (job.context.getDiskStallMillis() > STALL_MILLIS) {
+      if (job.context.getDiskStallMillis() > Timeouts.STALL_MILLIS) {
         discardLaterStages();
       }
     }
@@ -84,7 +84,7 @@ public final class CapacityReclaimer {
     if (job.storage.replicator.isIdle()) {
       job.storage.replicaRebalancer.rebalanceReplicas();
     }
-    if (job.context.getWaitMillis() > STALL_MILLIS) {
+    if (job.context.getWaitMillis() > Timeouts.STALL_MILLIS) {
       discardLaterStages();
     }
   }

@@ -14,6 +14,7 @@ import com.bilwater.winnow.server.driver.input.UploadCap;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskAttempt;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.IntSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
@@ -107,7 +108,7 @@ final class LoadCapacity {
     Map<String, Set<String>> machineIdsByZone =
         job.workers.getRing().stream()
             .map(WorkerState::getInfo)
-            .filter(worker -> worker.state() == WorkerInfo.State.UP)
+            .filter(WorkerEligibility::isInService)
             .collect(
                 Collectors.groupingBy(
                     WorkerInfo::zone,

@@ -6,7 +6,6 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
-import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
@@ -15,6 +14,8 @@ import com.bilwater.winnow.server.driver.commit.Manifest;
 import com.bilwater.winnow.server.driver.commit.StoppedWorkerLog;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import com.bilwater.winnow.server.policy.Timeouts;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * the committed rounds, unless the program has no plan for that under the new limits.
  */
 final class Replanner {
-  /** A worker that restarts within this time costs the job none of its rounds. */
-  private static final long REPLAN_DELAY_MILLIS = 30_000;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -95,7 +94,7 @@ final class Replanner {
       changeLimits(Objects.requireNonNull(recoveredChoice), /* keepsRounds= */ false);
       return true;
     }
-    boolean waiting = context.hasWaitedFor(ErrorCode.INSUFFICIENT_WORKERS, REPLAN_DELAY_MILLIS);
+    boolean waiting = context.hasWaitedFor(ErrorCode.INSUFFICIENT_WORKERS, Timeouts.RESTART_MILLIS);
     if (planner == null
         || !(dependsOnDegradedWorkers() || waiting)
         || workers.isMajorityUnreachable()) {
@@ -177,14 +176,14 @@ final class Replanner {
     }
     return resources.isPresent()
         && context.getTimeMillis() - missingSinceMillis
-            > Math.min(REPLAN_DELAY_MILLIS, context.settings.waitTimeoutMillis() / 2);
+            > Math.min(Timeouts.RESTART_MILLIS, context.settings.waitTimeoutMillis() / 2);
   }
 
   private boolean fitsNoHealthyWorker(Task.Resources resources) {
     return workers.getRing().stream()
         .filter(this::isHealthy)
         .map(WorkerState::getInfo)
-        .noneMatch(info -> info.state() == WorkerInfo.State.UP && resources.fitsWorker(info));
+        .noneMatch(info -> WorkerEligibility.isInService(info) && resources.fitsWorker(info));
   }
 
   private boolean isHealthy(WorkerState worker) {

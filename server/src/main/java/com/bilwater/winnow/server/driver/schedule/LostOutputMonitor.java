@@ -1,7 +1,10 @@
 package com.bilwater.winnow.server.driver.schedule;
 
-import java.util.List;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.Block;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Reruns the finished tasks of a running stage when their holder falls silent. Only the next stage
@@ -9,21 +12,21 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
  */
 final class LostOutputMonitor {
   private final WorkerTable workers;
-  private final TaskScheduler scheduler;
+  private final BiConsumer<Task, Block> rerunAction;
   private int checkedDegradationCount;
 
-  LostOutputMonitor(WorkerTable workers, TaskScheduler scheduler) {
+  LostOutputMonitor(WorkerTable workers, BiConsumer<Task, Block> rerunAction) {
     this.workers = workers;
-    this.scheduler = scheduler;
+    this.rerunAction = rerunAction;
   }
 
-  void checkOutputs() {
+  void checkOutputs(Collection<Task> activeTasks) {
     if (checkedDegradationCount == workers.getDegradationCount()) {
       return;
     }
     checkedDegradationCount = workers.getDegradationCount();
     List<Stage> runningStages =
-        scheduler.getActiveTasks().stream()
+        activeTasks.stream()
             .map(task -> task.stage)
             .filter(stage -> stage.index == Stage.UNFINISHED_INDEX)
             .distinct()
@@ -33,7 +36,7 @@ final class LostOutputMonitor {
         task.getStreams().values().stream()
             .flatMap(List::stream)
             .filter(block -> task.failure == null && !block.isRetired() && !block.isAvailable())
-            .forEach(block -> scheduler.rerunTask(task, block));
+            .forEach(block -> rerunAction.accept(task, block));
       }
     }
   }

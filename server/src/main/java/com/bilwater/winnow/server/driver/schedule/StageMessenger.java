@@ -10,12 +10,12 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.cluster.WorkerHealth;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.policy.Timeouts;
+import com.bilwater.winnow.server.policy.WorkerHealth;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,7 +30,6 @@ import java.util.function.Consumer;
  * same message as a direct call. See journal/stage-messages.md.
  */
 final class StageMessenger {
-  private static final long CALL_TIMEOUT_MILLIS = 10_000;
   private static final long MIN_POLL_MILLIS = 100;
   private static final long POLL_MILLIS_PER_WORKER = 5;
 
@@ -39,10 +38,7 @@ final class StageMessenger {
 
   private static final int MIN_INTERVAL_MILLIS = 1000;
   private static final long INTERVAL_MILLIS_PER_WORKER = 20;
-  private static final int MAX_INTERVAL_MILLIS = (int) Timeouts.MAX_DRIVER_KEEPALIVE_MILLIS;
-
-  /** A quarter of the time after which a worker cancels the attempts of a silent driver. */
-  private static final long KEEPALIVE_MILLIS = 15_000;
+  private static final int MAX_INTERVAL_MILLIS = (int) Timeouts.MAX_REPORT_INTERVAL_MILLIS;
 
   /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
   private static final long NARROW_STAGE_URGENCY = 1L << 56;
@@ -127,7 +123,9 @@ final class StageMessenger {
         Comparator.comparingLong(
             worker ->
                 loads.getValue(worker).lastPollMillis
-                    + (loads.getValue(worker).updateRequired ? 0 : CALL_TIMEOUT_MILLIS)));
+                    + (loads.getValue(worker).updateRequired
+                        ? 0
+                        : Timeouts.ATTEMPT_UPDATE_MILLIS)));
     sendToDueWorkers(dueWorkers, runCount, callCount, now);
   }
 
@@ -222,7 +220,7 @@ final class StageMessenger {
     }
     return load.attempts.isEmpty()
         ? now - Math.max(load.lastPollMillis, lastReportMillis) >= getIntervalMillis()
-        : now - load.lastPollMillis >= KEEPALIVE_MILLIS;
+        : now - load.lastPollMillis >= Timeouts.ATTEMPT_KEEPALIVE_MILLIS;
   }
 
   /** Grows with the job's width, and with the workers' latency. */
@@ -263,7 +261,7 @@ final class StageMessenger {
     context.callWorker(
         worker,
         createRequest(worker, true, 0, now),
-        CALL_TIMEOUT_MILLIS,
+        Timeouts.ATTEMPT_UPDATE_MILLIS,
         reply -> {
           worker.recordUpdateEnded();
           if (reply instanceof DriverMessage.StageReport report) {

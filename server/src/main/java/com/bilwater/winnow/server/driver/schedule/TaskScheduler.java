@@ -50,7 +50,7 @@ public final class TaskScheduler {
   private final WorkStealing stealing;
   private final ShuffleReplication shuffleReplication;
   private final WaitingReaders readers;
- private final LostOutputMonitor lostOutputs;
+  private final LostOutputMonitor lostOutputs;
   private final StageMessenger messenger;
   private final WorkerMap<WorkerLoad> loads = new WorkerMap<>(WorkerLoad::new);
   private final Set<Task> activeTasks = new LinkedHashSet<>();
@@ -81,8 +81,8 @@ public final class TaskScheduler {
         new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
     stealing = new WorkStealing(context, workers, loads, selector, attempts, speculation);
     adoption = new Adoption(context, storage, this, attempts.inherited);
-    lostOutputs = new LostOutputMonitor(workers, this);
- readers = new WaitingReaders(context, workers, blocks, loads);
+    lostOutputs = new LostOutputMonitor(workers, this::rerunTask);
+    readers = new WaitingReaders(context, workers, blocks, loads);
     messenger =
         new StageMessenger(context, workers, storage, adoption, loads, readers, this::applyStatus);
   }
@@ -262,8 +262,8 @@ public final class TaskScheduler {
     attempts.expireAttempts(now);
     adoption.sendRequests();
     selector.startPass();
-    lostOutputs.checkOutputs();
- speculation.checkInputs(startedTasks);
+    lostOutputs.checkOutputs(activeTasks);
+    speculation.checkInputs(startedTasks);
     blockedRecords = Long.MAX_VALUE;
     rerunBlocked = false;
     readers.answerWaits();

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.driver.schedule;
 
 import com.bilwater.winnow.core.job.NetworkModel;
-import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -197,9 +196,8 @@ final class WorkerSelector {
             ? workers.findByIndex(task.inputLocalityGroup)
             : task.getRequiredWorkers().getFirst();
     if (writer == null
+        || !writer.isReady()
         || !(writer.isDegraded() || (writer.isUsable() && writer.isHealthy()))
-        || !writer.isInventoried()
-        || writer.getInfo().state() != WorkerInfo.State.UP
         || loads.getValue(writer).usedSlotCount >= writer.getInfo().slotCount()
         || task.attempts.stream().anyMatch(attempt -> attempt.worker.equals(writer))
         || task.isExcluded(writer)

@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WriteGrant;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -270,7 +271,7 @@ final class CopyQueue {
             target.holder().incarnation(),
             store,
             isDeferrable(pending) && !target.equals(pending.source) ? pendingBlocks.size() : 0),
-        StoreLatency.REQUEST_TIMEOUT_MILLIS,
+        Timeouts.STORE_MILLIS,
         reply -> handleReply(pending, target, request, reply));
     return true;
   }

@@ -39,12 +39,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaClient {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaClient.class);
-  private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(Timeouts.READ_FAILOVER_MILLIS);
   private static final Duration NORMAL_TIMEOUT = Duration.ofMillis(Timeouts.READ_MILLIS);
 
   /** In a large cluster, a peer that stops during a call is suspect only after the third pass. */
   private static final List<Duration> TIMEOUTS =
-      List.of(FAILOVER_TIMEOUT, NORMAL_TIMEOUT, NORMAL_TIMEOUT, Duration.ofSeconds(8));
+      List.of(
+          FAILOVER_TIMEOUT,
+          NORMAL_TIMEOUT,
+          NORMAL_TIMEOUT,
+          Duration.ofMillis(Timeouts.LAST_READ_MILLIS));
 
   /** The passes in which a suspect peer is tried. */
   private static final int SUSPECT_PASS_COUNT = 2;

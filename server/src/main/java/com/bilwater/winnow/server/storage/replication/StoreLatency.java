@@ -1,9 +1,8 @@
 package com.bilwater.winnow.server.storage.replication;
 
+
 /** The mean latency of copies and fsyncs, against which a slow one is judged. */
 public final class StoreLatency {
-  /** The time after which a request counts as failed. */
-  public static final long REQUEST_TIMEOUT_MILLIS = 60_000;
 
   /** How long a worker gets no new copies after it was slower than its peers. */
   public static final long SLOW_WORKER_BACKOFF_MILLIS = 10_000;

@@ -27,7 +27,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.jobs.SubmissionChecks;
-import com.bilwater.winnow.server.coordinator.repair.RepairSupervisor;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -242,7 +242,7 @@ class ExportLifeCycleTest {
     assertNull(cluster.getStatus(jobId).reason());
 
     store.restoreUnreadableBlocks();
-    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(Timeouts.RESTART_MILLIS);
     assertEquals(3, cluster.catalog.getResult(jobId).minReplicaCount());
   }
 

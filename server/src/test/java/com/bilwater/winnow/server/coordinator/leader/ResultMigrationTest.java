@@ -15,8 +15,8 @@ import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
-import com.bilwater.winnow.server.coordinator.repair.RepairSupervisor;
 import com.bilwater.winnow.server.coordinator.repair.ReplicaAudit;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +83,7 @@ class ResultMigrationTest {
     cluster.workers.get("c").state = LeaderHarness.ProcessState.KILLED;
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
     cluster.leader.getAudit().startCheck();
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
 
     assertThatThrownBy(() -> cluster.catalog.requireTableAvailable(jobId, null))
         .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_LOST)

@@ -22,6 +22,7 @@ import com.bilwater.winnow.server.coordinator.leader.FakeBlockStore;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
 import com.bilwater.winnow.server.coordinator.leader.LeaderHarness;
 import com.bilwater.winnow.server.coordinator.leader.LeaderHarness.ProcessState;
+import com.bilwater.winnow.server.policy.Timeouts;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -110,7 +111,7 @@ class ResultRepairTest {
     assertNull(cluster.getStatus(jobId).reason());
 
     holderIds.forEach(workerId -> getStore(workerId).restoreUnreadableBlocks());
-    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(Timeouts.RESTART_MILLIS);
     assertNull(cluster.getStatus(jobId).reason());
     assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
   }
@@ -119,12 +120,12 @@ class ResultRepairTest {
   void newLeaderNamesTheHoldersThatCannotReadALostBlock() throws IOException {
     List.of("a", "b", "c").forEach(workerId -> getStore(workerId).failingJobIds.add(jobId));
     cluster.leader.getAudit().startCheck();
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
     String expectedMessage = cluster.getStatus(jobId).reason().message();
     assertTrue(expectedMessage.contains("[a, b, c]"), expectedMessage);
 
     cluster.failOver();
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
     assertEquals(expectedMessage, cluster.getStatus(jobId).reason().message());
   }
 
@@ -132,11 +133,11 @@ class ResultRepairTest {
   void newLeaderDoesNotCallTheFilesOfStoppedHoldersAbsent() throws IOException {
     List.of("a", "b", "c").forEach(workerId -> getStore(workerId).failingJobIds.add(jobId));
     cluster.leader.getAudit().startCheck();
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
     killWorkers("a", "b", "c");
 
     cluster.failOver();
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
 
     String message = cluster.getStatus(jobId).reason().message();
     assertFalse(message.contains("absent or corrupt"), message);
@@ -144,7 +145,7 @@ class ResultRepairTest {
 
     getStore("a").restoreUnreadableBlocks();
     cluster.startWorker("a");
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
     assertNull(cluster.getStatus(jobId).reason());
   }
 
@@ -152,15 +153,15 @@ class ResultRepairTest {
   void namesTheUnreadableHoldersOfAReportedLossWhenTheyReturn() throws IOException {
     List.of("a", "b", "c").forEach(workerId -> getStore(workerId).failingJobIds.add(jobId));
     cluster.leader.getAudit().startCheck();
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
     killWorkers("a", "b", "c");
     cluster.failOver();
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
     assertTrue(cluster.getStatus(jobId).reason().message().startsWith("No worker that answers"));
 
     cluster.failOver();
     List.of("a", "b", "c").forEach(cluster::startWorker);
-    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS / 2);
+    cluster.advanceTime(Timeouts.RESTART_MILLIS / 2);
 
     String message = cluster.getStatus(jobId).reason().message();
     assertTrue(message.contains("[a, b, c]"), message);
@@ -171,12 +172,12 @@ class ResultRepairTest {
     getStore("a").failingJobIds.add(jobId);
     List.of("b", "c").forEach(workerId -> getStore(workerId).blocksByJobId.clear());
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
     assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
     assertEquals("DRAINING", cluster.getWorkerStates().getFirst());
 
     getStore("a").restoreUnreadableBlocks();
-    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(2 * Timeouts.RESTART_MILLIS);
     assertEquals("DRAINED", cluster.getWorkerStates().getFirst());
     assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
   }
@@ -222,7 +223,7 @@ class ResultRepairTest {
     assertEquals(List.of("d", "e"), cluster.catalog.getResult(repairableId).holderIds());
     assertNull(cluster.getStatus(jobId).reason());
 
-    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(Timeouts.RESTART_MILLIS);
     assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
     assertEquals(List.of(9L), cluster.findRetirement(jobId).retainedBlockIds().decodeIds());
 
@@ -252,7 +253,7 @@ class ResultRepairTest {
   @Test
   void lostResultDoesNotBlockTheDrainOfAnotherWorker() {
     killWorkers("a", "b", "c");
-    cluster.advanceTime(10 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(10 * Timeouts.RESTART_MILLIS);
     assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
 
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.DRAINING));
@@ -501,7 +502,7 @@ class ResultRepairTest {
   void copiesNoForeignReplicaWhileAllOtherHoldersAreDown() {
     getStore("a").storeForeignFile(jobId);
     killWorkers("b", "c");
-    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    cluster.advanceTime(Timeouts.RESTART_MILLIS);
     assertTrue(getStore("d").blocksByJobId.isEmpty());
     assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
 

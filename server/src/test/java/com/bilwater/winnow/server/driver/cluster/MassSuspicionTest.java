@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.ClusterView;
+import com.bilwater.winnow.server.policy.WorkerHealth;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.policy.WorkerHealth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,4 +1,4 @@
-package com.bilwater.winnow.server.driver.cluster;
+package com.bilwater.winnow.server.policy;
 
 /** How far a driver relies on a worker, from best to worst. */
 public enum WorkerHealth {
@@ -22,5 +22,14 @@ public enum WorkerHealth {
   UNREACHABLE,
 
   /** The leader has declared it down. */
-  DOWN
+  DOWN;
+
+  /** Returns whether its blocks can be read and its attempts can be expected to finish. */
+  public boolean isResponsive() {
+    return compareTo(OVERDUE) < 0;
+  }
+
+  public boolean isLost() {
+    return compareTo(UNREACHABLE) >= 0;
+  }
 }
