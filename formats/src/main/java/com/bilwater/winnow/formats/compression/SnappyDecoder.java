@@ -19,6 +19,10 @@ public final class SnappyDecoder {
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int SHORT_BYTES = 64;
+
+  /** The inner loops access whole words, and so stop this far before the ends. */
+  private static final long MARGIN_BYTES = 2L * SHORT_BYTES;
+
   private static final int FIRST_EXTENDED_LITERAL = 60;
 
   /** Bounds one call of the inner loop, which C2 compiles only after several calls. */
@@ -29,6 +33,13 @@ public final class SnappyDecoder {
    */
   private static final int[] ELEMENTS =
       IntStream.range(0, 256).map(SnappyDecoder::describeElement).toArray();
+
+  /** As {@link #ELEMENTS}, but a length of more than a word exceeds every distance. */
+  private static final long[] WORD_COPIES =
+      IntStream.of(ELEMENTS).mapToLong(SnappyDecoder::describeWordCopy).toArray();
+
+  /** Text leaves {@link #decodeWords} after fewer input bytes, and is faster without it. */
+  private static final int MIN_MEAN_WORD_BYTES = 64;
 
   private final MemorySegment memory;
   private final long inputEnd;
@@ -56,6 +67,11 @@ public final class SnappyDecoder {
     };
   }
 
+  private static long describeWordCopy(int element) {
+    long length = (element & 0xff) > Long.BYTES ? 1L << Short.SIZE : element & 0xff;
+    return ((long) (element >>> 16) << Integer.SIZE) | (length << 11) | (element & 0x700);
+  }
+
   /**
    * Fills {@code output} from the elements in {@code input}, which follow the block's length. Both
    * are slices of {@code memory}.
@@ -79,13 +95,57 @@ public final class SnappyDecoder {
   }
 
   private void decodeElements() {
+    long meanWordBytes = 0;
     while (inputPosition < inputEnd) {
       decodeElement();
+      long start = inputPosition;
+      decodeWords(Math.min(inputEnd - MARGIN_BYTES, start + STEP_BYTES));
+      meanWordBytes += (inputPosition - start - meanWordBytes) >> 2;
       decodeShortElements(
-          Math.min(inputEnd - 2 * SHORT_BYTES, inputPosition + STEP_BYTES),
-          outputEnd - 2 * SHORT_BYTES);
+          Math.min(
+              inputEnd - MARGIN_BYTES,
+              inputPosition + (meanWordBytes < MIN_MEAN_WORD_BYTES ? STEP_BYTES : 1)),
+          outputEnd - MARGIN_BYTES);
     }
     checkFormat(outputPosition == outputEnd, "does not have its declared size");
+  }
+
+  /**
+   * The steps of a column of numbers, whose literals and copies each fit a word. The position of
+   * the next step follows from one load. Stops as {@link #decodeShortElements} does.
+   */
+  private void decodeWords(long inputLimit) {
+    MemorySegment bytes = memory;
+    long start = outputStart;
+    long input = inputPosition;
+    long output = outputPosition;
+    // A step reads at least 2 bytes, and writes at most 4 times as many.
+    long limit = Math.min(inputLimit, input + ((outputEnd - MARGIN_BYTES - output) >> 2));
+    while (input < limit) {
+      long word = bytes.get(WORD, input);
+      long literalMask = ((word & 3) - 1) >> 63;
+      long literalBits = (2 * (word & 0xfc) + Short.SIZE) & literalMask;
+      if (literalBits >= Long.SIZE) {
+        break;
+      }
+      bytes.set(WORD, output, word >>> Byte.SIZE);
+      input += literalBits >>> 3;
+      output += (literalBits >>> 3) + literalMask;
+
+      long tag = word >>> literalBits;
+      long element = WORD_COPIES[(int) tag & 0xff];
+      long length = (element >>> 11) & 0x1ffff;
+      long distance = (bytes.get(WORD, input + 1) & (element >>> Integer.SIZE)) | (element & 0x700);
+      long source = output - distance;
+      if (distance < length || source < start) {
+        break;
+      }
+      bytes.set(WORD, output, bytes.get(WORD, source));
+      output += length;
+      input += (tag & 3) + 1;
+    }
+    inputPosition = input;
+    outputPosition = output;
   }
 
   /**

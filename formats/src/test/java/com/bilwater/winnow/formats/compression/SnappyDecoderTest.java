@@ -32,6 +32,17 @@ class SnappyDecoderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9, 17, 27, 40, 48})
+  void restoresAColumnOfNumbersWhoseWidthIs(int bitCount) {
+    for (int trial = 0; trial < 20; trial++) {
+      byte[] expected = generateNumbers(random.nextInt(1 << random.nextInt(15)), bitCount);
+
+      assertThat(Arrays.mismatch(decodeBlock(compressBytes(expected), expected.length), expected))
+          .isEqualTo(-1);
+    }
+  }
+
   @Test
   void decodesACopyWithADistanceOfFourBytes() {
     byte[] block = HexFormat.of().parseHex("07" + "046162" + "1302000000");
@@ -50,8 +61,8 @@ class SnappyDecoderTest {
   @Test
   void refusesADamagedBlockOrAgreesWithTheLibrary() {
     int refusedCount = 0;
-    for (int trial = 0; trial < 2000; trial++) {
-      byte[] expected = generateBytes(600);
+    for (int trial = 0; trial < 4000; trial++) {
+      byte[] expected = trial < 2000 ? generateBytes(600) : generateNumbers(200, 1 + trial % 27);
       byte[] block = compressBytes(expected);
       block[random.nextInt(block.length)] = (byte) random.nextInt();
       byte[] actual;
@@ -64,7 +75,12 @@ class SnappyDecoderTest {
       new SnappyJavaDecompressor().decompress(block, 0, block.length, expected, 0, expected.length);
       assertThat(actual).isEqualTo(expected);
     }
-    assertThat(refusedCount).isBetween(100, 1900);
+    assertThat(refusedCount).isBetween(200, 3800);
+  }
+
+  private byte[] generateNumbers(int count, int bitCount) {
+    long[] numbers = random.longs(count, 0, 1L << bitCount).toArray();
+    return MemorySegment.ofArray(numbers).toArray(JAVA_BYTE);
   }
 
   private byte[] generateBytes(int count) {
