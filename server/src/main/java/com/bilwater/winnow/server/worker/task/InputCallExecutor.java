@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  * therefore not use task memory. S3 calls have timeouts, and run on their caller's thread.
  */
 public final class InputCallExecutor implements AutoCloseable {
-  private static final int READ_BUFFER_BYTES = 512 << 10;
+  private static final int MIN_READ_BUFFER_BYTES = 512 << 10;
+  private static final int MAX_READ_BUFFER_BYTES = 4 << 20;
+
+  /** The read buffers are in the worker's reserve, which grows with its heap. */
+  private static final int HEAP_BYTES_PER_READ_BUFFER_BYTE = 20;
 
   /** Where a caller binds it, it runs on that thread while a slow call keeps making lookups. */
   static final ScopedValue<Runnable> PROGRESS_LISTENER = ScopedValue.newInstance();
@@ -49,13 +53,17 @@ public final class InputCallExecutor implements AutoCloseable {
   private final BlockedInputCalls blockedCalls = new BlockedInputCalls();
   private final BufferPool readBuffers;
 
-  public InputCallExecutor(int coreCount) {
-    this(coreCount, Duration.ofSeconds(5));
+  public InputCallExecutor(int coreCount, long heapBytes) {
+    this(coreCount, heapBytes, Duration.ofSeconds(5));
   }
 
-  InputCallExecutor(int coreCount, Duration shortTimeout) {
+  InputCallExecutor(int coreCount, long heapBytes, Duration shortTimeout) {
     this.shortTimeout = shortTimeout;
-    readBuffers = new BufferPool(READ_BUFFER_BYTES, coreCount + 1);
+    long bufferBytes =
+        Long.highestOneBit(heapBytes / HEAP_BYTES_PER_READ_BUFFER_BYTE / (coreCount + 1));
+    readBuffers =
+        new BufferPool(
+            Math.clamp(bufferBytes, MIN_READ_BUFFER_BYTES, MAX_READ_BUFFER_BYTES), coreCount + 1);
     permits = new Semaphore(MAX_TASKS_PER_CORE * coreCount + REQUEST_CALL_COUNT, true);
     ThreadFactory factory = runtime.createThreadFactory("input-");
     threads =

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * an abandoned one may complete when the task's memory belongs to another task.
  *
  * <p>A call costs two thread switches, so sequential reads are served from a window that doubles
- * with each call. The buffer has one window for each announced range, such as a Parquet column.
+ * with each call. The buffer has one window for each announced range, such as a Parquet column,
+ * which a call fills up to the end of that range.
  */
 final class IsolatedSource implements ByteSource {
   /** The largest read for which the JDK keeps a thread's native buffer. */
@@ -30,6 +31,9 @@ final class IsolatedSource implements ByteSource {
 
   private static final int MIN_POOLED_READ_BYTES = 64 << 10;
   private static final int MAX_WINDOW_COUNT = 4;
+
+  /** Longer reads of text save thread switches, but lose as much by leaving the CPU cache. */
+  private static final int MAX_DOUBLED_BYTES = 512 << 10;
 
   /** A part of the buffer, whose limit is the count of bytes that it has from {@code startByte}. */
   private record Window(long startByte, ByteBuffer bytes) {
@@ -53,7 +57,7 @@ final class IsolatedSource implements ByteSource {
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
   private BufferPool.@Nullable Buffer pooledBuffer;
-  private int windowCount = 1;
+  private List<ByteRange> announcedRanges = List.of();
   private @Nullable ByteSource source;
 
   /** Set once a call is abandoned. The executor then owns the source and the buffer. */
@@ -82,7 +86,12 @@ final class IsolatedSource implements ByteSource {
     requireNoTimeout();
     Window window = removeWindow(position);
     if (window == null || position == window.getEndByte()) {
-      int readAheadBytes = window == null ? 0 : 2 * window.bytes().limit();
+      int readAheadBytes = window == null ? 0 : Math.min(2 * window.bytes().limit(), MAX_DOUBLED_BYTES);
+      for (ByteRange range : announcedRanges) {
+        if (buffer.isDirect() && position >= range.startByte() && position < range.endByte()) {
+          readAheadBytes = (int) Math.min(range.endByte() - position, buffer.capacity());
+        }
+      }
       window = readWindow(window, position, Math.max(target.remaining(), readAheadBytes));
     }
     windows.add(window);
@@ -124,7 +133,7 @@ final class IsolatedSource implements ByteSource {
       return false;
     }
     pooledBuffer =
-        byteCount >= MIN_POOLED_READ_BYTES || windowCount > 1
+        byteCount >= MIN_POOLED_READ_BYTES || announcedRanges.size() > 1
             ? executor.getReadBuffers().tryAcquireBuffer()
             : null;
     if (pooledBuffer == null && buffer.capacity() == MAX_HEAP_BUFFER_BYTES) {
@@ -139,7 +148,7 @@ final class IsolatedSource implements ByteSource {
 
   /** Replaces the windows with empty ones. A heap buffer is too small for several. */
   private void divideBuffer() {
-    int count = buffer.isDirect() ? windowCount : 1;
+    int count = buffer.isDirect() ? Math.max(1, announcedRanges.size()) : 1;
     int capacity = buffer.capacity() / count;
     windows.clear();
     for (int index = 0; index < count; index++) {
@@ -149,9 +158,9 @@ final class IsolatedSource implements ByteSource {
 
   @Override
   public void announceRanges(List<ByteRange> ranges) {
-    int count = ranges.size() > MAX_WINDOW_COUNT ? 1 : Math.max(1, ranges.size());
-    if (timeout == null && count != windowCount) {
-      windowCount = count;
+    int previousCount = announcedRanges.size();
+    announcedRanges = ranges.size() > MAX_WINDOW_COUNT ? List.of() : List.copyOf(ranges);
+    if (timeout == null && announcedRanges.size() != previousCount) {
       windows.clear();
     }
   }

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MarkerCheckerTest {
   private static final MarkerRequirement WAITING = new MarkerRequirement(true, null);
 
-  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
+  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1, 0);
   @TempDir private Path directory;
   private MarkerChecker checker;
 

@@ -38,7 +38,7 @@ class InputCallExecutorTest {
       exports.add(export.toString());
     }
     CompletableFuture<Boolean> mountResponse = new CompletableFuture<>();
-    try (InputCallExecutor calls = new InputCallExecutor(1, Duration.ofSeconds(1));
+    try (InputCallExecutor calls = new InputCallExecutor(1, 0, Duration.ofSeconds(1));
         ExecutorService callers = Executors.newCachedThreadPool()) {
       List<Future<Boolean>> listings =
           exports.stream()
@@ -68,7 +68,7 @@ class InputCallExecutorTest {
 
   @Test
   void keepsAListingThatWaitsForEachLookup(@TempDir Path directory) {
-    try (InputCallExecutor calls = new InputCallExecutor(1, Duration.ofSeconds(1))) {
+    try (InputCallExecutor calls = new InputCallExecutor(1, 0, Duration.ofSeconds(1))) {
       int foundCount =
           calls.runCall(
               directory.toString(),

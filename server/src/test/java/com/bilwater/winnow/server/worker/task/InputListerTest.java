@@ -47,7 +47,7 @@ class InputListerTest {
 
   private final BlockingQueue<String> startedLocations = new LinkedBlockingQueue<>();
   private final Semaphore finishPermits = new Semaphore(0);
-  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
+  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1, 0);
   private InputLister lister =
       new InputLister(new BlockingStore(), calls, HEAP_BYTES, Duration.ofHours(1));
 

@@ -28,7 +28,7 @@ class IsolatedSourceTest {
   private static final InputFile FILE = new InputFile("/mount/a", 1, "");
 
   @AutoClose
-  private final InputCallExecutor executor = new InputCallExecutor(1, Duration.ofMillis(200));
+  private final InputCallExecutor executor = new InputCallExecutor(1, 0, Duration.ofMillis(200));
 
   private final Semaphore readPermits = new Semaphore(0);
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -72,6 +72,25 @@ class IsolatedSourceTest {
   }
 
   @Test
+  void readsEachAnnouncedRangeWithOneCallIfTheHeapIsLarge() throws IOException {
+    ArraySource file = new ArraySource();
+    int rangeBytes = 1 << 20;
+    List<ByteRange> ranges =
+        List.of(new ByteRange(0, rangeBytes), new ByteRange(rangeBytes, 2 * rangeBytes));
+    try (InputCallExecutor largeExecutor = new InputCallExecutor(1, 1L << 30);
+        ByteSource source = IsolatedSource.openFile(largeExecutor, _ -> file, FILE, () -> false)) {
+      source.announceRanges(ranges);
+      for (int offset = 0; offset < rangeBytes; offset += 4096) {
+        file.checkRead(source, offset, 4096);
+        file.checkRead(source, rangeBytes + offset, 4096);
+      }
+    }
+
+    // The first call precedes the buffer.
+    assertThat(file.callCount).isEqualTo(1 + ranges.size());
+  }
+
+  @Test
   void returnsTheBytesOfRandomReadsWithAndWithoutAPooledBuffer() throws IOException {
     ArraySource file = new ArraySource();
     List<ByteSource> sources = new ArrayList<>();
@@ -83,7 +102,8 @@ class IsolatedSourceTest {
     for (int step = 0; step < 3000; step++) {
       ByteSource source = sources.get(step / 20 % sources.size());
       if (random.nextInt(30) == 0) {
-        source.announceRanges(Collections.nCopies(random.nextInt(7), new ByteRange(0, 1)));
+        ByteRange range = new ByteRange(position, position + 1L + random.nextInt(1 << 20));
+        source.announceRanges(Collections.nCopies(random.nextInt(7), range));
       }
       position = random.nextInt(4) == 0 ? random.nextInt(file.bytes.length) : position;
       int byteCount =

@@ -62,7 +62,7 @@ class RemotePartSourceTest {
   /** The first offset at which a read finds the file changed, by the version of the copy. */
   private final Map<String, Long> changeOffsetsByVersion = new ConcurrentHashMap<>();
 
-  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
+  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1, 0);
   private final TransportOptions options = TransportOptions.createDefault(false);
   private ClusterCredentials credentials;
   private RpcClient<Message> client;
