@@ -10,9 +10,8 @@ import java.util.Arrays;
  * second buffer. The last chunk of a list may be empty. Not thread-safe.
  */
 final class ChunkLists {
-  static final int CHUNK_ROWS = 128;
-
   private final Pool pool;
+  private final int chunkRows;
   private final int[] firstChunks;
 
   /** The row that each bucket writes next. */
@@ -22,12 +21,16 @@ final class ChunkLists {
 
   /** The chunks of one memory region. */
   static final class Pool {
+    private final int chunkRows;
+
     /** For each chunk, the next one of its bucket or of the free list. */
     private final int[] nextChunks;
 
     private int freeChunk;
 
-    Pool(int chunkCount) {
+    /** Creates chunks of {@code chunkRows} rows, which is a power of two. */
+    Pool(int chunkCount, int chunkRows) {
+      this.chunkRows = chunkRows;
       nextChunks = new int[chunkCount];
     }
 
@@ -58,12 +61,13 @@ final class ChunkLists {
 
   ChunkLists(Pool pool, int bucketCount) {
     this.pool = pool;
+    chunkRows = pool.chunkRows;
     firstChunks = new int[bucketCount];
     cursors = new int[bucketCount];
     fullChunkCounts = new int[bucketCount];
     for (int bucket = 0; bucket < bucketCount; bucket++) {
       firstChunks[bucket] = pool.allocateChunk();
-      cursors[bucket] = firstChunks[bucket] * CHUNK_ROWS;
+      cursors[bucket] = firstChunks[bucket] * chunkRows;
     }
   }
 
@@ -76,18 +80,19 @@ final class ChunkLists {
   }
 
   int getRowCount(int bucket) {
-    return fullChunkCounts[bucket] * CHUNK_ROWS + cursors[bucket] % CHUNK_ROWS;
+    return fullChunkCounts[bucket] * chunkRows + cursors[bucket] % chunkRows;
   }
 
   /** Replaces each bucket index with the row to write. */
   void assignRows(int[] indexes, int count) {
     int[] next = cursors;
+    int rowMask = chunkRows - 1;
     for (int index = 0; index < count; index++) {
       int bucket = indexes[index];
       int row = next[bucket]++;
       indexes[index] = row;
-      if ((row & (CHUNK_ROWS - 1)) == CHUNK_ROWS - 1) {
-        appendChunk(bucket, row / CHUNK_ROWS);
+      if ((row & rowMask) == rowMask) {
+        appendChunk(bucket, row / chunkRows);
       }
     }
   }
@@ -95,7 +100,7 @@ final class ChunkLists {
   private void appendChunk(int bucket, int fullChunk) {
     int chunk = pool.allocateChunk();
     pool.nextChunks[fullChunk] = chunk;
-    cursors[bucket] = chunk * CHUNK_ROWS;
+    cursors[bucket] = chunk * chunkRows;
     fullChunkCounts[bucket]++;
   }
 

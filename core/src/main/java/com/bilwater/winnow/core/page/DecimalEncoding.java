@@ -61,18 +61,21 @@ final class DecimalEncoding {
     return POWERS_OF_TEN[exponent];
   }
 
-  static void encodeValues(double[] values, int count, int exponent, long[] significands) {
+  /** Returns the result of {@link #areNarrow}, or false. */
+  static boolean encodeValues(double[] values, int count, int exponent, long[] significands) {
     double scale = POWERS_OF_TEN[exponent];
     if (Math.abs(values[0] * scale) < NARROW_LIMIT) {
       roundToInts(values, count, scale, significands);
       if (areNarrow(significands, count)) {
-        return;
+        return true;
       }
     }
     roundToLongs(values, count, scale, significands);
+    return false;
   }
 
-  private static boolean areNarrow(long[] significands, int count) {
+  /** Returns whether no significand exceeds {@link #NARROW_LIMIT}. */
+  static boolean areNarrow(long[] significands, int count) {
     long union = 0;
     for (int row = 0; row < count; row++) {
       union |= significands[row] + NARROW_LIMIT;
@@ -128,8 +131,10 @@ final class DecimalEncoding {
     }
   }
 
-  static void decodeValues(long[] significands, int count, int exponent, double[] values) {
-    if (areNarrow(significands, count)) {
+  /** Is faster if the significands are known to be {@code narrow}. */
+  static void decodeValues(
+      long[] significands, int count, boolean narrow, int exponent, double[] values) {
+    if (narrow) {
       divideInts(significands, count, POWERS_OF_TEN[exponent], values);
     } else {
       divideLongs(significands, count, POWERS_OF_TEN[exponent], values);

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.core.page;
 
-import static com.bilwater.winnow.core.page.ChunkLists.CHUNK_ROWS;
 import static com.bilwater.winnow.core.page.WeightSorter.GROUP_ROWS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -19,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * partitioned again by its own range, so the time is linear for any weights. Not thread-safe.
  */
 final class GeneralRunSorter {
+  static final int CHUNK_ROWS = 128;
+
   private static final int MAX_SORTED_ROWS = 2 * GROUP_ROWS;
   private static final int MAX_MOVES_PER_ROW = 8;
   private static final int MEAN_BUCKET_ROWS = 1024;
@@ -56,7 +57,7 @@ final class GeneralRunSorter {
     this.rows = rows;
     this.highHalves = highHalves;
     this.output = output;
-    pool = new ChunkLists.Pool(getChunkCount(runRows));
+    pool = new ChunkLists.Pool(getChunkCount(runRows), CHUNK_ROWS);
   }
 
   /** The last chunk of every bucket of every level may be empty. */

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.core.page;
 
-import static com.bilwater.winnow.core.page.ChunkLists.CHUNK_ROWS;
 import static com.bilwater.winnow.core.page.WeightSorter.GROUP_ROWS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -22,6 +21,12 @@ final class PackedRunSorter {
   /** The second pass has a counter for every significand. */
   private static final int MAX_COUNTERS_PER_ROW = 8;
 
+  /** Long chunks are read faster. Shorter ones allow more buckets, and so wider ids. */
+  private static final int MAX_CHUNK_ROWS = 512;
+
+  private static final int MIN_CHUNK_ROWS = 128;
+
+  private final int chunkRows;
   private final int exponent;
   private final int lowBitCount;
   private final int idBitCount;
@@ -41,29 +46,27 @@ final class PackedRunSorter {
   private final int[] positions;
   private ChunkLists buckets;
 
+  /** A significand has {@code bucketBitCount + lowBitCount} bits. */
+  private record Layout(int exponent, int bucketBitCount, int lowBitCount, int chunkRows) {}
+
   private PackedRunSorter(
-      int exponent,
-      int bucketBitCount,
-      int lowBitCount,
-      MemorySegment chunks,
-      MemorySegment scratch,
-      RecordBatch output) {
-    this.exponent = exponent;
-    this.lowBitCount = lowBitCount;
+      Layout layout, MemorySegment chunks, MemorySegment scratch, RecordBatch output) {
+    exponent = layout.exponent();
+    lowBitCount = layout.lowBitCount();
+    chunkRows = layout.chunkRows();
     this.chunks = chunks;
     this.scratch = scratch;
     this.output = output;
     idBitCount = (Long.SIZE - Math.max(1, lowBitCount)) / 2;
-    heavyBucket = 1 << bucketBitCount;
+    heavyBucket = 1 << layout.bucketBitCount();
     weightLimit = (heavyBucket << lowBitCount) / DecimalEncoding.getScale(exponent);
     positions = new int[1 << lowBitCount];
-    pool = new ChunkLists.Pool(getChunkCount(chunks));
+    pool = new ChunkLists.Pool((int) (chunks.byteSize() / Long.BYTES / chunkRows), chunkRows);
     buckets = createBuckets();
   }
 
   /**
-   * Returns a sorter for weights like those of the first {@code count} rows, or null if they are
-   * not short decimals.
+   * Returns a sorter for rows like the first {@code count}, or null if those do not fit a word.
    *
    * @param chunks has a word for each of {@code runRows} rows, and spare chunks for the buckets
    * @param scratch ends with a free word for each row that is not heavy
@@ -91,14 +94,21 @@ final class PackedRunSorter {
       return null;
     }
     int bitCount = BitPacker.getBitWidth((long) maxSignificand);
-    int maxBucketCount = getChunkCount(chunks) - runRows / CHUNK_ROWS - 2;
-    int bucketBitCount = Math.min(bitCount, BitPacker.getBitWidth(maxBucketCount) - 1);
-    return new PackedRunSorter(
-        exponent, bucketBitCount, bitCount - bucketBitCount, chunks, scratch, output);
-  }
-
-  private static int getChunkCount(MemorySegment chunks) {
-    return (int) (chunks.byteSize() / (CHUNK_ROWS * Long.BYTES));
+    long idUnion = 0;
+    for (int row = 0; row < sample.length; row++) {
+      idUnion |= batch.getLongs(0)[row] | batch.getLongs(1)[row];
+    }
+    int maxLowBitCount = Long.SIZE - 2 * BitPacker.getBitWidth(idUnion);
+    long spareRows = chunks.byteSize() / Long.BYTES - runRows;
+    for (int chunkRows = MAX_CHUNK_ROWS; chunkRows >= MIN_CHUNK_ROWS; chunkRows /= 2) {
+      int maxBucketBitCount = BitPacker.getBitWidth(spareRows / chunkRows - 2) - 1;
+      int lowBitCount = Math.max(0, bitCount - maxBucketBitCount);
+      if (lowBitCount <= maxLowBitCount) {
+        Layout layout = new Layout(exponent, bitCount - lowBitCount, lowBitCount, chunkRows);
+        return new PackedRunSorter(layout, chunks, scratch, output);
+      }
+    }
+    return null;
   }
 
   private ChunkLists createBuckets() {
@@ -117,8 +127,8 @@ final class PackedRunSorter {
   boolean tryAddRows(RecordBatch batch, int count, RecordWriter heavyWriter) {
     double[] weights = output.getDoubles(2);
     limitWeights(batch.getDoubles(2), count, weightLimit, weights);
-    DecimalEncoding.encodeValues(weights, count, exponent, significands);
-    DecimalEncoding.decodeValues(significands, count, exponent, decodedWeights);
+    boolean narrow = DecimalEncoding.encodeValues(weights, count, exponent, significands);
+    DecimalEncoding.decodeValues(significands, count, narrow, exponent, decodedWeights);
     if (!Arrays.equals(weights, 0, count, decodedWeights, 0, count)
         || packRows(batch.getLongs(0), batch.getLongs(1), count) >>> idBitCount != 0) {
       return false;
@@ -191,9 +201,9 @@ final class PackedRunSorter {
       if (sorted && count > 0) {
         appendRows(bucket, sortBucket(chunk, count), writer);
       }
-      for (; !sorted && count > 0; count -= CHUNK_ROWS, chunk = pool.getNextChunk(chunk)) {
-        long offset = (long) chunk * CHUNK_ROWS * Long.BYTES;
-        long byteCount = (long) Math.min(count, CHUNK_ROWS) * Long.BYTES;
+      for (; !sorted && count > 0; count -= chunkRows, chunk = pool.getNextChunk(chunk)) {
+        long offset = (long) chunk * chunkRows * Long.BYTES;
+        long byteCount = (long) Math.min(count, chunkRows) * Long.BYTES;
         appendRows(bucket, chunks.asSlice(offset, byteCount), writer);
       }
     }
@@ -225,9 +235,9 @@ final class PackedRunSorter {
   /** Copies {@code count} rows to {@link #words}, and returns the chunk after them. */
   private int loadChunks(int firstChunk, int count) {
     int chunk = firstChunk;
-    for (int start = 0; start < count; start += CHUNK_ROWS) {
-      long offset = (long) chunk * CHUNK_ROWS * Long.BYTES;
-      int length = Math.min(CHUNK_ROWS, count - start);
+    for (int start = 0; start < count; start += chunkRows) {
+      long offset = (long) chunk * chunkRows * Long.BYTES;
+      int length = Math.min(chunkRows, count - start);
       MemorySegment.copy(chunks, JAVA_LONG_UNALIGNED, offset, words, start, length);
       chunk = pool.getNextChunk(chunk);
     }
@@ -279,7 +289,7 @@ final class PackedRunSorter {
   private void unpackRows() {
     int count = output.getRowCount();
     restoreSignificands(output.getLongs(0), targets, count, 2 * idBitCount, significands);
-    DecimalEncoding.decodeValues(significands, count, exponent, output.getDoubles(2));
+    DecimalEncoding.decodeValues(significands, count, true, exponent, output.getDoubles(2));
     separateIds(output.getLongs(0), count, idBitCount, output.getLongs(1));
   }
 

@@ -118,11 +118,20 @@ public final class PageDecoder {
           MemorySegment.ofArray(integers), ValueLayout.JAVA_DOUBLE, 0, values, 0, count);
       return;
     }
-    DecimalEncoding.decodeValues(integers, count, header.exponent(), values);
+    boolean narrow = hasNarrowFrame(header) || DecimalEncoding.areNarrow(integers, count);
+    DecimalEncoding.decodeValues(integers, count, narrow, header.exponent(), values);
     if (header.extraBytes() > 0) {
       MemorySegment exceptions = page.asSlice(extraOffset, header.extraBytes());
       DecimalEncoding.applyExceptions(exceptions, nextRow, count, values);
     }
+  }
+
+  private static boolean hasNarrowFrame(ColumnHeader header) {
+    int rangeBitCount = header.bitWidth() + header.shift();
+    return !header.delta()
+        && rangeBitCount < Integer.SIZE
+        && header.base() >= -DecimalEncoding.NARROW_LIMIT
+        && header.base() <= DecimalEncoding.NARROW_LIMIT - (1L << rangeBitCount);
   }
 
   /** Replaces each value with the sum up to it, and returns the total. */

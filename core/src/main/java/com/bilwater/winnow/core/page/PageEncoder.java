@@ -108,8 +108,8 @@ public final class PageEncoder {
     }
     int exponent = DecimalEncoding.chooseExponent(values, count);
     if (exponent != NO_EXPONENT) {
-      DecimalEncoding.encodeValues(values, count, exponent, integers);
-      DecimalEncoding.decodeValues(integers, count, exponent, decoded);
+      boolean narrow = DecimalEncoding.encodeValues(values, count, exponent, integers);
+      DecimalEncoding.decodeValues(integers, count, narrow, exponent, decoded);
       int exceptionCount =
           DecimalEncoding.extractExceptions(values, decoded, count, integers, exceptionRows);
       int extraBytes = exceptionCount * DecimalEncoding.EXCEPTION_BYTES;

@@ -59,7 +59,7 @@ public final class WeightSorter implements RecordWriter {
 
   public static long getRequiredBytes(int runRows) {
     return (long) GeneralRunSorter.getChunkCount(runRows)
-        * ChunkLists.CHUNK_ROWS
+        * GeneralRunSorter.CHUNK_ROWS
         * TYPES.size()
         * Long.BYTES;
   }

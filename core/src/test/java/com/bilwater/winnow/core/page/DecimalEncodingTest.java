@@ -15,7 +15,7 @@ class DecimalEncodingTest {
     double[] values = new double[significands.length];
     for (int exponent = 0; exponent <= 18; exponent++) {
       Arrays.setAll(significands, _ -> random.nextInt() >> random.nextInt(1, Integer.SIZE));
-      DecimalEncoding.decodeValues(significands, significands.length, exponent, values);
+      DecimalEncoding.decodeValues(significands, significands.length, true, exponent, values);
       double scale = Double.parseDouble("1e" + exponent);
       assertArrayEquals(
           Arrays.stream(significands).mapToDouble(significand -> significand / scale).toArray(),

@@ -165,7 +165,9 @@ public final class WorkerNode implements AutoCloseable {
     InputStore inputs =
         new InputStores(
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
-    InputCallExecutor inputCalls = resources.add(new InputCallExecutor(coreCount, budget.reserveScarce() ? 0 : budget.heapBytes()));
+    InputCallExecutor inputCalls =
+        resources.add(
+            new InputCallExecutor(coreCount, budget.reserveScarce() ? 0 : budget.heapBytes()));
     partLister = new PartLister(inputs, inputCalls);
     markerChecker = new MarkerChecker(inputs, inputCalls);
     outputStore = new S3OutputStore(configuration.outputRoots(), configuration.environment());

@@ -86,7 +86,8 @@ final class IsolatedSource implements ByteSource {
     requireNoTimeout();
     Window window = removeWindow(position);
     if (window == null || position == window.getEndByte()) {
-      int readAheadBytes = window == null ? 0 : Math.min(2 * window.bytes().limit(), MAX_DOUBLED_BYTES);
+      int readAheadBytes =
+          window == null ? 0 : Math.min(2 * window.bytes().limit(), MAX_DOUBLED_BYTES);
       for (ByteRange range : announcedRanges) {
         if (buffer.isDirect() && position >= range.startByte() && position < range.endByte()) {
           readAheadBytes = (int) Math.min(range.endByte() - position, buffer.capacity());
