@@ -53,10 +53,15 @@ final class WorkerWarmUp {
   private static final long MIN_PAGE_DOWNLOAD_MEMORY_BYTES = 1L << 30;
 
   /**
-   * No further job starts after this wall time, so workers that share their cores spend less CPU
-   * time, and start about as soon as others.
+   * A worker that shares its core starts no further job after this wall time, because its warm-up
+   * delays the others. See journal/worker-start.md.
    */
-  private static final Duration TARGET_DURATION = Duration.ofSeconds(30);
+  private static final Duration SHARED_CORE_DURATION = Duration.ofSeconds(30);
+
+  /** The same limit for a worker whose CPU time is {@link #MIN_OWN_CORE_SHARE} of the wall time. */
+  private static final Duration OWN_CORE_DURATION = Duration.ofSeconds(60);
+
+  private static final double MIN_OWN_CORE_SHARE = 0.75;
 
   /** The required jobs are abandoned after this time. */
   private static final Duration TIME_LIMIT = Duration.ofMinutes(4);
@@ -151,8 +156,9 @@ final class WorkerWarmUp {
     long deadlineNanos = startNanos + TIME_LIMIT.toNanos();
     for (int pass = 0; pass < PASS_COUNT; pass++) {
       for (int start = 0; start < jobs.size(); start += CONCURRENT_JOB_COUNT) {
-        if (jobId >= REQUIRED_JOB_COUNT
-            && System.nanoTime() - startNanos > TARGET_DURATION.toNanos()) {
+        Duration wallTime = Duration.ofNanos(System.nanoTime() - startNanos);
+        Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+        if (jobId >= REQUIRED_JOB_COUNT && isTimeExhausted(wallTime, cpuTime)) {
           LOG.info("The warm-up ended after {} of {} jobs", jobId, PASS_COUNT * jobs.size());
           return;
         }
@@ -176,6 +182,11 @@ final class WorkerWarmUp {
           pass + 1,
           (System.nanoTime() - startNanos) / 1_000_000);
     }
+  }
+
+  static boolean isTimeExhausted(Duration wallTime, Duration cpuTime) {
+    boolean ownCore = cpuTime.toMillis() >= MIN_OWN_CORE_SHARE * wallTime.toMillis();
+    return wallTime.compareTo(ownCore ? OWN_CORE_DURATION : SHARED_CORE_DURATION) > 0;
   }
 
   private void addGraph(String type, int edgeCount, int vertexCount, Weights weights, Ids ids) {
