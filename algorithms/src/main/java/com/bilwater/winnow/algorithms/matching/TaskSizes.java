@@ -6,6 +6,7 @@ import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
@@ -72,7 +73,10 @@ record TaskSizes(
     int minTaskCount = countMapTasks(graph, recordCount, limits.workerCount(), bufferedRecords);
     int taskCount =
         Math.max(
-            minTaskCount, shufflesAllEdges ? countTasksForLocalOutput(recordCount, limits) : 1);
+            minTaskCount,
+            shufflesAllEdges
+                ? countTasksForLocalOutput(recordCount, limits)
+                : countTasksForFewWindows(recordCount, limits));
     int maxThreadCount =
         Math.clamp(recordCount / taskCount / MIN_TASK_EDGES, 1, limits.getWorkerSlotCount());
     // Within the memory of its own cores, a task leaves the other cores to other jobs.
@@ -137,6 +141,14 @@ record TaskSizes(
         Math.max(MIN_TASK_EDGES, graph.hasDenseIds() ? 0 : graph.domain().maxVertexCount() / 2);
     // Input beyond the input-fraction cap comes from other machines, a few pages at a time.
     return Math.clamp(recordCount / Math.min(minTaskEdges, 4 * bufferedRecords), 1, workerCount);
+  }
+
+  /** Returns how many tasks read their input from distant machines in about two round trips. */
+  private static int countTasksForFewWindows(long recordCount, ClusterLimits limits) {
+    long bufferedRecords = limits.getRecordCap(recordCount).bufferedRecords();
+    return limits.machineCount() <= NetworkModel.CONNECTED_PEER_COUNT
+        ? 1
+        : Math.clamp(recordCount / (2 * bufferedRecords), 1, limits.workerCount());
   }
 
   /** Returns how many tasks can each store their share of the input on their own machine. */

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
@@ -96,6 +98,13 @@ public record WorkerInfo(
   public String getHostName() {
     return address.substring(
         0, address.contains(":") ? address.lastIndexOf(':') : address.length());
+  }
+
+  /** Returns the largest number of {@code workers} that share a host name, and so its cores. */
+  public static int countMostPerHost(Stream<WorkerInfo> workers) {
+    return workers.collect(Collectors.toMap(WorkerInfo::getHostName, _ -> 1, Integer::sum)).values().stream()
+        .max(Integer::compare)
+        .orElse(0);
   }
 
   /**

@@ -50,6 +50,7 @@ public final class JobDriver {
   private static final long SHORTAGE_DELAY_MILLIS = 5_000;
 
   private static final long MAX_ADVANCE_DELAY_MILLIS = 100;
+  private static final long MAX_TICK_MILLIS = 250;
 
   private final JobServices job;
   private final AlgorithmRegistry algorithms;
@@ -60,6 +61,11 @@ public final class JobDriver {
   private DriverMessage.ListedSources listedSources = DriverMessage.ListedSources.NONE;
 
   private boolean uploadReported;
+  private long nextTickMillis;
+  private long lastEventMillis;
+
+  /** Whether a tick, and not an event, has requested the next pass. */
+  private boolean ticking;
 
   /** Empty once the load phase owns it. */
   private UploadOffer offer;
@@ -88,14 +94,45 @@ public final class JobDriver {
     job.context.runAction(this::runTick);
   }
 
+  /**
+   * Makes a pass after {@code delayMillis}, unless a tick is due by then. Its timer is the only one
+   * that counts.
+   */
+  private void scheduleTick(long delayMillis) {
+    long dueMillis = job.context.getTimeMillis() + delayMillis;
+    if (dueMillis < nextTickMillis) {
+      nextTickMillis = dueMillis;
+      job.context.scheduleAction(
+          delayMillis,
+          () -> {
+            if (nextTickMillis == dueMillis) {
+              runTick();
+            }
+          });
+    }
+  }
+
+  /**
+   * A pass scans all workers, and the short timers of a job follow its events. So the ticks of a
+   * job that waits slow down, to the heartbeat interval at which its view can change.
+   */
+  private long chooseTickMillis() {
+    long maxMillis =
+        Math.clamp(job.workers.getRing().size(), DriverContext.TICK_MILLIS, MAX_TICK_MILLIS);
+    return Math.clamp(
+        job.context.getTimeMillis() - lastEventMillis, DriverContext.TICK_MILLIS, maxMillis);
+  }
+
   private void runTick() {
     if (job.context.getWaitMillis() > Timeouts.ISOLATED_DRIVER_MILLIS
         && job.workers.isMajorityUnreachable()) {
       job.context.stopDriver("losing contact with most healthy workers");
       return;
     }
-    job.context.scheduleAction(DriverContext.TICK_MILLIS, this::runTick);
-    job.context.requestAdvance();
+    nextTickMillis = Long.MAX_VALUE;
+    scheduleTick(chooseTickMillis());
+    ticking = !job.context.isAdvanceScheduled();
+ job.context.requestAdvance();
     reportProgress();
   }
 
@@ -138,6 +175,11 @@ public final class JobDriver {
   }
 
   private void advanceJob() {
+    if (!ticking) {
+      lastEventMillis = job.context.getTimeMillis();
+      scheduleTick(DriverContext.TICK_MILLIS);
+    }
+    ticking = false;
     job.workers.refreshWorkers();
     if (job.context.isEnding()) {
       return;

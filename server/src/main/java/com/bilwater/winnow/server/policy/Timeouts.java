@@ -10,10 +10,11 @@ package com.bilwater.winnow.server.policy;
  *
  * @param workerTimeoutMillis the cluster's {@code worker-timeout}
  * @param workerCount the workers that are not down
+ * @param maxWorkersPerHost the most of those that share a computer
  * @param fleetDelayMillis by how much the heartbeats of most workers were recently delayed. A delay
  *     that most workers share is overload, and replacing their drivers would add to it.
  */
-public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDelayMillis) {
+public record Timeouts(long workerTimeoutMillis, int workerCount, int maxWorkersPerHost, long fleetDelayMillis) {
   /** The leader's wait for the answer of a worker that is late, or whose id another one claims. */
   public static final long PROBE_MILLIS = 1_000;
 
@@ -104,6 +105,9 @@ public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDela
   private static final int MIN_INTERVAL_MILLIS = 100;
   private static final int MAX_HEARTBEATS_PER_SECOND = 1_000;
 
+  /** Keeps the heartbeats of the workers that share a computer to about a fifth of a core. */
+  private static final int MAX_HEARTBEATS_PER_HOST_SECOND = 200;
+
   /** Beyond this base interval the heartbeat rate falls, to half at twice as many workers. */
   private static final int FULL_RATE_INTERVAL_MILLIS = 1_000;
 
@@ -133,7 +137,13 @@ public record Timeouts(long workerTimeoutMillis, int workerCount, long fleetDela
 
   /** Returns the time between two heartbeats. Hosts of drivers keep the full rate. */
   public int getHeartbeatIntervalMillis(boolean driverHost) {
-    int baseMillis = Math.max(MIN_INTERVAL_MILLIS, workerCount * 1_000 / MAX_HEARTBEATS_PER_SECOND);
+    int baseMillis =
+        Math.max(
+            workerCount * 1_000 / MAX_HEARTBEATS_PER_SECOND,
+            Math.clamp(
+                maxWorkersPerHost * 1_000L / MAX_HEARTBEATS_PER_HOST_SECOND,
+                MIN_INTERVAL_MILLIS,
+                FULL_RATE_INTERVAL_MILLIS));
     return driverHost
         ? baseMillis
         : baseMillis + Math.clamp(2L * (baseMillis - FULL_RATE_INTERVAL_MILLIS), 0, baseMillis);

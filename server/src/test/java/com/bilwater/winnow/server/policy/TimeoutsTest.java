@@ -63,6 +63,7 @@ class TimeoutsTest {
           new Timeouts(
               1L << random.nextInt(20),
               random.nextInt(1 << random.nextInt(15)),
+              random.nextInt(1 << random.nextInt(10)),
               random.nextLong(1L << random.nextInt(16)));
       boolean driverHost = random.nextBoolean();
       int intervalMillis = timeouts.getHeartbeatIntervalMillis(driverHost);
@@ -86,7 +87,7 @@ class TimeoutsTest {
   @CsvSource({"16, 500, 10000", "200, 700, 10000", "1000, 2300, 15000", "2000, 5300, 30000"})
   void hasTheDocumentedTimeoutsWithoutOverload(
       int workerCount, long latenessMillis, long downMillis) {
-    Timeouts timeouts = new Timeouts(10_000, workerCount, 30);
+    Timeouts timeouts = new Timeouts(10_000, workerCount, 1, 30);
 
     assertThat(timeouts.getLatenessMillis(false)).isEqualTo(latenessMillis);
     assertThat(timeouts.getDownMillis(true, false)).isEqualTo(downMillis);

@@ -88,6 +88,7 @@ public final class FailureDetector {
   private int probeCount;
   private long lateCount;
   private long busyCount;
+  private int maxWorkersPerHost;
   private long fleetDelayMillis;
   private long checkMillis;
   private long nextScanMillis = Long.MIN_VALUE;
@@ -148,7 +149,7 @@ public final class FailureDetector {
 
   public Timeouts getTimeouts() {
     return new Timeouts(
-        workerTimeoutMillis.getAsLong(), livenessByProcess.size(), fleetDelayMillis);
+        workerTimeoutMillis.getAsLong(), livenessByProcess.size(), maxWorkersPerHost, fleetDelayMillis);
   }
 
   public DiskView getDiskView() {
@@ -196,6 +197,9 @@ public final class FailureDetector {
     if (scannedVersion != workers.getVersion()) {
       scannedVersion = workers.getVersion();
       livenessByProcess.keySet().removeIf(process -> workers.findLiveWorker(process) == null);
+      maxWorkersPerHost =
+          WorkerInfo.countMostPerHost(
+              workers.getEntries().stream().filter(worker -> !worker.down()).map(WorkerEntry::getInfo));
     } else if (pauseMillis == 0 && nowMillis < nextScanMillis) {
       return;
     }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.health;
 
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.message.ProbePlan;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -24,19 +25,12 @@ final class ProbePlanner {
 
   /** Sets the plans of {@code ring}, which is in {@link WorkerInfo#RING_ORDER}. */
   static void assignPlans(List<ObservedWorker> ring) {
-    long maxWorkersPerHost =
-        ring.stream()
-            .collect(
-                Collectors.groupingBy(worker -> worker.info.getHostName(), Collectors.counting()))
-            .values()
-            .stream()
-            .max(Long::compare)
-            .orElse(0L);
+    int maxWorkersPerHost = WorkerInfo.countMostPerHost(ring.stream().map(worker -> worker.info));
     int intervalMillis =
         Math.clamp(
             Math.max(
                 Math.min(MAX_FLEET_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_WORKER * ring.size()),
-                INTERVAL_MILLIS_PER_HOSTED_WORKER * maxWorkersPerHost),
+                (long) INTERVAL_MILLIS_PER_HOSTED_WORKER * maxWorkersPerHost),
             ProbePlan.MIN_INTERVAL_MILLIS,
             ProbePlan.MAX_INTERVAL_MILLIS);
     boolean large = maxWorkersPerHost <= MAX_LARGE_PROBE_WORKERS_PER_HOST;

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /** What all parts of a driver share: the job, the environment, the counters and the timeouts. */
 public final class DriverContext {
-  /** The interval between two passes without an event. */
+  /** The longest time from an event to the next pass without one. */
   public static final long TICK_MILLIS = 50;
 
   private static final Logger LOG = LoggerFactory.getLogger(DriverContext.class);
@@ -199,6 +199,10 @@ public final class DriverContext {
 
   public void setAdvanceDelayMillis(long delayMillis) {
     advanceDelayMillis = delayMillis;
+  }
+
+  public boolean isAdvanceScheduled() {
+    return advanceScheduled;
   }
 
   /** Schedules one pass over the driver's state, after the events that are already queued. */

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerTable {
   private static final int MIN_CREDIBLE_SUSPECTS = 16;
   private static final int WORKERS_PER_CREDIBLE_SUSPECT = 8;
-  private static final int WORKERS_PER_CHEAP_PASS = 128;
-  private static final int SCANNED_WORKERS_PER_MILLI = 32;
+  private static final int WORKERS_PER_CHEAP_PASS = 64;
+  private static final int SCANNED_WORKERS_PER_MILLI = 4;
 
   private final DriverContext context;
   private final Map<String, WorkerState> workersById = new HashMap<>();
@@ -50,6 +50,10 @@ public final class WorkerTable {
   private int degradationCount;
   private int moveCount;
   private Topology topology = Topology.create(List.of());
+
+  /** Empty until they are needed, and after each change of the membership. */
+  private List<ClusterLimits> memberTiers = List.of();
+
   private boolean severalMemberZones;
   private boolean sharedMachines;
   private boolean fullPass;
@@ -194,6 +198,7 @@ public final class WorkerTable {
 
   private void applyMembership(Map<String, WorkerInfo> workers) {
     membership = workers;
+    memberTiers = List.of();
     for (WorkerInfo info : workers.values()) {
       WorkerState knownWorker = workersById.get(info.id());
       if (knownWorker == null) {
@@ -349,7 +354,10 @@ public final class WorkerTable {
 
   /** Returns the limits that a plan may choose from; see {@link MemoryTiers}. */
   public List<ClusterLimits> listMemoryTiers() {
-    return listMemoryTiers(this::isMember);
+    if (memberTiers.isEmpty()) {
+      memberTiers = listMemoryTiers(this::isMember);
+    }
+    return memberTiers;
   }
 
   /** Returns the tiers of the matching workers, or none if they cannot store a job's input. */

@@ -37,6 +37,11 @@ public final class Placement {
   /** About as many records as a reader's buffer holds. */
   private static final long MAX_PREFETCH_RECORDS = 1 << 18;
 
+  /** The algorithms give a scan's reader about this part of a task's buffered records. */
+  private static final int READER_SHARE_DIVISOR = 8;
+
+  private static final int SMALL_PREFETCH_DIVISOR = 3;
+
   /** The next replica of a block, whose replicas on {@code holders} are expected to count. */
   private record Request(
       Topology topology,
@@ -146,16 +151,34 @@ public final class Placement {
    * output might not fit without it.
    */
   public boolean canExtendPrefetch(long cappedInputRecords) {
+    return cappedInputRecords > cap.storedRecords() && isPrefetchExtensible();
+  }
+
+  private boolean isPrefetchExtensible() {
     return prefetchExtensible
-        && cappedInputRecords > cap.storedRecords()
         && cap.bufferedRecords() < 4 * MAX_PREFETCH_RECORDS
         && hasSpareMachines();
   }
 
   /**
+   * Returns the records that a task on {@code worker} may prefetch beyond its own limit. One that
+   * could store all that it reads leaves most of the share to its output.
+   */
+  public long choosePrefetchRecords(WorkerState worker, long cappedInputRecords) {
+    if (cappedInputRecords <= cap.bufferedRecords() / READER_SHARE_DIVISOR
+        || !isPrefetchExtensible()) {
+      return 0;
+    }
+    long freeRecords = getPrefetchRecords(worker);
+    return canExtendPrefetch(cappedInputRecords)
+        ? freeRecords
+        : Math.min(cappedInputRecords, freeRecords / SMALL_PREFETCH_DIVISOR);
+  }
+
+  /**
    * Returns the records that an attempt on {@code worker} can get, with a small block left free.
    */
-  public long getPrefetchRecords(WorkerState worker) {
+  private long getPrefetchRecords(WorkerState worker) {
     return Math.clamp(
         getUnplannedRecords(worker) - getSmallBlockRecords(), 0, MAX_PREFETCH_RECORDS);
   }

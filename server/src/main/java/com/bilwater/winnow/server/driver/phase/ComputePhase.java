@@ -44,6 +44,9 @@ final class ComputePhase implements Phase {
   private final int maxRounds;
   private final @Nullable OmittedRows omittedRows;
 
+  /** The plan's stored records, with room for the input's third replica and its repair. */
+  private final long plannedRecords;
+
   /** The most records that one round adds to the cluster's blocks. */
   private final long maxRoundRecords;
 
@@ -98,14 +101,15 @@ final class ComputePhase implements Phase {
                     bound.shuffleRecords() + ReplicaCounts.FULL_REPLICAS * bound.outputRecords())
             .max()
             .orElseThrow();
-    cap = chooseCap(choice, statistics.recordCount(), maxRoundRecords);
+    cap = choice.limits().getRecordCap(statistics.recordCount());
+    plannedRecords = plan.storedRecords() + 2 * statistics.recordCount();
     if (plan.storedRecords() + cap.storedRecords() > cap.clusterStoredRecords()) {
       job.stoppedWorkers.logHost();
     }
     writtenRecords = ReplicaCounts.MIN_DURABLE_REPLICAS * statistics.recordCount();
     if (job.context.assignment.inputPolicy().replicaCount() == ReplicaCounts.FULL_REPLICAS) {
       requireThirdReplicas();
-    } else if (plan.storedRecords() + 2 * statistics.recordCount() <= cap.clusterStoredRecords()) {
+    } else if (plannedRecords <= cap.clusterStoredRecords()) {
       thirdReplicaPending = true;
       writtenRecords += statistics.recordCount();
     }
@@ -115,14 +119,10 @@ final class ComputePhase implements Phase {
    * On a large cluster, gives larger blocks the capacity that remains beside the plan, the input's
    * third replica and a round that runs ahead.
    */
-  private static RecordCap chooseCap(Planner.Choice choice, long recordCount, long roundRecords) {
-    RecordCap cap = choice.limits().getRecordCap(recordCount);
-    return choice.limits().machineCount() <= NetworkModel.CONNECTED_PEER_COUNT
+  private RecordCap chooseCap() {
+    return job.workers.getClusterLimits().machineCount() <= NetworkModel.CONNECTED_PEER_COUNT
         ? cap
-        : cap.enlargeBlocks(
-            Math.max(
-                choice.plan().storedRecords() + 2 * recordCount,
-                ReplicaCounts.FULL_REPLICAS * recordCount + roundRecords));
+        : cap.enlargeBlocks(Math.max(plannedRecords, writtenRecords + maxRoundRecords));
   }
 
   private void requireThirdReplicas() {
@@ -171,7 +171,7 @@ final class ComputePhase implements Phase {
 
   @Override
   public Phase advancePhase() {
-    job.storage.placement.setCap(cap);
+    job.storage.placement.setCap(chooseCap());
     if (job.replanner.replanIfStalled() || replanIfGrown()) {
       return this;
     }

@@ -140,7 +140,7 @@ final class AttemptTable {
     attempt.readsFromDegradedWorker =
         workers.countDegradedWorkers() > 0 && !task.hasReliableInputs();
 
-    attempt.prefetchRecords = selector.getPrefetchRecords(task, worker);
+    attempt.prefetchRecords = placement.choosePrefetchRecords(worker, task.cappedInputRecords);
     worker.addReservedRecords(attempt.prefetchRecords);
     attempt.initialGrant = allocator.createInitialGrant(attempt);
     context.recordHeldRecords(worker.getMachine());

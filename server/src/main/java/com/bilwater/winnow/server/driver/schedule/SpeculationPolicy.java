@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.schedule;
 
+import com.bilwater.winnow.server.policy.WorkerHealth;
 import com.bilwater.winnow.protocol.api.RerunCauses;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -26,6 +27,7 @@ final class SpeculationPolicy {
   private static final long SPECULATION_BACKOFF_MILLIS = 5000;
 
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
+  private static final int RUN_TIME_PER_LATENESS = 2;
   private static final long INPUT_CHECK_MILLIS = 200;
 
   /** The rerun of a task that reads this much would delay its job by several seconds. */
@@ -166,7 +168,9 @@ final class SpeculationPolicy {
   void moveOrDuplicateAttempt(TaskAttempt attempt, long now) {
     Task task = attempt.task;
     boolean suspect =
-        attempt.inputsReplaced || selector.isSuspect(attempt.worker, task.getWorkBytes());
+        attempt.inputsReplaced
+            || (selector.isSuspect(attempt.worker, task.getWorkBytes())
+                && !isBrieflyLate(attempt, now));
     // A second remote reader of a degraded worker would only take link capacity from its local
     // attempt.
     boolean ignoresOptional = task.attempts.getFirst().optional && !attempt.readsFromDegradedWorker;
@@ -189,6 +193,16 @@ final class SpeculationPolicy {
       task.critical = false;
     }
     duplicateOnWriter(task);
+  }
+
+  /**
+   * A duplicate repeats all that {@code attempt} has done, so a worker that still answers may be
+   * late for a part of that time.
+   */
+  private static boolean isBrieflyLate(TaskAttempt attempt, long now) {
+    return attempt.worker.getHealth() == WorkerHealth.LATE
+        && now - attempt.worker.getLastHealthyMillis()
+            < (attempt.worker.getLastHealthyMillis() - attempt.launchMillis) / RUN_TIME_PER_LATENESS;
   }
 
   /**

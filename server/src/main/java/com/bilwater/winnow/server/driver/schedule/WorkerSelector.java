@@ -543,12 +543,6 @@ final class WorkerSelector {
         - (isIdle(worker) ? IDLE_BONUS : 0);
   }
 
-  long getPrefetchRecords(Task task, WorkerState worker) {
-    return placement.canExtendPrefetch(task.cappedInputRecords)
-        ? placement.getPrefetchRecords(worker)
-        : 0;
-  }
-
   /** In a wide stage the alternative to a slow worker is a second task on another one. */
   private double getSlowdownCost(WorkerState worker, boolean wideStage) {
     double slowdown = loads.getValue(worker).getSlowdown();
