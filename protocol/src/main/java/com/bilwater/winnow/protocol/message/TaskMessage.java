@@ -110,8 +110,8 @@ public sealed interface TaskMessage extends Message {
    */
   record InputDigest(FileSetDigest digest, long[] partKeys) implements TaskMessage {}
 
-  /** Asks for an {@link Message.Ack} whose body is a range of a part on the worker's own disk. */
-  record ReadPart(InputFile file, long position, int byteCount) implements TaskMessage {}
+  /** Opens a stream whose one credit is filled from a part on the worker's own disk. */
+  record ReadPart(InputFile file, long position) implements TaskMessage {}
 
   /** The marker that a worker sees. */
   record MarkerReport(MarkerIdentity marker) implements TaskMessage {}

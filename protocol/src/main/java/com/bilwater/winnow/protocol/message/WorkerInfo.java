@@ -1,13 +1,13 @@
 package com.bilwater.winnow.protocol.message;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +102,10 @@ public record WorkerInfo(
 
   /** Returns the largest number of {@code workers} that share a host name, and so its cores. */
   public static int countMostPerHost(Stream<WorkerInfo> workers) {
-    return workers.collect(Collectors.toMap(WorkerInfo::getHostName, _ -> 1, Integer::sum)).values().stream()
+    return workers
+        .collect(Collectors.toMap(WorkerInfo::getHostName, _ -> 1, Integer::sum))
+        .values()
+        .stream()
         .max(Integer::compare)
         .orElse(0);
   }

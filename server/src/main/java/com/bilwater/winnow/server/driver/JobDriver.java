@@ -132,7 +132,7 @@ public final class JobDriver {
     nextTickMillis = Long.MAX_VALUE;
     scheduleTick(chooseTickMillis());
     ticking = !job.context.isAdvanceScheduled();
- job.context.requestAdvance();
+    job.context.requestAdvance();
     reportProgress();
   }
 

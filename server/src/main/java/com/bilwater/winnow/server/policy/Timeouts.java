@@ -14,7 +14,8 @@ package com.bilwater.winnow.server.policy;
  * @param fleetDelayMillis by how much the heartbeats of most workers were recently delayed. A delay
  *     that most workers share is overload, and replacing their drivers would add to it.
  */
-public record Timeouts(long workerTimeoutMillis, int workerCount, int maxWorkersPerHost, long fleetDelayMillis) {
+public record Timeouts(
+    long workerTimeoutMillis, int workerCount, int maxWorkersPerHost, long fleetDelayMillis) {
   /** The leader's wait for the answer of a worker that is late, or whose id another one claims. */
   public static final long PROBE_MILLIS = 1_000;
 

@@ -17,6 +17,7 @@ import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.driverhost.DriverHost;
 import com.bilwater.winnow.server.worker.health.FrameForwarder;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
+import com.bilwater.winnow.server.worker.task.PartStreamHandler;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
   private final DriverHost drivers;
   private final MembershipAgent membership;
   private final StorageService storage;
+  private final PartStreamHandler parts;
 
   /** Creates a handler that forwards over {@code directClient}. */
   WorkerFrameHandler(
@@ -39,7 +41,9 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
       ControlRouter control,
       DriverHost drivers,
       MembershipAgent membership,
-      StorageService storage) {
+      StorageService storage,
+      PartStreamHandler parts) {
+    this.parts = parts;
     this.membership = membership;
     this.storage = storage;
     this.control = control;
@@ -97,6 +101,7 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
           throw new WinnowException(
               ErrorCode.CLUSTER_UNAVAILABLE,
               "Worker %s does not know the current epochs yet".formatted(workerInfo.id()));
+      case TaskMessage.ReadPart read -> parts.acceptStream(read, stream);
       case BlockMessage _ -> {
         // The ids of a rejected worker's blocks may name other contents in the caller's catalog.
         if (membership.findRejection().isPresent()) {

@@ -51,7 +51,7 @@ import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import com.bilwater.winnow.server.worker.relay.RelayTree;
 import com.bilwater.winnow.server.worker.task.DiskInspector;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
-import com.bilwater.winnow.server.worker.task.RemotePartSource;
+import com.bilwater.winnow.server.worker.task.PartStreamHandler;
 import com.bilwater.winnow.server.worker.task.TaskService;
 import com.bilwater.winnow.server.worker.task.WorkExecutor;
 import com.bilwater.winnow.stores.InputStores;
@@ -336,7 +336,8 @@ public final class WorkerNode implements AutoCloseable {
             control,
             drivers,
             membership,
-            storage));
+            storage,
+            new PartStreamHandler(partLister.inputs(), partLister.calls())));
     health.start(configuration.dataDirectory(), configuration.memoryBytes(), storage::scanFiles);
     if (!Addresses.isLoopback(workerInfo.address())) {
       health.startLossMeter();
@@ -467,8 +468,6 @@ public final class WorkerNode implements AutoCloseable {
           workerInfo.requireIncarnation(listing.workerIncarnation());
           yield Reply.of(partLister.listParts(listing));
         }
-        case TaskMessage.ReadPart read ->
-            RemotePartSource.readPart(partLister.inputs(), partLister.calls(), read);
 
         case Message.Forward forward -> health.forwardRequest(forward, body);
         case Message.Probe probe -> HealthAgent.answerProbe(probe);

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
@@ -16,15 +17,20 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.StreamHandler;
+import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.ResourceStack;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -101,13 +107,32 @@ class HungInputTest {
 
   @Test
   void answersARequestForAHungPart() throws Exception {
-    Message reply =
-        client.call(
+    CompletableFuture<Reason> failure = new CompletableFuture<>();
+    var _ =
+        client.openStream(
             cluster.getWorkers().getFirst().address(),
-            new TaskMessage.ReadPart(fifo, 0, 1),
-            TIMEOUT);
+            new TaskMessage.ReadPart(fifo, 0),
+            StreamPriority.TASK,
+            1,
+            new StreamHandler<>() {
+              @Override
+              public void handleOpen(MessageStream<Message> stream) {
+                stream.grantCredit(MemorySegment.ofArray(new byte[1]), 0);
+              }
 
-    assertThat(((Message.Failure) reply).reason().code()).isEqualTo(ErrorCode.INPUT_UNRESPONSIVE);
+              @Override
+              public void handleEnd(Message trailer) {
+                failure.completeExceptionally(new AssertionError("The hung part was read"));
+              }
+
+              @Override
+              public void handleReset(Reason reason) {
+                failure.complete(reason);
+              }
+            });
+
+    assertThat(failure.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).code())
+        .isEqualTo(ErrorCode.INPUT_UNRESPONSIVE);
   }
 
   private long countAttempts(WorkerInfo worker, AttemptStatus.State state) throws IOException {

@@ -149,7 +149,10 @@ public final class FailureDetector {
 
   public Timeouts getTimeouts() {
     return new Timeouts(
-        workerTimeoutMillis.getAsLong(), livenessByProcess.size(), maxWorkersPerHost, fleetDelayMillis);
+        workerTimeoutMillis.getAsLong(),
+        livenessByProcess.size(),
+        maxWorkersPerHost,
+        fleetDelayMillis);
   }
 
   public DiskView getDiskView() {
@@ -199,7 +202,9 @@ public final class FailureDetector {
       livenessByProcess.keySet().removeIf(process -> workers.findLiveWorker(process) == null);
       maxWorkersPerHost =
           WorkerInfo.countMostPerHost(
-              workers.getEntries().stream().filter(worker -> !worker.down()).map(WorkerEntry::getInfo));
+              workers.getEntries().stream()
+                  .filter(worker -> !worker.down())
+                  .map(WorkerEntry::getInfo));
     } else if (pauseMillis == 0 && nowMillis < nextScanMillis) {
       return;
     }

@@ -1,9 +1,8 @@
 package com.bilwater.winnow.server.coordinator.health;
 
-import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.message.ProbePlan;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**

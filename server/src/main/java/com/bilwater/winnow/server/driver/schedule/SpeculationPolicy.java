@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver.schedule;
 
-import com.bilwater.winnow.server.policy.WorkerHealth;
 import com.bilwater.winnow.protocol.api.RerunCauses;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -8,6 +7,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.policy.Timeouts;
+import com.bilwater.winnow.server.policy.WorkerHealth;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -202,7 +202,8 @@ final class SpeculationPolicy {
   private static boolean isBrieflyLate(TaskAttempt attempt, long now) {
     return attempt.worker.getHealth() == WorkerHealth.LATE
         && now - attempt.worker.getLastHealthyMillis()
-            < (attempt.worker.getLastHealthyMillis() - attempt.launchMillis) / RUN_TIME_PER_LATENESS;
+            < (attempt.worker.getLastHealthyMillis() - attempt.launchMillis)
+                / RUN_TIME_PER_LATENESS;
   }
 
   /**

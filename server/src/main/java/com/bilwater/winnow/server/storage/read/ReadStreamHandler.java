@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,20 +54,20 @@ public final class ReadStreamHandler {
     private final OpenRead request;
     private final MessageStream<Message> stream;
     private final BlockKey key;
-    private final Semaphore sentParts = new Semaphore(0);
+    private final PageSender sender;
 
     // The monitor guards these.
     private final Queue<Credit> credits = new ArrayDeque<>(2);
     private boolean running;
     private boolean closed;
 
-    // Only the running thread uses these.
+    // Only the running thread uses this.
     private long nextRecord;
-    private boolean accepted;
 
     Read(OpenRead request, MessageStream<Message> stream) {
       this.request = request;
       this.stream = stream;
+      sender = new PageSender(stream);
       key = new BlockKey(request.jobId(), request.blockId());
       nextRecord = request.firstRecord();
     }
@@ -122,7 +121,7 @@ public final class ReadStreamHandler {
           reader.selectPages(
               nextRecord, endRecord - nextRecord, credit.byteCount(), credit.recordCount());
       if (!range.isWithinLimits(credit.byteCount(), credit.recordCount())) {
-        return sendPart(range, MemorySegment.NULL, 0, false);
+        return sender.sendPart(range, MemorySegment.NULL, 0, false);
       }
       nextRecord = range.getEndRecord();
       boolean last = nextRecord >= Math.min(endRecord, range.blockRecordCount());
@@ -147,40 +146,13 @@ public final class ReadStreamHandler {
           PageRange header = offset == 0 ? range : null;
           offset += part.byteSize();
           boolean complete = offset == range.byteCount();
-          if (!sendPart(header, part, complete ? range.recordCount() : -1, complete && last)) {
+          if (!sender.sendPart(
+              header, part, complete ? range.recordCount() : -1, complete && last)) {
             return false;
           }
         } while (offset < range.byteCount());
         return true;
       }
-    }
-
-    /**
-     * Sends {@code bytes} with the frames around them in one write, and waits until the transport
-     * has taken them. Returns false if the stream is closed.
-     *
-     * @param recordCount that of the credit's pages, or -1 if more parts follow
-     */
-    private boolean sendPart(
-        @Nullable PageRange header, MemorySegment bytes, long recordCount, boolean ending) {
-      stream.batchFrames(
-          () -> {
-            if (header != null) {
-              stream.sendHeader(header);
-            }
-            accepted =
-                recordCount < 0
-                    ? stream.trySendPart(bytes, sentParts::release)
-                    : stream.trySendPages(bytes, recordCount, sentParts::release);
-            if (ending) {
-              stream.endStream(new Message.Ack());
-            }
-          });
-      if (accepted) {
-        // The transport closes a connection whose peer has stopped, which also ends this wait.
-        sentParts.acquireUninterruptibly();
-      }
-      return accepted;
     }
   }
 }

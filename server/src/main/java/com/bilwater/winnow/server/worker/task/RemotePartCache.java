@@ -3,20 +3,16 @@ package com.bilwater.winnow.server.worker.task;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
-import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.stores.source.ByteSource;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class RemotePartCache {
   private static final int MAX_BUFFER_BYTES = 4 << 20;
   private static final int MAX_CONCURRENT_FETCHES = 32;
-  private static final Duration JOIN_INTERVAL = Duration.ofSeconds(1);
 
   private final List<TaskWork.SourceFile> parts;
   private final MemorySegment buffer;
@@ -36,8 +31,7 @@ final class RemotePartCache {
    * The parts of the latest fetch. A failed one is empty. The key includes the holders, because
    * distinct parts of two machines can have the same path, size and version.
    */
-  private final Map<TaskWork.SourceFile, Optional<MemorySegment>> contentsByPart =
-      new ConcurrentHashMap<>();
+  private final Map<TaskWork.SourceFile, Optional<MemorySegment>> contentsByPart = new HashMap<>();
 
   private int fetchCount;
 
@@ -88,52 +82,30 @@ final class RemotePartCache {
 
   private void fetchParts(List<TaskWork.SourceFile> nextParts) {
     contentsByPart.clear();
-    List<Thread> threads = new ArrayList<>();
-    long offset = 0;
-    for (TaskWork.SourceFile part : nextParts) {
-      long byteCount = part.file().sizeBytes();
-      if (threads.size() == fetchCount || offset + byteCount > buffer.byteSize()) {
-        break;
-      }
-      MemorySegment target = buffer.asSlice(offset, byteCount);
-      offset += byteCount;
-      threads.add(
-          NodeRuntime.getCurrent()
-              .startVirtualThread(() -> contentsByPart.put(part, fetchPart(part, target))));
-    }
-    fetchCount = Math.min(4 * fetchCount, MAX_CONCURRENT_FETCHES);
-    joinThreads(threads);
-  }
-
-  private Optional<MemorySegment> fetchPart(TaskWork.SourceFile part, MemorySegment target) {
-    TaskWork.PartCopy copy = Objects.requireNonNull(part.remoteCopies()).getFirst();
-    try (Response<Message> response =
-        RemotePartSource.requestRange(client, part.file(), copy, 0, (int) target.byteSize())) {
-      if (response.getMessage() instanceof Message.Failure) {
-        return Optional.empty();
-      }
-      response.readFully(target.asByteBuffer());
-      return Optional.of(target);
-    } catch (IOException _) {
-      return Optional.empty();
-    }
-  }
-
-  /** Outlasts an interrupt, because the buffer returns to the pool when the task ends. */
-  private static void joinThreads(List<Thread> threads) {
-    boolean interrupted = false;
-    for (Thread thread : threads) {
-      boolean ended = false;
-      while (!ended) {
-        try {
-          ended = NodeRuntime.getCurrent().joinThread(thread, JOIN_INTERVAL);
-        } catch (InterruptedException _) {
-          interrupted = true;
+    List<RemotePartFetch> fetches = new ArrayList<>();
+    try {
+      long offset = 0;
+      for (TaskWork.SourceFile part : nextParts) {
+        long byteCount = part.file().sizeBytes();
+        if (fetches.size() == fetchCount || offset + byteCount > buffer.byteSize()) {
+          break;
         }
+        TaskWork.PartCopy copy = Objects.requireNonNull(part.remoteCopies()).getFirst();
+        fetches.add(
+            new RemotePartFetch(client, part.file(), copy, 0, buffer.asSlice(offset, byteCount)));
+        offset += byteCount;
       }
-    }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
+      fetchCount = Math.min(4 * fetchCount, MAX_CONCURRENT_FETCHES);
+      long deadlineNanos = RemotePartFetch.createDeadlineNanos();
+      for (int index = 0; index < fetches.size(); index++) {
+        RemotePartFetch fetch = fetches.get(index);
+        boolean failed = fetch.awaitFailure(deadlineNanos).isPresent();
+        contentsByPart.put(
+            nextParts.get(index), failed ? Optional.empty() : Optional.of(fetch.target));
+      }
+    } finally {
+      // The buffer returns to the pool when the task ends.
+      fetches.forEach(RemotePartFetch::close);
     }
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
@@ -18,9 +17,12 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.FrameHandler;
+import com.bilwater.winnow.protocol.transport.MessageStream;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.stores.listing.MarkerFile;
@@ -80,14 +82,15 @@ class RemotePartSourceTest {
   private String startHolder(int contentOffset) throws IOException {
     RpcServer<Message> server =
         resources.add(RpcServer.bind("127.0.0.1:0", Message.class, credentials, options));
+    PartStreamHandler parts = new PartStreamHandler(new MemoryStore(contentOffset), calls);
     server.start(
-        (request, _) -> {
-          requests.add((TaskMessage.ReadPart) request);
-          try {
-            return RemotePartSource.readPart(
-                new MemoryStore(contentOffset), calls, (TaskMessage.ReadPart) request);
-          } catch (WinnowException e) {
-            return Reply.of(new Message.Failure(e.getReason()));
+        (_, _) -> Reply.of(new Message.Ack()),
+        new FrameHandler<>() {
+          @Override
+          public StreamHandler<Message> acceptStream(
+              Message request, MessageStream<Message> stream) {
+            requests.add((TaskMessage.ReadPart) request);
+            return parts.acceptStream((TaskMessage.ReadPart) request, stream);
           }
         });
     return "127.0.0.1:" + server.getPort();
@@ -99,10 +102,10 @@ class RemotePartSourceTest {
   }
 
   @Test
-  void readsASplitWithFewRequestsAndAnyOtherRange() throws IOException {
+  void readsASplitOnceAndAnyOtherRange() throws IOException {
     try (RemotePartSource source = openSource(2_000_000, "a")) {
       assertRange(source, 1_001, 2_000_100);
-      assertThat(requests).hasSize(4);
+      assertThat(requests).as("one for each 128 KiB, and none beyond the split").hasSize(16);
       assertRange(source, 5, 200_000);
       assertRange(source, 2_700_000, content.length);
     }
