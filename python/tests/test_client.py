@@ -16,7 +16,7 @@ from typing import cast
 from unittest import mock
 
 from winnow import Client, Job, WinnowError
-from winnow.upload import Upload
+from winnow.upload import LocalInput, Upload
 
 RESULT = b"source,target\n1,2\n"
 TABLE = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).hexdigest()}
@@ -324,13 +324,14 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(first, dict(second, upload=None))
         self.assertEqual([file["location"] for file in second["upload"]["files"]], [str(export / "part.csv")])
 
-    def test_refuses_table_with_transaction_log(self) -> None:
+    def test_offers_no_file_of_a_table_with_a_transaction_log(self) -> None:
         table_directory = self.directory / "table"
         (table_directory / "_delta_log").mkdir(parents=True)
         (table_directory / "part.csv").write_bytes(RESULT)
         client = Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory)
         with self.assertRaisesRegex(WinnowError, "_delta_log"):
-            client.submit_job("msf", table_directory)
+            client.submit_job("msf", table_directory / "*.csv")
+        self.assertIsNone(LocalInput(str(table_directory), {"vertex_table": str(table_directory)}, False).find_upload())
 
     def test_writes_output_only_with_matching_digest(self) -> None:
         job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [TABLE]})))

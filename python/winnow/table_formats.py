@@ -24,6 +24,7 @@ class _Format(NamedTuple):
 
 UUID = r"[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
 ICEBERG_FILE = rf"(v\d+|(\d+-)?{UUID})(\.gz)?\.metadata\.json(\.gz)?|version-hint\.text|{UUID}-m\d+\.avro|snap-\d+-\d+-{UUID}\.avro"
+ICEBERG_METADATA_SUFFIX = re.compile(r"\.metadata\.json(\.gz)?$")
 FORMATS = (
     _Format("Delta Lake", "_delta_log"),
     _Format("Hudi", ".hoodie"),
@@ -57,6 +58,15 @@ def list_enclosing_directories(path: Path) -> list[Path]:
     starts = [path, *(entry.parent for entry in (path, *path.parents) if entry.is_symlink())]
     real_paths = [start.resolve() for start in starts]
     return list(dict.fromkeys(entry for real_path in real_paths for entry in (real_path, *real_path.parents) if entry.is_dir()))
+
+
+def is_readable_table(path: Path) -> bool:
+    """Returns whether path is the root of a Delta or Iceberg table, or an Iceberg metadata file. Only the workers read those."""
+    return (
+        (ICEBERG_METADATA_SUFFIX.search(path.name) is not None and path.is_file())
+        or os.path.lexists(path / "_delta_log")
+        or any(re.fullmatch(ICEBERG_FILE, name) for name in list_names(path / "metadata"))
+    )
 
 
 def check_directories(location: str, directories: list[Path]) -> None:
@@ -130,9 +140,13 @@ def _check_acid_path(location: str, path: str) -> None:
 
 
 def _create_refusal(location: str, format_name: str, root: str, evidence: str) -> WinnowError:
+    remedy = (
+        "Pass that directory as --input, and select rows with --where"
+        if format_name in ("Delta Lake", "Iceberg")
+        else "Query the table with its engine, and export the result as Parquet or CSV to a directory outside it"
+    )
     return WinnowError(
         "INPUT_AMBIGUOUS",
         f"Input {location} has files of the {format_name} table {root}, as {evidence} shows. Such a table keeps deleted, "
-        "replaced and uncommitted rows in its files, so no path or glob in it is read. Query the table with its engine, and "
-        "export the result as Parquet or CSV to a directory outside it",
+        f"replaced and uncommitted rows in its files, so no path or glob in it is read. {remedy}",
     )

@@ -14,6 +14,7 @@ from typing import Any
 from .listing import find_marker, has_marker, list_parts
 from .model import WinnowError
 from .seal import IncompleteExportError, check_seal
+from .table_formats import is_readable_table
 from .transport import SEND_BLOCK_BYTES, LocalInputError, RequestBody, TransientError, Transport
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
@@ -177,8 +178,8 @@ def _describe_marker(location: str) -> dict[str, object] | None:
 
 
 def _is_visible(location: str) -> bool:
-    """Returns False for a URL, and for a path in a directory that this user may not list."""
-    if not location.startswith("/"):
+    """Returns False for a URL, a table, and a path in a directory that this user may not list."""
+    if not location.startswith("/") or is_readable_table(Path(location)):
         return False
     nearest = next(path for path in (Path(location), *Path(location).parents) if os.path.exists(path))
     return not nearest.is_dir() or os.access(nearest, os.R_OK | os.X_OK)

@@ -6,12 +6,14 @@ import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.text.TextLayout;
 import com.bilwater.winnow.stores.source.FileSignature;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,19 +23,45 @@ import org.jspecify.annotations.Nullable;
  * @param text the layout of a text input; null for Parquet
  * @param signature the container of the inspected part; text parts may differ in compression
  * @param hasRecords false if every inspected part was empty, so that the id type is a default
+ * @param rows the conditions of {@code --where}, and the table
  */
 public record InputLayout(
     ColumnSelection selection,
     @Nullable TextLayout text,
     FileSignature signature,
-    boolean hasRecords) {
+    boolean hasRecords,
+    RowSelection rows) {
+  public InputLayout {
+    // The layouts of releases before 4.0.0 lack this component.
+    rows = Objects.requireNonNullElse(rows, RowSelection.ALL);
+  }
+
+  public InputLayout(
+      ColumnSelection selection,
+      @Nullable TextLayout text,
+      FileSignature signature,
+      boolean hasRecords) {
+    this(selection, text, signature, hasRecords, RowSelection.ALL);
+  }
+
+  InputLayout withRows(RowSelection newRows) {
+    return new InputLayout(selection, text, signature, hasRecords, newRows);
+  }
+
+  /**
+   * Returns whether the records of a split are counted from a Parquet footer, without a workspace.
+   */
+  public boolean isCountedByFooter() {
+    return text == null && !schema().skipsInvalidRows() && rows.conditions().isEmpty();
+  }
+
   public InputSchema schema() {
     return selection.schema();
   }
 
   InputLayout withSkipping(boolean skips) {
     return new InputLayout(
-        selection.withSchema(schema().withSkipping(skips)), text, signature, hasRecords);
+        selection.withSchema(schema().withSkipping(skips)), text, signature, hasRecords, rows);
   }
 
   /** Returns, for each column of the schema, its name in the files or else its 1-based index. */
@@ -45,7 +73,7 @@ public record InputLayout(
 
   /** Returns whether only {@code --header} or a heuristic shows that the first row is a header. */
   public boolean isHeaderOptional() {
-    return text != null && !getFormat().hasCountLines();
+    return text != null && !getFormat().hasCountLines() && getFormat() != InputFormat.JSON_LINES;
   }
 
   public InputFormat getFormat() {
@@ -60,6 +88,8 @@ public record InputLayout(
       settings.put(
           "compression",
           signature == FileSignature.PLAIN ? "none" : signature.name().toLowerCase(Locale.ROOT));
+    }
+    if (text != null && getFormat() != InputFormat.JSON_LINES) {
       settings.put("delimiter", text.dialect().describeDelimiter());
       settings.put("quoting", text.dialect().quoting().name().toLowerCase(Locale.ROOT));
       settings.put("decimal_mark", text.dialect().decimalComma() ? "," : ".");
@@ -67,6 +97,9 @@ public record InputLayout(
       settings.put(
           getFormat().hasCountLines() ? "count_lines" : "title_lines",
           Integer.toString(text.titleLineCount()));
+    }
+    if (rows.table() != null) {
+      settings.put("snapshot_id", rows.table().id());
     }
     if (schema().declaredVertexCount() > 0) {
       settings.put("declared_vertex_count", Long.toString(schema().declaredVertexCount()));

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -128,7 +129,19 @@ public final class InputReader {
 
   /** Detects the layout of an input. Opens its files in order, up to the first with a record. */
   public InputLayout inspectInput(List<InputFile> files, InputShape shape, InputOptions options) {
-    return inspectFiles(files, new InputRequest(shape, options, null))
+    return inspectInput(files, shape, options, null);
+  }
+
+  /**
+   * As {@link #inspectInput(List, InputShape, InputOptions)}, for files that may be those of {@code
+   * table}.
+   */
+  public InputLayout inspectInput(
+      List<InputFile> files,
+      InputShape shape,
+      InputOptions options,
+      @Nullable TableSnapshot table) {
+    return inspectFiles(files, new InputRequest(shape, options, null, table))
         .withSkipping(Objects.requireNonNullElse(options.maxInvalidFraction(), 0.0) > 0);
   }
 
@@ -138,12 +151,25 @@ public final class InputReader {
    */
   public InputLayout inspectSideInput(
       List<InputFile> files, InputLayout mainLayout, SideDeclaration declaration) {
+    return inspectSideInput(files, mainLayout, declaration, null);
+  }
+
+  /**
+   * As {@link #inspectSideInput(List, InputLayout, SideDeclaration)}, for files that may be those
+   * of {@code table}.
+   */
+  public InputLayout inspectSideInput(
+      List<InputFile> files,
+      InputLayout mainLayout,
+      SideDeclaration declaration,
+      @Nullable TableSnapshot table) {
     return inspectFiles(
         files,
         new InputRequest(
             InputShape.POINTS,
             InputOptions.DEFAULTS,
-            new InputRequest.Side(declaration, mainLayout.selection(), mainLayout.hasRecords())));
+            new InputRequest.Side(declaration, mainLayout.selection(), mainLayout.hasRecords()),
+            table));
   }
 
   /** Reads the header of a result table, which {@code hasStrings} or only numbers. */
@@ -201,7 +227,7 @@ public final class InputReader {
   /** Returns the record count of a split, or {@code maxCount} if that is less. */
   public long countRecords(
       InputLayout layout, InputFile file, long startByte, long endByte, long maxCount) {
-    if (layout.text() == null && file.sizeBytes() > 0 && !layout.schema().skipsInvalidRows()) {
+    if (layout.isCountedByFooter() && file.sizeBytes() > 0) {
       return accessSplit(
           layout,
           file,
@@ -250,7 +276,7 @@ public final class InputReader {
     checkContainer(file, layout.getFormat());
     TextLayout text = layout.text();
     if (text == null) {
-      return new ParquetReader(file)
+      return new ParquetReader(file, layout.rows())
           .readSplit(
               layout.selection(),
               startByte,
@@ -258,7 +284,8 @@ public final class InputReader {
               () -> memory.getSegment(workspaceBytes),
               writer);
     }
-    return new TextSplitReader(openText(file, memory), layout.selection(), text, textChecks)
+    return new TextSplitReader(
+            openText(file, memory), layout.selection(), text, textChecks, layout.rows())
         .readSplit(startByte, endByte, writer);
   }
 
@@ -305,7 +332,8 @@ public final class InputReader {
                 layout.selection().selectCoordinates(fields),
                 layout.text(),
                 layout.signature(),
-                true)
+                true,
+                layout.rows())
             .withSkipping(true);
     KeyDetector detector = new KeyDetector(fields.size());
     long workspaceBytes = getInspectionWorkspaceBytes();
@@ -402,7 +430,7 @@ public final class InputReader {
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
       if (file.signature() == FileSignature.PARQUET) {
         long workspaceBytes = getInspectionWorkspaceBytes();
-        return new ParquetReader(file)
+        return new ParquetReader(file, request.getRowSelection())
             .inspectFile(request, () -> memory.getSegment(workspaceBytes))
             .map(
                 inspection ->
@@ -411,7 +439,8 @@ public final class InputReader {
                             inspection.selection(),
                             null,
                             file.signature(),
-                            inspection.hasRecords()),
+                            inspection.hasRecords(),
+                            request.getRowSelection()),
                         inspection.firstGroupRowCount(),
                         inspection.ascendingFields(),
                         inspection.keyCandidates()));
@@ -424,7 +453,8 @@ public final class InputReader {
                           inspection.selection(),
                           inspection.layout(),
                           file.signature(),
-                          inspection.hasRecords()),
+                          inspection.hasRecords(),
+                          request.getRowSelection()),
                       inspection.sampledRowCount(),
                       inspection.ascendingFields(),
                       inspection.keyCandidates()));

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.page.PageEncoder;
 import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.ByteSourceOpener;
@@ -37,8 +38,18 @@ public final class InputSampler {
     InputReader reader =
         new InputReader(opened -> sample.new CountingSource(opener.openFile(opened)), memory);
     try {
-      reader.readSplit(layout, file, 0, file.sizeBytes(), sample::addBatch);
-      return sample.recordBytes;
+      // A text file may have no matching row for gigabytes.
+      long endByte =
+          layout.text() == null || layout.rows().conditions().isEmpty()
+              ? file.sizeBytes()
+              : Math.min(file.sizeBytes(), MAX_RECORD_BYTES);
+      reader.readSplit(layout, file, 0, endByte, sample::addBatch);
+      return endByte == file.sizeBytes()
+          ? sample.recordBytes
+          : (long)
+              ((double) sample.recordBytes
+                  * (double) file.sizeBytes()
+                  / (double) Math.min(file.sizeBytes(), sample.sourceBytes));
     } catch (ReadStoppedException _) {
 
       double sampledShare =
@@ -49,10 +60,14 @@ public final class InputSampler {
     }
   }
 
-  /** Without skipping, the footer alone gives the row count of a Parquet file. */
+  /** Without skipping and conditions, the footer alone gives the row count of a Parquet file. */
   private static long countRows(InputReader reader, InputLayout layout, InputFile file) {
     return reader.countRecords(
-        layout.withSkipping(false), file, 0, file.sizeBytes(), Long.MAX_VALUE);
+        layout.withSkipping(false).withRows(RowSelection.ALL),
+        file,
+        0,
+        file.sizeBytes(),
+        Long.MAX_VALUE);
   }
 
   private void addBatch(RecordBatch batch) {

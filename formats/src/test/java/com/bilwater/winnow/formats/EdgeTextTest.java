@@ -378,7 +378,7 @@ class EdgeTextTest {
     new MemoryInput(InputShape.EDGES, CLEAN.getBytes(StandardCharsets.UTF_16LE))
         .assertRefused(INPUT_MALFORMED, "UTF-16");
     createEdges("PK\3\4").assertRefused(INPUT_MALFORMED, "spreadsheet");
-    createEdges("{\"source\":1,\"target\":2}\n{\"source\":1,\"target\":3}\n")
+    createEdges("[{\"source\":1,\"target\":2},\n{\"source\":1,\"target\":3}]\n")
         .assertRefused(INPUT_MALFORMED, "JSON");
     createEdges(CLEAN + "1".repeat(300_000))
         .assertRefused(INPUT_LIMIT_EXCEEDED, "line 5:", "262144");

@@ -37,6 +37,7 @@ final class MemoryInput {
   private final InputShape shape;
   private final Map<InputFile, byte[]> parts = new LinkedHashMap<>();
   private final Map<String, String> options = new HashMap<>();
+  private final List<String> conditions = new ArrayList<>();
   private final ByteSourceOpener opener = file -> new ArraySource(parts.get(file));
   private InputReader reader = new InputReader(opener);
 
@@ -77,6 +78,11 @@ final class MemoryInput {
     return setOption("max-invalid-fraction", "1");
   }
 
+  MemoryInput addConditions(String... texts) {
+    conditions.addAll(List.of(texts));
+    return this;
+  }
+
   MemoryInput requireTerminators() {
     reader = reader.withRequiredTerminators();
     return this;
@@ -104,7 +110,9 @@ final class MemoryInput {
             options.containsKey("max-invalid-fraction")
                 ? Double.valueOf(options.get("max-invalid-fraction"))
                 : null,
-            options.get("id-column"));
+            options.get("id-column"),
+            null,
+            conditions);
     InputLayout layout = reader.inspectInput(List.copyOf(parts.keySet()), shape, inputOptions);
     return RecordCodec.decode(InputLayout.class, RecordCodec.encode(InputLayout.class, layout));
   }

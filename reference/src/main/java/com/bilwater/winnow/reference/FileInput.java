@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -13,6 +14,7 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.schema.LatencyCheck;
+import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.stores.source.InputStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,9 +39,18 @@ final class FileInput implements BatchInput {
 
   FileInput(InputStore store, String location, InputShape shape, InputOptions options) {
     this(
+        store,
+        TableStore.listInput(store, location, options.parseSelection(), null),
+        shape,
+        options);
+  }
+
+  private FileInput(
+      InputStore store, TableStore.Listing listing, InputShape shape, InputOptions options) {
+    this(
         new InputReader(store),
-        store.listFiles(location),
-        (reader, files) -> reader.inspectInput(files, shape, options));
+        listing.files(),
+        (reader, files) -> reader.inspectInput(files, shape, options, listing.snapshot()));
   }
 
   FileInput(
@@ -57,10 +68,12 @@ final class FileInput implements BatchInput {
 
   /** Opens a side input with the coordinates or the id type of this input. */
   FileInput openSideInput(InputStore store, String location, SideDeclaration declaration) {
+    TableStore.Listing listing = TableStore.listInput(store, location, FileSelection.ALL, null);
     return new FileInput(
         new InputReader(store),
-        store.listFiles(location),
-        (sideReader, files) -> sideReader.inspectSideInput(files, layout, declaration));
+        listing.files(),
+        (sideReader, files) ->
+            sideReader.inspectSideInput(files, layout, declaration, listing.snapshot()));
   }
 
   /** Opens the side input {@code name} of {@code job}. */

@@ -16,6 +16,7 @@ import com.bilwater.winnow.stores.s3.S3Settings;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
+import com.bilwater.winnow.stores.source.MetadataStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,6 +94,13 @@ public final class InputStores implements InputStore {
     return directory.startsWith(S3Location.SCHEME)
         ? s3Store.listSealedFiles(directory)
         : LocalInputFiles.listSealedFiles(NodeRuntime.parsePath(directory));
+  }
+
+  @Override
+  public MetadataStore getMetadataStore(String location) {
+    return location.startsWith(WorkerPartMode.SCHEME)
+        ? InputStore.super.getMetadataStore(location)
+        : getStore(location).getMetadataStore(location);
   }
 
   @Override

@@ -60,6 +60,7 @@ class LayeringTest {
           "formats.parquet",
           "formats.text",
           "formats.detection",
+          "formats.table",
           "formats",
           "server.node",
           "server.http",

@@ -21,8 +21,8 @@ import com.bilwater.winnow.core.statistics.OmittedRows;
 import com.bilwater.winnow.formats.BatchRows;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.stores.InputStores;
-import com.bilwater.winnow.stores.listing.ExportLister;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
@@ -88,9 +88,12 @@ public final class InspectCommand implements Callable<Integer> {
     InputStore store = InputStores.createUnrestricted(System.getenv());
     InputReader reader =
         new InputReader(store).withSkipConsumer(rows -> omittedRows = omittedRows.addCounts(rows));
-    List<InputFile> files = listFiles(store, spec);
+    TableStore.Listing listing = listFiles(store, spec);
+    List<InputFile> files = listing.files();
     Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(spec.type());
-    InputLayout layout = reader.inspectInput(files, algorithm.getInputShape(), spec.inputOptions());
+    InputLayout layout =
+        reader.inspectInput(
+            files, algorithm.getInputShape(), spec.inputOptions(), listing.snapshot());
     if (spec.strictInput()) {
       StrictInput.requireDeclarations(spec, layout.isHeaderOptional());
     }
@@ -127,11 +130,12 @@ public final class InspectCommand implements Callable<Integer> {
   }
 
   /** Checks a seal as a job does, except that it does not wait. */
-  private static List<InputFile> listFiles(InputStore store, JobSpec spec) {
+  private static TableStore.Listing listFiles(InputStore store, JobSpec spec) {
     MarkerRequirement requirement =
         spec.inputVersion() == null ? null : new MarkerRequirement(false, spec.inputVersion());
     try {
-      return ExportLister.listExport(store, spec.input(), Long.MAX_VALUE, requirement).files();
+      return TableStore.listInput(
+          store, spec.input(), spec.inputOptions().parseSelection(), requirement);
     } catch (WinnowException failure) {
       throw failure.getCode() == ErrorCode.INPUT_NOT_READY
           ? new WinnowException(

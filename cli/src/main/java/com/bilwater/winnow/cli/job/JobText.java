@@ -61,6 +61,9 @@ public final class JobText {
                   Units.formatSize(input.byteCount()),
                   input.fileCount(),
                   formatColumns(input, Integer.MAX_VALUE)));
+      if (input.snapshotId() != null) {
+        appendLine(text, "  Snapshot  " + input.snapshotId());
+      }
       input.notes().forEach(note -> appendLine(text, "  Note      " + note));
     }
     if (job.plannedRounds() > 0) {

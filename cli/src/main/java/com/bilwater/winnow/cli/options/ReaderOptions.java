@@ -86,6 +86,21 @@ public final class ReaderOptions {
               + " rows. Default: 0.")
   private @Nullable Double maxInvalidFraction;
 
+  @Option(
+      names = "--snapshot",
+      paramLabel = "ID",
+      description =
+          "The version of a Delta table or the snapshot of an Iceberg table. Default: the current"
+              + " one.")
+  private @Nullable String snapshot;
+
+  @Option(
+      names = "--where",
+      paramLabel = "'COLUMN OP VALUE'",
+      description =
+          "Read only the rows that meet this condition, with =, !=, <, <=, > or >=. Repeatable.")
+  private @Nullable List<String> where;
+
   public InputOptions toInputOptions() {
     return InputOptions.builder()
         .format(format)
@@ -100,6 +115,8 @@ public final class ReaderOptions {
         .decimalMark(decimalMark)
         .maxInvalidFraction(maxInvalidFraction)
         .idColumn(idColumn)
+        .snapshot(snapshot)
+        .where(where == null ? null : List.copyOf(where))
         .build();
   }
 }

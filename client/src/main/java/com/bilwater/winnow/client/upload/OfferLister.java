@@ -13,6 +13,7 @@ import com.bilwater.winnow.stores.listing.ExportStore;
 import com.bilwater.winnow.stores.listing.LocalInputFiles;
 import com.bilwater.winnow.stores.listing.MarkerFile;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
+import com.bilwater.winnow.stores.listing.TableInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
@@ -131,6 +132,9 @@ public final class OfferLister {
     try {
       return ExportLister.listExport(new ClientStore(), spec.input(), Long.MAX_VALUE, requirement);
     } catch (WinnowException failure) {
+      if (failure instanceof TableInputException && !forced) {
+        return NO_EXPORT;
+      }
       boolean notReady = failure.getCode() == ErrorCode.INPUT_NOT_READY;
       // A lookup of the marker may fail until the export's file system is mounted.
       if (requirement.waiting() && (notReady || !hasMarker())) {
@@ -168,6 +172,7 @@ public final class OfferLister {
     } catch (WinnowException failure) {
       boolean invisible =
           failure.getCode() == ErrorCode.INPUT_NOT_FOUND
+              || failure instanceof TableInputException
               || (failure.getCause() instanceof AccessDeniedException
                   && isDenied(Path.of(location).toAbsolutePath()));
       if (forced || !invisible) {

@@ -10,6 +10,11 @@ import java.util.List;
  * @param version its modification time or entity tag, which must not change during loading
  */
 public record InputFile(String location, long sizeBytes, String version) {
+  /**
+   * The version of an object that a table's metadata lists, and that its format never overwrites.
+   */
+  public static final String IMMUTABLE_VERSION = "immutable";
+
   private static final int LISTING_BYTES_PER_FILE = 16;
 
   /** Returns an upper bound on the encoded size of {@code files}. */

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.ParameterChecks;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param maxInvalidFraction the fraction of the rows that may be skipped for an empty, null,
  *     infinite or non-numeric value; null is 0
  * @param idColumn for points, the name or 1-based index of a column that identifies each row
+ * @param snapshot the version of a Delta table or the snapshot id of an Iceberg table; null for the
+ *     current one
+ * @param where the {@link RowCondition}s that a row must all meet
  */
 public record InputOptions(
     @Nullable String format,
@@ -32,8 +36,55 @@ public record InputOptions(
     @Nullable String quoting,
     @Nullable String decimalMark,
     @Nullable Double maxInvalidFraction,
-    @Nullable String idColumn) {
+    @Nullable String idColumn,
+    @Nullable String snapshot,
+    @Nullable List<String> where) {
   public static final InputOptions DEFAULTS = builder().build();
+
+  /** Creates options without a snapshot or a condition. */
+  public InputOptions(
+      @Nullable String format,
+      @Nullable String delimiter,
+      @Nullable Boolean header,
+      @Nullable List<String> columns,
+      @Nullable String weightColumn,
+      @Nullable String idType,
+      @Nullable String metric,
+      @Nullable String workerParts,
+      @Nullable String quoting,
+      @Nullable String decimalMark,
+      @Nullable Double maxInvalidFraction,
+      @Nullable String idColumn) {
+    this(
+        format,
+        delimiter,
+        header,
+        columns,
+        weightColumn,
+        idType,
+        metric,
+        workerParts,
+        quoting,
+        decimalMark,
+        maxInvalidFraction,
+        idColumn,
+        null,
+        null);
+  }
+
+  /** Returns the snapshot and the parsed conditions, or refuses the job. */
+  public FileSelection parseSelection() {
+    ParameterChecks.requireValid(
+        snapshot == null || snapshot.matches("-?[0-9]{1,19}"),
+        "--snapshot",
+        "'" + snapshot + "'",
+        "the version of a Delta table or the snapshot id of an Iceberg table");
+    return new FileSelection(
+        snapshot,
+        Objects.requireNonNullElse(where, List.<String>of()).stream()
+            .map(RowCondition::parseCondition)
+            .toList());
+  }
 
   /** Returns a builder that starts from the defaults. */
   public static InputOptionsBuilder builder() {

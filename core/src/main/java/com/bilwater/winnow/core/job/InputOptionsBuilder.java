@@ -17,6 +17,8 @@ public final class InputOptionsBuilder {
   private @Nullable String decimalMark;
   private @Nullable Double maxInvalidFraction;
   private @Nullable String idColumn;
+  private @Nullable String snapshot;
+  private @Nullable List<String> where;
 
   InputOptionsBuilder() {}
 
@@ -33,6 +35,8 @@ public final class InputOptionsBuilder {
     decimalMark = options.decimalMark();
     maxInvalidFraction = options.maxInvalidFraction();
     idColumn = options.idColumn();
+    snapshot = options.snapshot();
+    where = options.where();
   }
 
   /** Sets the format, such as {@code parquet}. */
@@ -107,6 +111,18 @@ public final class InputOptionsBuilder {
     return this;
   }
 
+  /** Selects the version of a Delta table or the snapshot of an Iceberg table. */
+  public InputOptionsBuilder snapshot(@Nullable String snapshot) {
+    this.snapshot = snapshot;
+    return this;
+  }
+
+  /** Reads only the rows that meet all conditions, such as {@code day >= 2027-01-08}. */
+  public InputOptionsBuilder where(@Nullable List<String> where) {
+    this.where = where;
+    return this;
+  }
+
   /** Returns the options. */
   public InputOptions build() {
     return new InputOptions(
@@ -121,6 +137,8 @@ public final class InputOptionsBuilder {
         quoting,
         decimalMark,
         maxInvalidFraction,
-        idColumn);
+        idColumn,
+        snapshot,
+        where);
   }
 }

@@ -104,6 +104,12 @@ public record JobSpec(
 
   /** Refuses an input with too few rows or too many invalid ones. */
   public void checkRowCounts(InputStatistics statistics, int fileCount) {
+    if (statistics.countSourceRows() == 0
+        && !inputOptions.parseSelection().conditions().isEmpty()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_INCOMPLETE,
+          "--where selects no row of %s in %d files".formatted(input, fileCount));
+    }
     if (statistics.countSourceRows() < minRecords) {
       throw new WinnowException(
           ErrorCode.INPUT_INCOMPLETE,

@@ -14,6 +14,7 @@ import com.bilwater.winnow.formats.text.DeclaredCounts;
 import com.bilwater.winnow.formats.text.ForeignFormats;
 import com.bilwater.winnow.formats.text.HeaderDetector;
 import com.bilwater.winnow.formats.text.HeaderDetector.Table;
+import com.bilwater.winnow.formats.text.JsonLines;
 import com.bilwater.winnow.formats.text.RowParser;
 import com.bilwater.winnow.formats.text.TextDialect;
 import com.bilwater.winnow.formats.text.TextFile;
@@ -75,6 +76,14 @@ public final class TextInspector {
       TextSample firstSample, TextDialect sampleDialect, @Nullable InputFormat requestedFormat) {
     TextSample sample = firstSample;
     InputFormat format = sampleDialect.format();
+    if (format == InputFormat.JSON_LINES
+        || (requestedFormat == null && JsonLines.isJsonLines(location, sample, request))) {
+      Table table = JsonLines.readTable(text, sample);
+      return table.names().isEmpty()
+          ? null
+          : resolveTable(
+              sample, new TextDialect(InputFormat.JSON_LINES, ','), table, List.of(), null);
+    }
     if (requestedFormat == null) {
       String problem =
           sample.lines().isEmpty()
@@ -255,6 +264,17 @@ public final class TextInspector {
     } else if (table.names().isEmpty()) {
       return null;
     }
+    return resolveTable(sample, dialect, table, commentNames, checks);
+  }
+
+  private Inspection resolveTable(
+      TextSample sample,
+      TextDialect dialect,
+      Table table,
+      List<List<String>> commentNames,
+      @Nullable AmbiguityChecks checks) {
+    List<Row> records = table.records();
+    boolean delimited = dialect.format() != InputFormat.JSON_LINES;
     int fieldCount =
         table.names().isEmpty()
             ? TextSample.findCommonWidth(records.reversed())
@@ -264,7 +284,7 @@ public final class TextInspector {
             location,
             request,
             describeFields(table.names(), fieldCount, records),
-            fieldCount > 1 ? " (delimiter: " + dialect.describeDelimiter() + ")" : "");
+            delimited && fieldCount > 1 ? " (delimiter: " + dialect.describeDelimiter() + ")" : "");
     ColumnSelection selection = resolver.resolveColumns();
     int idCount = request.isGraph() ? 2 : 0;
     List<Integer> idFields = listStoredFields(selection, 0, idCount);
@@ -283,7 +303,8 @@ public final class TextInspector {
             .mapToObj(selection.fieldIndexes()::get)
             .toList();
     TextDialect resolvedDialect =
-        dialect.withDecimalComma(DialectDetector.hasDecimalComma(request, records, numberFields));
+        dialect.withDecimalComma(
+            delimited && DialectDetector.hasDecimalComma(request, records, numberFields));
     return new Inspection(
         selection,
         createLayout(

@@ -24,7 +24,7 @@ final class ColumnReader implements AutoCloseable {
   private final OpenFile file;
   private final SelectedChunk chunk;
   private final ParquetColumn column;
-  private final ValueConverter converter;
+  private final ValueSink converter;
   private final Workspace workspace;
   private final SplitState split;
   private final PageLoader loader;
@@ -50,11 +50,15 @@ final class ColumnReader implements AutoCloseable {
   record SplitState(
       OpenFile file, ExpansionLimit expansion, long[] words, byte[] binary, byte[] pageBytes) {
     SplitState(OpenFile file) {
+      this(file, InputLimits.MAX_ID_BYTES);
+    }
+
+    SplitState(OpenFile file, int maxBinaryBytes) {
       this(
           file,
           new ExpansionLimit(file),
           new long[ValueDecoder.Words.MAX_COUNT],
-          new byte[InputLimits.MAX_ID_BYTES],
+          new byte[maxBinaryBytes],
           new byte[PageInput.BUFFER_BYTES]);
     }
   }
@@ -83,7 +87,7 @@ final class ColumnReader implements AutoCloseable {
       SplitState split,
       SelectedChunk chunk,
       Position position,
-      ValueConverter converter,
+      ValueSink converter,
       MemorySegment memory) {
     this.split = split;
     this.chunk = chunk;
@@ -260,7 +264,7 @@ final class ColumnReader implements AutoCloseable {
     checkFormat(valueCount >= 0, "a page has a negative value count");
     listStarts = chunk.variableValueCount() > 0 ? new NullMask(workspace, valueCount) : null;
     nulls =
-        converter.skipsInvalidRows() && column.maxDefinitionLevel() > 0
+        converter.acceptsNulls() && column.maxDefinitionLevel() > 0
             ? new NullMask(workspace, valueCount)
             : null;
   }
@@ -292,8 +296,7 @@ final class ColumnReader implements AutoCloseable {
     int validCount = converter.storeWords(words, count, startRow);
     if (validCount < count) {
       throw InputErrors.createMalformed(
-          describeRow(valueIndex + validCount),
-          converter.describeInvalidValue(converter.formatWord(words[validCount])));
+          describeRow(valueIndex + validCount), converter.describeInvalidWord(words[validCount]));
     }
   }
 
@@ -308,8 +311,7 @@ final class ColumnReader implements AutoCloseable {
       }
       if (!converter.storeBinary(bytes, (int) length, startRow + index)) {
         throw InputErrors.createMalformed(
-            describeRow(valueIndex + index),
-            converter.describeInvalidValue(converter.formatBinary(bytes, (int) length)));
+            describeRow(valueIndex + index), converter.describeInvalidBinary(bytes, (int) length));
       }
     }
   }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class FieldDescriptions {
   private static final String PANDAS_KEY = "pandas";
 
+  private final ParquetFooter footer;
   private final List<ParquetColumn> columns;
 
   /** The values per row in the first row group, or 0 if that is not a whole number. */
@@ -37,6 +38,7 @@ final class FieldDescriptions {
   private boolean hasRecords;
 
   FieldDescriptions(ParquetFooter footer, Supplier<MemorySegment> workspace) {
+    this.footer = footer;
     columns = footer.getColumns();
     valueCounts = new int[columns.size()];
     Arrays.fill(valueCounts, 1);
@@ -127,7 +129,7 @@ final class FieldDescriptions {
               numeric ? numberKind : SourceField.Kind.TEXT,
               unitsByName.getOrDefault(column.name(), ""),
               column.isUuid(),
-              indexNames.contains(column.name()),
+              indexNames.contains(column.name()) || footer.isDropped(column),
               numeric ? valueCount : 1,
               structure,
               () -> column.describeType() + (valueCount > 0 ? "" : lengthProblem)));

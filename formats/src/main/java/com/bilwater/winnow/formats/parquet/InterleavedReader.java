@@ -61,7 +61,8 @@ final class InterleavedReader implements RowGroupReader {
               .computeIfAbsent(chunk.batchColumn(), _ -> new VectorReader(split))
               .openChunk(chunk, slices.get(index));
         } else {
-          ValueConverter converter = new ValueConverter(chunk, schema, batch, chunk.batchColumn());
+          ValueSink converter =
+              ValueConverter.createSink(chunk, schema, batch, chunk.batchColumn());
           readers.add(
               new ColumnReader(
                   split,

@@ -1,12 +1,16 @@
 package com.bilwater.winnow.formats.parquet;
 
+import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.formats.schema.SourceField.Structure;
+import com.bilwater.winnow.formats.schema.ValuePredicate;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.Type;
 
 /**
@@ -14,13 +18,17 @@ import org.apache.parquet.format.Type;
  *
  * @param name the dot-separated path, without the wrapper levels of a list
  * @param maxDefinitionLevel the definition level of a value that is not null
+ * @param pointAxis 0 or 1 if the column stands for the x or y of the WKB points in a leaf
  */
 record ParquetColumn(
     String name,
     SchemaElement element,
     int maxDefinitionLevel,
     Nesting nesting,
-    Structure structure) {
+    Structure structure,
+    int pointAxis) {
+  static final int NO_AXIS = -1;
+
   /** How the values of a column repeat within a row. */
   enum Nesting {
     NONE,
@@ -31,6 +39,7 @@ record ParquetColumn(
 
   private static final int MAX_DECIMAL_SCALE = 76;
   private static final int UUID_BYTES = 16;
+  static final int MICROSECOND_SCALE = 6;
   private static final Set<ConvertedType> TEMPORAL_TYPES =
       Set.of(
           ConvertedType.DATE,
@@ -40,7 +49,12 @@ record ParquetColumn(
           ConvertedType.TIMESTAMP_MICROS);
 
   ParquetColumn withStructure(Structure newStructure) {
-    return new ParquetColumn(name, element, maxDefinitionLevel, nesting, newStructure);
+    return new ParquetColumn(name, element, maxDefinitionLevel, nesting, newStructure, pointAxis);
+  }
+
+  ParquetColumn withName(String newName, int newPointAxis) {
+    return new ParquetColumn(
+        newName, element, maxDefinitionLevel, nesting, structure, newPointAxis);
   }
 
   Type getType() {
@@ -48,7 +62,9 @@ record ParquetColumn(
   }
 
   boolean isBinary() {
-    return getType() == Type.BYTE_ARRAY || (getType() == Type.FIXED_LEN_BYTE_ARRAY && !isFloat16());
+    return getType() == Type.BYTE_ARRAY
+        || getType() == Type.INT96
+        || (getType() == Type.FIXED_LEN_BYTE_ARRAY && !isFloat16());
   }
 
   boolean isBoolean() {
@@ -61,11 +77,11 @@ record ParquetColumn(
 
   /** Returns whether the column is a FLOAT or a FLOAT16. */
   boolean isNarrowFloat() {
-    return isFloatingPoint() && getType() != Type.DOUBLE;
+    return getType() == Type.FLOAT || isFloat16();
   }
 
   boolean isNumeric() {
-    return isReadable() && (!isBinary() || isDecimal());
+    return isReadable() && (!isBinary() || isDecimal() || pointAxis != NO_AXIS);
   }
 
   boolean isList() {
@@ -81,7 +97,10 @@ record ParquetColumn(
   }
 
   boolean isFloatingPoint() {
-    return getType() == Type.FLOAT || getType() == Type.DOUBLE || isFloat16();
+    return getType() == Type.FLOAT
+        || getType() == Type.DOUBLE
+        || isFloat16()
+        || pointAxis != NO_AXIS;
   }
 
   boolean isDecimal() {
@@ -98,6 +117,13 @@ record ParquetColumn(
     return isBinary() && !element.isSetLogicalType() && !element.isSetConverted_type();
   }
 
+  boolean mayBeGeometry() {
+    return getType() == Type.BYTE_ARRAY
+        && nesting == Nesting.NONE
+        && !element.isSetConverted_type()
+        && !hasLogicalType(LogicalType::isSetSTRING);
+  }
+
   boolean isUnsigned() {
     ConvertedType converted = element.getConverted_type();
     return converted == ConvertedType.UINT_32
@@ -112,6 +138,53 @@ record ParquetColumn(
     ConvertedType converted = element.getConverted_type();
     return (converted != null && TEMPORAL_TYPES.contains(converted))
         || hasLogicalType(type -> type.isSetDATE() || type.isSetTIME() || type.isSetTIMESTAMP());
+  }
+
+  /**
+   * Returns the predicate of {@code condition} on the stored values, or nothing if they have no
+   * order. An INT96 is tested in microseconds.
+   */
+  Optional<ValuePredicate> createPredicate(RowCondition condition) {
+    ConvertedType converted = element.getConverted_type();
+    int scale = getScale();
+    ValuePredicate.Kind kind;
+    if (nesting != Nesting.NONE || pointAxis != NO_AXIS) {
+      return Optional.empty();
+    } else if (converted == ConvertedType.DATE || hasLogicalType(LogicalType::isSetDATE)) {
+      kind = ValuePredicate.Kind.DATE;
+    } else if (getTimestampScale() > 0) {
+      kind = ValuePredicate.Kind.TIMESTAMP;
+      scale = getTimestampScale();
+    } else if (!isReadable() && !isBoolean()) {
+      return Optional.empty();
+    } else if (getType() == Type.FLOAT || getType() == Type.DOUBLE) {
+      kind = ValuePredicate.Kind.FLOATING_POINT;
+    } else if ((getType() == Type.INT32 || getType() == Type.INT64) && !isUnsigned()) {
+      kind = ValuePredicate.Kind.INTEGER;
+    } else {
+      kind =
+          getType() == Type.BYTE_ARRAY && !isDecimal()
+              ? ValuePredicate.Kind.STRING
+              : ValuePredicate.Kind.OTHER;
+      scale = 0;
+    }
+    return Optional.of(new ValuePredicate(condition, kind, scale));
+  }
+
+  /** Returns the decimal places of the seconds of a timestamp, or 0 for another type. */
+  private int getTimestampScale() {
+    if (hasLogicalType(LogicalType::isSetTIMESTAMP)) {
+      TimeUnit unit =
+          Objects.requireNonNull(
+              Objects.requireNonNull(element.getLogicalType()).getTIMESTAMP().getUnit());
+      return unit.isSetMILLIS() ? 3 : unit.isSetMICROS() ? MICROSECOND_SCALE : 9;
+    }
+    ConvertedType converted = element.getConverted_type();
+    return converted == ConvertedType.TIMESTAMP_MILLIS
+        ? 3
+        : converted == ConvertedType.TIMESTAMP_MICROS || getType() == Type.INT96
+            ? MICROSECOND_SCALE
+            : 0;
   }
 
   private boolean hasLogicalType(Predicate<LogicalType> condition) {
@@ -131,6 +204,7 @@ record ParquetColumn(
     return switch (getType()) {
       case INT32, FLOAT -> Integer.BYTES;
       case INT64, DOUBLE -> Long.BYTES;
+      case INT96 -> Long.BYTES + Integer.BYTES;
       case FIXED_LEN_BYTE_ARRAY -> element.getType_length();
       default -> 0;
     };

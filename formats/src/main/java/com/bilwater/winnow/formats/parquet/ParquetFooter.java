@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.parquet;
 
 import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
+import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.SourceField.Structure;
 import com.bilwater.winnow.stores.source.BufferSource;
@@ -18,7 +19,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -58,10 +61,24 @@ final class ParquetFooter {
   private final ByteRange range;
   private final byte @Nullable [] bytes;
   private final List<ParquetColumn> columns = new ArrayList<>();
+  private final boolean hasTableNames;
+
+  /** The leaves with WKB points. Each is a column of x, and has a column of y after all leaves. */
+  private final List<Integer> pointLeaves = new ArrayList<>();
+
   private int remainingElements;
   private int nameLength;
 
   ParquetFooter(OpenFile file, MetadataPermit permit) {
+    this(file, permit, null);
+  }
+
+  /**
+   * Reads the footer of a file of {@code table}, whose columns get their current names. A dropped
+   * one has the empty name.
+   */
+  ParquetFooter(OpenFile file, MetadataPermit permit, @Nullable TableSnapshot table) {
+    this.hasTableNames = table != null;
     this.file = permit.wrapFile(file);
     this.permit = permit;
     long trailerOffset = file.getSizeBytes() - TRAILER_BYTES;
@@ -94,11 +111,58 @@ final class ParquetFooter {
     readChildren(
         thrift,
         new ParquetColumn(
-            "", thrift.readSchemaElement(), 0, ParquetColumn.Nesting.NONE, Structure.NONE),
+            "",
+            thrift.readSchemaElement(),
+            0,
+            ParquetColumn.Nesting.NONE,
+            Structure.NONE,
+            ParquetColumn.NO_AXIS),
         0,
         false);
     checkFormat(remainingElements == 0, "the schema is not a tree");
+    if (table != null) {
+      columns.replaceAll(
+          column ->
+              column.withName(
+                  table.getColumnName(
+                      column.element().isSetField_id() ? column.element().getField_id() : null,
+                      column.name()),
+                  ParquetColumn.NO_AXIS));
+    }
     VectorReader.markVectors(columns);
+    if (columns.stream().anyMatch(ParquetColumn::mayBeGeometry)) {
+      expandPoints();
+    }
+  }
+
+  private void expandPoints() {
+    Map<String, List<String>> axisNames = new HashMap<>();
+    readMetadata(
+        _ -> {},
+        Set.of(GeoMetadata.METADATA_KEY),
+        (_, _, value) -> axisNames.putAll(GeoMetadata.readAxisNames(value)),
+        () -> {
+          throw new ParquetException(
+              "its geo metadata exceeds %d bytes".formatted(MAX_SMALL_METADATA_BYTES));
+        });
+    for (int leaf = 0, leafCount = columns.size(); leaf < leafCount; leaf++) {
+      ParquetColumn column = columns.get(leaf);
+      List<String> names = axisNames.get(column.name());
+      if (names != null && column.mayBeGeometry()) {
+        columns.set(leaf, column.withName(column.name() + "." + names.getFirst(), 0));
+        columns.add(column.withName(column.name() + "." + names.getLast(), 1));
+        pointLeaves.add(leaf);
+      }
+    }
+  }
+
+  /** Returns whether {@code column} is stored although its table no longer has it. */
+  boolean isDropped(ParquetColumn column) {
+    return hasTableNames && column.name().isEmpty();
+  }
+
+  boolean hasPoints() {
+    return !pointLeaves.isEmpty();
   }
 
   private ThriftReader startPass() {
@@ -142,7 +206,8 @@ final class ParquetFooter {
               element,
               parent.maxDefinitionLevel() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
               nesting,
-              listLevel || depth == 0 ? parent.structure() : Structure.STRUCT_FIELD);
+              listLevel || depth == 0 ? parent.structure() : Structure.STRUCT_FIELD,
+              ParquetColumn.NO_AXIS);
       boolean leaf = element.isSetType() && element.getNum_children() == 0;
       nameLength +=
           Math.max(
@@ -180,7 +245,9 @@ final class ParquetFooter {
     return IntStream.range(0, thrift.openList(ROW_GROUPS_FIELD_ID))
         .mapToObj(
             _ -> {
-              RowGroupMetadata group = thrift.readRowGroup(firstRow.sum(), columns.size());
+              RowGroupMetadata group =
+                  thrift.readRowGroup(firstRow.sum(), columns.size() - pointLeaves.size());
+              pointLeaves.forEach(leaf -> group.chunks().add(group.chunks().get(leaf)));
               firstRow.add(group.rowCount());
               return group;
             })

@@ -10,6 +10,7 @@ import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.RoleChecks;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
@@ -37,6 +38,7 @@ public final class ParquetReader {
   private static final int MAX_INTERLEAVED_COLUMN_COUNT = 8;
 
   private final OpenFile file;
+  private final RowSelection rows;
 
   /** What a file shows about its input. */
   public record Inspection(
@@ -47,7 +49,12 @@ public final class ParquetReader {
       List<Integer> keyCandidates) {}
 
   public ParquetReader(OpenFile file) {
+    this(file, RowSelection.ALL);
+  }
+
+  public ParquetReader(OpenFile file, RowSelection rows) {
     this.file = file;
+    this.rows = rows;
   }
 
   /**
@@ -66,7 +73,7 @@ public final class ParquetReader {
   /** Returns no inspection for a file without columns, which an empty data frame produces. */
   public Optional<Inspection> inspectFile(InputRequest request, Supplier<MemorySegment> workspace) {
     try (MetadataPermit permit = new MetadataPermit()) {
-      ParquetFooter footer = new ParquetFooter(file, permit);
+      ParquetFooter footer = new ParquetFooter(file, permit, rows.table());
       if (footer.getColumns().isEmpty()) {
         return Optional.empty();
       }
@@ -173,7 +180,7 @@ public final class ParquetReader {
       RecordWriter writer) {
     try (SplitSource source =
         new SplitSource(file, startByte == 0 && endByte >= file.getSizeBytes(), workspace)) {
-      return new ParquetReader(new OpenFile(file.file(), source, file.signature()))
+      return new ParquetReader(new OpenFile(file.file(), source, file.signature()), rows)
           .readRowGroups(selection, new ByteRange(startByte, endByte), source, writer);
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
@@ -185,7 +192,7 @@ public final class ParquetReader {
     ParquetFooter footer;
     ColumnSelection part;
     try (MetadataPermit permit = new MetadataPermit()) {
-      footer = new ParquetFooter(file, permit);
+      footer = new ParquetFooter(file, permit, rows.table());
       FieldDescriptions descriptions = new FieldDescriptions(footer, source::getDecodingMemory);
       if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
         permit.releasePermit();
@@ -205,12 +212,27 @@ public final class ParquetReader {
                     || part.schema().getValueColumnCount() == 0)
                 && columns.stream().noneMatch(ParquetColumn::isList))
             || SelectedChunk.hasVectors(footer.getColumns(), part);
-    source.applyPlan(() -> planFetch(footer, part, split, interleaved));
+    Optional<List<RowSelection.FieldCondition>> conditions =
+        rows.bindConditions(file.getLocation(), part.fieldNames());
+    if (conditions.isEmpty()) {
+      return 0;
+    }
+    RowGroupFilter filter =
+        conditions.get().isEmpty()
+            ? null
+            : new RowGroupFilter(file, footer.getColumns(), conditions.get(), part, writer);
+    // A plan has each range once, and cannot know which row groups have a matching row.
+    if (filter == null && !footer.hasPoints()) {
+      source.applyPlan(() -> planFetch(footer, part, split, interleaved));
+    }
     checkSignature(split);
+    ColumnSelection decoded =
+        filter == null ? part : part.withSchema(part.schema().withSkipping(true));
+    RecordWriter target = filter == null ? writer : filter;
     RowGroupReader reader =
         interleaved
-            ? new InterleavedReader(file, part, writer)
-            : new WindowReader(file, part.schema(), writer);
+            ? new InterleavedReader(file, decoded, target)
+            : new WindowReader(file, decoded.schema(), target);
     long recordCount =
         visitRowGroups(
             footer,
@@ -219,14 +241,24 @@ public final class ParquetReader {
             group -> {
               List<SelectedChunk> chunks =
                   SelectedChunk.selectChunks(file, footer.getColumns(), part, group);
-              reader.readRowGroup(
-                  chunks,
-                  group.rowCount(),
-                  isMostlySelected(group, chunks) ? split.endByte() : 0,
-                  source.getDecodingMemory());
+              if (filter == null) {
+                reader.readRowGroup(
+                    chunks,
+                    group.rowCount(),
+                    isMostlySelected(group, chunks) ? split.endByte() : 0,
+                    source.getDecodingMemory());
+              } else {
+                filter
+                    .selectRows(group, source.getDecodingMemory())
+                    .ifPresent(
+                        workspace -> {
+                          reader.readRowGroup(chunks, group.rowCount(), 0, workspace);
+                          reader.flushBatch();
+                        });
+              }
             });
     reader.flushBatch();
-    return recordCount;
+    return filter == null ? recordCount : filter.getAcceptedCount();
   }
 
   private FetchPlan planFetch(

@@ -7,6 +7,7 @@ import com.bilwater.winnow.formats.schema.SourceField.Structure;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.OpenFile;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -80,6 +81,45 @@ record SelectedChunk(
     }
     chunks.sort(Comparator.comparingLong(chunk -> chunk.range.startByte()));
     return chunks;
+  }
+
+  /**
+   * Returns the chunk of the leaf {@code field}, whose values are read in order without regard to
+   * lists.
+   */
+  static SelectedChunk selectLeaf(
+      OpenFile file, List<ParquetColumn> columns, int field, ParquetFooter.RowGroupMetadata group) {
+    ChunkMetadata metadata = group.chunks().get(field);
+    boolean flat = columns.get(field).nesting() == ParquetColumn.Nesting.NONE;
+    SelectedChunk chunk =
+        new SelectedChunk(
+            columns.get(field),
+            metadata.codec(),
+            getRange(file, metadata),
+            metadata.uncompressedBytes(),
+            group.firstRow(),
+            1,
+            0,
+            flat ? 0 : metadata.valueCount(),
+            false);
+    if (flat) {
+      chunk.checkValueCount(file, group.rowCount(), metadata.valueCount());
+    }
+    return chunk;
+  }
+
+  /**
+   * Passes all {@code valueCount} values of the chunk to {@code sink}, each with its index as the
+   * row.
+   */
+  void readValues(
+      ColumnReader.SplitState split, long valueCount, ValueSink sink, MemorySegment workspace) {
+    checkFormat(valueCount <= Integer.MAX_VALUE, "a column chunk has more than 2^31 values");
+    split.file().source().announceRanges(List.of(range));
+    try (ColumnReader reader =
+        new ColumnReader(split, this, ColumnReader.Position.createStart(this), sink, workspace)) {
+      reader.readRows(0, (int) valueCount);
+    }
   }
 
   static boolean hasVectors(List<ParquetColumn> columns, ColumnSelection selection) {

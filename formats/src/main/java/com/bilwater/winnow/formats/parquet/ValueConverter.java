@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.parquet;
 
+import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.statistics.InputSchema;
@@ -12,13 +13,14 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 import org.apache.parquet.format.Type;
 
 /**
  * Converts the stored values of a Parquet column to the type of a batch column, and validates them.
  */
-final class ValueConverter {
+final class ValueConverter implements ValueSink {
   private final ParquetColumn source;
   private final RecordBatch batch;
   private final int column;
@@ -34,6 +36,23 @@ final class ValueConverter {
 
   /** From this magnitude on, distinct floating-point ids may have been rounded to one value. */
   private final double floatIdLimit;
+
+  /**
+   * Returns the sink that stores the values of {@code chunk} in {@code column} of {@code batch}.
+   */
+  static ValueSink createSink(
+      SelectedChunk chunk, InputSchema schema, RecordBatch batch, int column) {
+    return chunk.column().pointAxis() == ParquetColumn.NO_AXIS
+        ? new ValueConverter(chunk, schema, batch, column)
+        : new PointDecoder(chunk.column().pointAxis(), schema, batch, column);
+  }
+
+  /** Returns a converter that only formats the values of {@code chunk}. */
+  static ValueConverter createFormatter(SelectedChunk chunk) {
+    InputSchema schema =
+        new InputSchema(List.of(new Column("value", ColumnType.FLOAT64)), false, false, 0);
+    return new ValueConverter(chunk, schema, new RecordBatch(schema.getTypes(), 1), 0);
+  }
 
   ValueConverter(SelectedChunk chunk, InputSchema schema, RecordBatch batch, int column) {
     source = chunk.column();
@@ -58,18 +77,18 @@ final class ValueConverter {
             };
   }
 
-  boolean skipsInvalidRows() {
+  @Override
+  public boolean acceptsNulls() {
     return skipsInvalidRows;
   }
 
-  void storeNull(int row) {
+  @Override
+  public void storeNull(int row) {
     MissingValues.storeMissing(batch, column, row);
   }
 
-  /**
-   * Stores {@code words[0, count)} from {@code startRow}; returns the count before an invalid one.
-   */
-  int storeWords(long[] words, int count, int startRow) {
+  @Override
+  public int storeWords(long[] words, int count, int startRow) {
     if (targetType == ColumnType.FLOAT64) {
       double[] values = batch.getDoubles(column);
       convertToDoubles(words, count, values, startRow);
@@ -162,8 +181,8 @@ final class ValueConverter {
         : toDecimal(word).toPlainString();
   }
 
-  /** Stores a byte array in {@code row}; returns false if it is invalid. */
-  boolean storeBinary(byte[] bytes, int length, int row) {
+  @Override
+  public boolean storeBinary(byte[] bytes, int length, int row) {
     return (plainText || length == 0)
         ? textParser.storeValue(bytes, 0, length, batch, row)
             || textParser.skipValue(bytes, 0, length, batch, row)
@@ -189,6 +208,16 @@ final class ValueConverter {
             : text;
     return textParser.storeValue(
         canonicalText.getBytes(StandardCharsets.ISO_8859_1), 0, canonicalText.length(), batch, row);
+  }
+
+  @Override
+  public String describeInvalidWord(long word) {
+    return describeInvalidValue(formatWord(word));
+  }
+
+  @Override
+  public String describeInvalidBinary(byte[] bytes, int length) {
+    return describeInvalidValue(formatBinary(bytes, length));
   }
 
   /** Explains why the value {@code text} was not stored. */

@@ -102,7 +102,7 @@ final class ValueDecoders {
     private final @Nullable DeltaDecoder prefixLengths;
     private final DeltaDecoder suffixLengths;
     private final PageInput suffixes;
-    private final byte[] value = new byte[InputLimits.MAX_ID_BYTES];
+    private byte[] value = new byte[0];
     private long length;
 
     DeltaBinaryDecoder(PageBody body, long startOffset, boolean hasPrefixes) {
@@ -116,6 +116,9 @@ final class ValueDecoders {
 
     @Override
     public long readBinary(byte[] target) {
+      if (value.length < target.length) {
+        value = Arrays.copyOf(value, target.length);
+      }
       int prefixLength = prefixLengths == null ? 0 : (int) prefixLengths.readValue();
       checkFormat(
           prefixLength >= 0 && prefixLength <= length, "a prefix exceeds the previous value");

@@ -235,8 +235,8 @@ final class WindowReader implements RowGroupReader {
   private long readChunk(ChunkWindow window, long minRows, long maxRows, MemorySegment pageMemory) {
     SelectedChunk chunk = window.chunk;
     int stride = chunk.valuesPerRow();
-    ValueConverter converter =
-        new ValueConverter(
+    ValueSink converter =
+        ValueConverter.createSink(
             chunk, VALUE_SCHEMA.withSkipping(schema.skipsInvalidRows()), decodedValues, 0);
     try (ColumnReader reader =
         new ColumnReader(split, chunk, window.position, converter, pageMemory)) {

@@ -20,7 +20,9 @@ public enum InputFormat {
   COUNTED_EDGES("counted-edges"),
   /** An edge list whose third field is a Python dictionary of attributes. */
   NETWORKX("networkx"),
-  PARQUET("parquet");
+  PARQUET("parquet"),
+  /** One JSON object per line. */
+  JSON_LINES("jsonl", "json-lines", "ndjson");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<String> optionValues;

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.data.SideDeclaration;
+import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.stores.source.InputErrors;
@@ -14,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * What a job expects of an input.
  *
  * @param side null for a main input
+ * @param table null unless the files are those of a table
  */
-public record InputRequest(InputShape shape, InputOptions options, @Nullable Side side) {
+public record InputRequest(
+    InputShape shape, InputOptions options, @Nullable Side side, @Nullable TableSnapshot table) {
   /**
    * The columns of a side input, and those of the main input, whose coordinates or id type it must
    * have.
@@ -43,6 +46,14 @@ public record InputRequest(InputShape shape, InputOptions options, @Nullable Sid
     }
   }
 
+  public InputRequest(InputShape shape, InputOptions options, @Nullable Side side) {
+    this(shape, options, side, null);
+  }
+
+  public RowSelection getRowSelection() {
+    return new RowSelection(options.parseSelection().conditions(), table);
+  }
+
   private static void checkChoice(String option, @Nullable String value, List<String> choices) {
     if (value != null && !choices.contains(value.toLowerCase(Locale.ROOT))) {
       throw InputErrors.createInvalidParameter(
@@ -57,7 +68,7 @@ public record InputRequest(InputShape shape, InputOptions options, @Nullable Sid
   public InputRequest withTextRowIds() {
     return options.idColumn() == null || options.idType() != null
         ? this
-        : new InputRequest(shape, options.toBuilder().idType("string").build(), side);
+        : new InputRequest(shape, options.toBuilder().idType("string").build(), side, table);
   }
 
   public boolean isGraph() {

@@ -31,6 +31,9 @@ public final class HeaderDetector {
   private static final Pattern SYMBOL = Pattern.compile("[^\\p{L}\\p{N}#]+");
   private static final Pattern COMMENT_MARKER = Pattern.compile("^\\s*[#%]+");
 
+  /** Names the columns of a W3C extended log. */
+  private static final String FIELDS_DIRECTIVE = "#Fields:";
+
   private final TextFile text;
   private final InputRequest request;
   private final TextDialect dialect;
@@ -71,6 +74,9 @@ public final class HeaderDetector {
    * marker and one of {@code fieldCount} names is missing, then the marker is an unnamed column.
    */
   public static List<String> splitComment(String comment, TextDialect dialect, int fieldCount) {
+    if (isFieldsDirective(comment) && !dialect.hasLegacyRules()) {
+      return List.of(comment.substring(FIELDS_DIRECTIVE.length()).strip().split("\\s+"));
+    }
     String text = COMMENT_MARKER.matcher(comment).replaceFirst("");
     List<String> names = splitNames(text.stripLeading(), dialect);
     return names.size() == fieldCount - 1
@@ -80,6 +86,10 @@ public final class HeaderDetector {
             && !dialect.hasLegacyRules()
         ? getColumnNames(names, HeaderStyle.SHORT_ROW)
         : names;
+  }
+
+  static boolean isFieldsDirective(String comment) {
+    return comment.startsWith(FIELDS_DIRECTIVE);
   }
 
   private static List<String> splitNames(String text, TextDialect dialect) {
@@ -128,6 +138,11 @@ public final class HeaderDetector {
   public Table detectTable(List<String> comments) {
     Boolean headerOption = request.options().header();
     boolean headerAllowed = headerOption == null || headerOption;
+    List<List<String>> directives =
+        listCommentNames(comments.stream().filter(HeaderDetector::isFieldsDirective).toList());
+    if (headerAllowed && !directives.isEmpty()) {
+      return new Table(0, HeaderStyle.COMMENT, directives.getLast(), rows);
+    }
     if (headerAllowed && hasRowNames()) {
       HeaderStyle style = HeaderStyle.SHORT_ROW;
       return new Table(0, style, getColumnNames(rows.getFirst().fields(), style), getRowsAfter(0));

@@ -57,6 +57,13 @@ final class HeaderNames {
   /** Refuses a comment that has the column names in another order, or other known names. */
   void checkComment(String comment) {
     List<String> names = HeaderDetector.splitComment(comment, layout.dialect(), fieldNames.size());
+    if (HeaderDetector.isFieldsDirective(comment)
+        && layout.headerStyle() == TextLayout.HeaderStyle.COMMENT
+        && !names.equals(fieldNames)) {
+      throw new LineException(
+          "the directive %s changes the columns within the file; split the file before it"
+              .formatted(InputErrors.quoteText(comment)));
+    }
     if (names.size() != fieldNames.size() || names.stream().anyMatch(NumberParser::isNumber)) {
       return;
     }

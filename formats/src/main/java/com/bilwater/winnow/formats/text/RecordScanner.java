@@ -60,6 +60,11 @@ final class RecordScanner {
     windowBytes = STRING_WINDOW_BYTES;
     int backoffRows = 1;
     while (parseSingleRows(lines, endOffset, backoffRows)) {
+      if (rowParser.getFilter() != null) {
+        // Only the row parser sees the fields that the job does not store.
+        backoffRows = MAX_BACKOFF_ROWS;
+        continue;
+      }
       int minWindowBytes =
           Math.min(maxWindowBytes, MIN_WINDOW_ROWS * (lines.getPosition() - lines.getLineStart()));
       long startOffset = lines.getOffset();

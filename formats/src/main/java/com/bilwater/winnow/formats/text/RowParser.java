@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class RowParser {
   /** What a line below the header is. */
   enum RowKind {
-    /** A comment, or a line without values that has fewer fields than a record. */
+    /**
+     * A comment, a line without values that has fewer fields than a record, or a row that {@code
+     * --where} rejects.
+     */
     IGNORABLE,
     /** The fields of a record, all empty: a row of nulls, or the padding of a spreadsheet. */
     EMPTY,
@@ -29,9 +32,12 @@ public final class RowParser {
   private final @Nullable FieldParser[] fieldParsers;
   private final boolean skipsInvalidRows;
   private final RecordBatch trialBatch;
+  private final @Nullable RowFilter filter;
   private final @Nullable RepeatedHeaderFinder headerFinder;
 
-  RowParser(ColumnSelection selection, TextLayout layout, TextChecks checks) {
+  RowParser(
+      ColumnSelection selection, TextLayout layout, TextChecks checks, @Nullable RowFilter filter) {
+    this.filter = filter;
     this.layout = layout;
     dialect = layout.dialect();
     headerNames = new HeaderNames(selection.fieldNames(), layout);
@@ -51,6 +57,10 @@ public final class RowParser {
   /** Returns whether a field is the DIMACS line descriptor of an arc or an edge. */
   static boolean isEdgeDescriptor(byte[] bytes, int start, int end) {
     return end == start + 1 && (bytes[start] == 'a' || bytes[start] == 'e');
+  }
+
+  @Nullable RowFilter getFilter() {
+    return filter;
   }
 
   /** Returns the field count of a record, including a DIMACS line descriptor. */
@@ -120,6 +130,13 @@ public final class RowParser {
     }
     tokenizer.splitRecord(lines);
     RowKind kind = classifyFields();
+    if (filter != null
+        && kind != RowKind.IGNORABLE
+        && hasExpectedFields()
+        && !filter.acceptRow(
+            tokenizer.getValues(), tokenizer::getOffset, field -> tokenizer.getOffset(field + 1))) {
+      return RowKind.IGNORABLE;
+    }
     // Where invalid rows are allowed, a row of nulls is one of them even at the end of its file.
     boolean invalid =
         kind == RowKind.EMPTY

@@ -8,8 +8,10 @@ import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.schema.ColumnMismatchException;
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ public final class TextSplitReader {
   private final ColumnSelection inputSelection;
   private final TextLayout layout;
   private final TextChecks checks;
+  private final RowSelection rows;
   private final FieldTokenizer tokenizer;
 
   /** Reads the columns in the order of this file's header, once that is known. */
@@ -35,13 +38,27 @@ public final class TextSplitReader {
   private DeclaredCounts declaredCounts = DeclaredCounts.NONE;
 
   public TextSplitReader(
-      TextFile text, ColumnSelection selection, TextLayout layout, TextChecks checks) {
+      TextFile text,
+      ColumnSelection selection,
+      TextLayout layout,
+      TextChecks checks,
+      RowSelection rows) {
+    this.rows = rows;
     this.inputSelection = selection;
     this.layout = layout;
     this.text = text;
     this.checks = checks;
-    rowParser = new RowParser(selection, layout, checks);
+    rowParser = createParser(selection);
     tokenizer = new FieldTokenizer(layout.dialect());
+  }
+
+  private RowParser createParser(ColumnSelection selection) {
+    return new RowParser(
+        selection,
+        layout,
+        checks,
+        RowFilter.createFilter(
+            text.file().getLocation(), rows, selection.fieldNames(), layout.dialect()));
   }
 
   /**
@@ -60,7 +77,10 @@ public final class TextSplitReader {
                 skipPreamble(lines);
                 return scanRecords(lines, endOffset, writer);
               });
-      declaredCounts.checkRecordCount(text.file().getLocation(), recordCount);
+      RowFilter filter = rowParser.getFilter();
+      declaredCounts.checkRecordCount(
+          text.file().getLocation(),
+          recordCount + (filter == null ? 0 : filter.getRejectedCount()));
       return recordCount;
     }
     if (splittable) {
@@ -105,12 +125,19 @@ public final class TextSplitReader {
     RecordBatch batch =
         new RecordBatch(
             types, Math.clamp(maxRowCount, 1, RecordBatch.getMaxCapacity(types.size())));
+    if (layout.dialect().format() == InputFormat.JSON_LINES) {
+      return new JsonLinesScanner(inputSelection.fieldNames(), rowParser, batch, writer)
+          .scanRecords(lines, endOffset);
+    }
     return new RecordScanner(layout.dialect(), rowParser, batch, writer)
         .scanRecords(lines, endOffset);
   }
 
   /** Consumes and checks the title, count and header lines, and returns the offset after them. */
   private long skipPreamble(LineBuffer lines) throws IOException {
+    if (layout.dialect().format() == InputFormat.JSON_LINES) {
+      return lines.getOffset();
+    }
     checkFormat(lines);
     if (layout.dialect().format().hasCountLines()) {
       skipCountLines(lines);
@@ -182,9 +209,7 @@ public final class TextSplitReader {
 
   private void selectColumns(List<String> names) throws ColumnMismatchException {
     if (!names.equals(inputSelection.fieldNames())) {
-      rowParser =
-          new RowParser(
-              inputSelection.matchNames(HeaderDetector.describeNames(names)), layout, checks);
+      rowParser = createParser(inputSelection.matchNames(HeaderDetector.describeNames(names)));
     }
   }
 
@@ -251,14 +276,15 @@ public final class TextSplitReader {
         HeaderDetector.splitComment(
             lines.getLineText(), layout.dialect(), inputSelection.fieldNames().size());
     // A sentence may contain the names too.
-    if (names.size() != inputSelection.fieldNames().size()) {
+    boolean directive = HeaderDetector.isFieldsDirective(lines.getLineText());
+    if (names.size() != inputSelection.fieldNames().size() && !directive) {
       return false;
     }
     try {
       selectColumns(names);
       return true;
     } catch (ColumnMismatchException e) {
-      if (ColumnRole.containsKnownPair(names)) {
+      if (directive || ColumnRole.containsKnownPair(names)) {
         throw e.toRefusal(text.describeLine(lines.getLineOffset()));
       }
       return false;

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metric {@code euclidean} or {@code geographic} for points; null for a graph
  * @param notes what the job has assumed about an input that does not declare it
+ * @param snapshotId the version of a Delta table or the snapshot of an Iceberg table; null for
+ *     other inputs
  */
 public record InputReport(
     List<String> columns,
@@ -16,7 +18,8 @@ public record InputReport(
     long byteCount,
     long recordCount,
     @Nullable String metric,
-    List<String> notes) {
+    List<String> notes,
+    @Nullable String snapshotId) {
   public InputReport {
     // A status file of an earlier release has no notes.
     notes = Objects.requireNonNullElse(notes, List.of());
@@ -28,6 +31,6 @@ public record InputReport(
       long byteCount,
       long recordCount,
       @Nullable String metric) {
-    this(columns, fileCount, byteCount, recordCount, metric, List.of());
+    this(columns, fileCount, byteCount, recordCount, metric, List.of(), null);
   }
 }

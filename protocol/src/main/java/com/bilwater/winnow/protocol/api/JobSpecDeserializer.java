@@ -10,6 +10,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonPrimitive;
 import java.lang.reflect.Type;
+import java.util.List;
 import java.util.Map;
 
 /** Reads a job, gives absent and null members their defaults, and rejects unknown members. */
@@ -32,19 +33,26 @@ final class JobSpecDeserializer implements JsonDeserializer<JobSpec> {
     if (job.get("side_inputs") instanceof JsonObject locations) {
       locations.asMap().values().removeIf(JsonElement::isJsonNull);
     }
-    if (job.get("input_options") instanceof JsonObject options
-        && options.get("columns") instanceof JsonArray columns) {
-      columns.asList().replaceAll(JobSpecDeserializer::convertToString);
+    if (job.get("input_options") instanceof JsonObject options) {
+      for (String name : List.of("columns", "where")) {
+        if (options.get(name) instanceof JsonArray values) {
+          values.asList().replaceAll(JobSpecDeserializer::convertToString);
+        }
+      }
+      if (options.get("snapshot") instanceof JsonPrimitive snapshot) {
+        options.add("snapshot", convertToString(snapshot));
+      }
     }
     // Parsed from text, because Gson's tree reader truncates fractions and out-of-range integers.
     return gson.fromJson(job.toString(), JobSpec.class).toBuilder().build();
   }
 
-  /** A parameter or a column index may be written without quotes. */
+  /** A parameter, a snapshot or a column index may be written without quotes. */
   private static JsonElement convertToString(JsonElement value) {
     if (!value.isJsonPrimitive()) {
       throw new JsonParseException(
-          "A parameter or column is null, an array or an object but must be a string or number");
+          "A parameter, column or condition is null, an array or an object but must be a string or"
+              + " number");
     }
     return new JsonPrimitive(value.getAsString());
   }

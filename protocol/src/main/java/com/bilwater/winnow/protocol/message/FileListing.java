@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.TableSnapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * of all workers at once, and each message that carries one takes several times its size in heap.
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record FileListing(byte[] compressedBytes, @Nullable MarkerIdentity marker) {
+public record FileListing(
+    byte[] compressedBytes, @Nullable MarkerIdentity marker, @Nullable TableSnapshot table) {
   /** The most that a listing may take of one node message, compressed or as an upload offer. */
   public static final int MAX_MESSAGE_BYTES = 6 << 20;
 
@@ -41,7 +43,12 @@ public record FileListing(byte[] compressedBytes, @Nullable MarkerIdentity marke
               .formatted(
                   files.size(), files.getFirst().location(), bytes.size(), MAX_MESSAGE_BYTES));
     }
-    return new FileListing(bytes.toByteArray(), marker);
+    return new FileListing(bytes.toByteArray(), marker, null);
+  }
+
+  /** Returns this listing as that of {@code snapshot}, or of no table. */
+  public FileListing withTable(@Nullable TableSnapshot snapshot) {
+    return new FileListing(compressedBytes, marker, snapshot);
   }
 
   public List<InputFile> decompressFiles() {

@@ -2,9 +2,11 @@ package com.bilwater.winnow.protocol.message;
 
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies the parts that a driver found on the workers' disks.
+ * Identifies the parts that a driver found on the workers' disks, or the snapshot that it found in
+ * a table.
  *
  * @param sha256 covers the path and size of every part
  * @param unprovenWorkerIds the workers that may have, or have had, further parts
@@ -13,14 +15,30 @@ import java.util.Set;
  * @param removalsReported whether the catalog names the removed workers; false before release 3.0.0
  * @param checksumsByHolderId a checksum of the list of each worker that has parts; empty before
  *     release 4.0.0
+ * @param snapshotId null unless the input is a table
  */
 public record ListingDigest(
     String sha256,
     Set<String> unprovenWorkerIds,
     Set<String> skippedWorkerIds,
     boolean removalsReported,
-    Map<String, Integer> checksumsByHolderId) {
+    Map<String, Integer> checksumsByHolderId,
+    @Nullable String snapshotId) {
   private static final int MAX_NAMED_WORKERS = 8;
+
+  /** Creates the digest of parts on the workers' disks. */
+  public ListingDigest(
+      String sha256,
+      Set<String> unprovenWorkerIds,
+      Set<String> skippedWorkerIds,
+      boolean removalsReported,
+      Map<String, Integer> checksumsByHolderId) {
+    this(sha256, unprovenWorkerIds, skippedWorkerIds, removalsReported, checksumsByHolderId, null);
+  }
+
+  public static ListingDigest ofSnapshot(String snapshotId) {
+    return new ListingDigest("", Set.of(), Set.of(), false, Map.of(), snapshotId);
+  }
 
   /** Returns the first few of {@code workerIds}, for a message. */
   public static String formatWorkerIds(Set<String> workerIds) {

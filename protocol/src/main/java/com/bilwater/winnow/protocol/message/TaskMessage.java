@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.message;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
+import com.bilwater.winnow.core.job.FileSelection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -101,7 +102,12 @@ public sealed interface TaskMessage extends Message {
   record PartList(List<InputFile> files, @Nullable MarkerIdentity marker) implements TaskMessage {}
 
   /** Asks for the {@link InputDigest} of an input. It fails as the listing of a job would. */
-  record DigestInput(String location, boolean partKeysRequired) implements TaskMessage {}
+  record DigestInput(String location, boolean partKeysRequired, FileSelection selection)
+      implements TaskMessage {
+    public DigestInput(String location, boolean partKeysRequired) {
+      this(location, partKeysRequired, FileSelection.ALL);
+    }
+  }
 
   /**
    * The files that a worker sees at a location.

@@ -5,6 +5,8 @@ import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.InputObservations;
 import com.bilwater.winnow.core.input.MarkerRequirement;
+import com.bilwater.winnow.core.input.TableSnapshot;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.page.WeightSorter;
@@ -26,14 +28,25 @@ public sealed interface TaskWork {
    * @param requirement null to ignore the marker; see {@code ExportLister}
    * @param changeTimeSum that of the client's files; other files fail with {@code INPUT_NOT_FOUND}
    * @param reload whether an accepted job lists its input again
+   * @param selection prunes the files of a table; the driver prunes those of other inputs
    */
   record ListInput(
       String location,
       long maxListingBytes,
       @Nullable MarkerRequirement requirement,
       @Nullable Long changeTimeSum,
-      boolean reload)
+      boolean reload,
+      FileSelection selection)
       implements TaskWork {
+    public ListInput(
+        String location,
+        long maxListingBytes,
+        @Nullable MarkerRequirement requirement,
+        @Nullable Long changeTimeSum,
+        boolean reload) {
+      this(location, maxListingBytes, requirement, changeTimeSum, reload, FileSelection.ALL);
+    }
+
     public ListInput(String location, long maxListingBytes) {
       this(location, maxListingBytes, null, null, false);
     }
@@ -69,6 +82,7 @@ public sealed interface TaskWork {
    *
    * @param mainInspection set for a side input, whose columns must match the main input's
    * @param side set for a side input
+   * @param table set if the files are those of a table
    * @param maxColumnBytes the {@link ColumnHeap} estimate that the driver is prepared for
    * @param workspaceBytes the task memory that an earlier summary requested, or 0
    * @param counted whether to count the records of the first files, up to a remote worker part
@@ -79,6 +93,7 @@ public sealed interface TaskWork {
       InputOptions options,
       @Nullable Inspection mainInspection,
       @Nullable SideDeclaration side,
+      @Nullable TableSnapshot table,
       long maxColumnBytes,
       long workspaceBytes,
       boolean counted)

@@ -280,6 +280,9 @@ public final class InputPattern {
   public List<InputFile> listFiles(InputTree tree) {
     List<String> tableRoots = listTableRoots(tree);
     TableFormats tables = new TableFormats(location, tree);
+    if (location.length() <= baseDirectory.length()) {
+      tables.checkRoot(baseDirectory);
+    }
     // This precedes the scan, because a large table would exceed a limit first.
     tables.checkDirectories(tree.listEnclosingDirectories(baseDirectory));
     requireNoStaging(tree, tableRoots);

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,6 +23,10 @@ public final class TableFormats {
    * it: its records are compared with the accepted digest, and the rules may have changed since.
    */
   public static final ScopedValue<Boolean> RELOAD = ScopedValue.newInstance();
+
+  /** The end of the name of an Iceberg metadata file. */
+  public static final Pattern ICEBERG_METADATA_SUFFIX =
+      Pattern.compile("\\.metadata\\.json(\\.gz)?$");
 
   /** Hive pads write ids to 7 digits, which distinguishes them from dates. */
   private static final String ACID_NAME =
@@ -93,8 +98,27 @@ public final class TableFormats {
 
   /** Refuses an input of the single file {@code location} if that is in a table. */
   public void checkFile(String location) {
+    if (ICEBERG_METADATA_SUFFIX.matcher(location).find()) {
+      throw new TableInputException(input, "its name");
+    }
     checkDirectories(tree.listEnclosingDirectories(location));
     checkHiveFiles(List.of(location));
+  }
+
+  /**
+   * Throws {@link TableInputException} if the input {@code directory} is a table that workers can
+   * read.
+   */
+  void checkRoot(String directory) {
+    if (!RELOAD.orElse(false)) {
+      Format.DELTA
+          .findEvidence(tree, directory)
+          .or(() -> Format.ICEBERG.findEvidence(tree, directory))
+          .ifPresent(
+              evidence -> {
+                throw new TableInputException(input, evidence);
+              });
+    }
   }
 
   /** Refuses the input if one of {@code directories} is the root of a table, or in a Hive table. */
@@ -107,7 +131,11 @@ public final class TableFormats {
       for (Format format : Format.values()) {
         Optional<String> evidence = format.findEvidence(tree, directory);
         if (evidence.isPresent()) {
-          throw createRefusal(format.displayName, directory, evidence.get());
+          throw createRefusal(
+              format.displayName,
+              directory,
+              evidence.get(),
+              format == Format.DELTA || format == Format.ICEBERG);
         }
       }
     }
@@ -134,14 +162,24 @@ public final class TableFormats {
       throw createRefusal(
           "Hive ACID",
           location.substring(0, directory.start() + 1),
-          location.substring(0, directory.end() - 1));
+          location.substring(0, directory.end() - 1),
+          false);
     }
   }
 
-  private WinnowException createRefusal(String formatName, String root, String evidence) {
+  private WinnowException createRefusal(
+      String formatName, String root, String evidence, boolean readable) {
     return new WinnowException(
         ErrorCode.INPUT_AMBIGUOUS,
-        "Input %s has files of the %s table %s, as %s shows. Such a table keeps deleted, replaced and uncommitted rows in its files, so no path or glob in it is read. Query the table with its engine, and export the result as Parquet or CSV to a directory outside it"
-            .formatted(input, formatName, root, evidence));
+        "Input %s has files of the %s table %s, as %s shows. Such a table keeps deleted, replaced and uncommitted rows in its files, so no path or glob in it is read. %s"
+            .formatted(
+                input,
+                formatName,
+                root,
+                evidence,
+                readable
+                    ? "Pass that directory as --input, and select rows with --where"
+                    : "Query the table with its engine, and export the result as Parquet or CSV to"
+                        + " a directory outside it"));
   }
 }

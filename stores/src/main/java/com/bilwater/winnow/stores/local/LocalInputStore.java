@@ -2,6 +2,7 @@ package com.bilwater.winnow.stores.local;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.FileLookup;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.stores.listing.LocalInputFiles;
@@ -9,8 +10,12 @@ import com.bilwater.winnow.stores.listing.MarkerFile;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
+import com.bilwater.winnow.stores.source.MetadataStore;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -19,6 +24,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -26,7 +32,7 @@ import java.util.function.Predicate;
  * Credential files are never opened, under any name, because a refusal quotes the content of its
  * file.
  */
-public final class LocalInputStore implements InputStore {
+public final class LocalInputStore implements InputStore, MetadataStore {
   /**
    * Where it is bound, it receives a requested path and what that has become after each symbolic
    * link, before the link's target is accessed. It may throw to prevent the access.
@@ -70,6 +76,35 @@ public final class LocalInputStore implements InputStore {
   @Override
   public MarkerFile requireMarker(String location, boolean partsCompared) {
     return LocalInputFiles.requireMarker(location, partsCompared, this::resolveAllowedPath);
+  }
+
+  @Override
+  public MetadataStore getMetadataStore(String location) {
+    return this;
+  }
+
+  @Override
+  public Optional<InputFile> findFile(String location) {
+    try {
+      Path path = NodeRuntime.parsePath(location);
+      return FileLookup.isPresent(resolveAllowedPath(path))
+          ? Optional.of(LocalInputFiles.describeFile(path))
+          : Optional.empty();
+    } catch (IOException | InvalidPathException e) {
+      throw InputErrors.createUnreadable(location, e);
+    }
+  }
+
+  @Override
+  public void visitNames(String directory, Consumer<String> visitor) {
+    Path path = resolveAllowedPath(NodeRuntime.parsePath(directory));
+    if (FileLookup.isDirectory(path)) {
+      try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+        entries.forEach(entry -> visitor.accept(String.valueOf(entry.getFileName())));
+      } catch (IOException | DirectoryIteratorException e) {
+        throw InputErrors.createUnreadable(directory, e);
+      }
+    }
   }
 
   @Override

@@ -269,10 +269,7 @@ final class S3ByteSource implements RemoteSource {
     try {
       response =
           client.openResponse(
-              key,
-              Map.of(),
-              Map.of(
-                  "Range", "bytes=" + startByte + "-" + (endByte - 1), "If-Match", file.version()));
+              key, Map.of(), createHeaders("bytes=" + startByte + "-" + (endByte - 1)));
     } catch (WinnowException e) {
       throw e.getCode() == ErrorCode.INPUT_NOT_FOUND ? InputErrors.createChanged(file) : e;
     }
@@ -285,11 +282,21 @@ final class S3ByteSource implements RemoteSource {
     return response;
   }
 
+  private Map<String, String> createHeaders(String range) {
+    return isImmutable()
+        ? Map.of("Range", range)
+        : Map.of("Range", range, "If-Match", file.version());
+  }
+
+  private boolean isImmutable() {
+    return file.version().equals(InputFile.IMMUTABLE_VERSION);
+  }
+
   /** A compatible server or a proxy may ignore {@code If-Match} or {@code Range}. */
   private void checkHeaders(ResponseInputStream response, long startByte) throws IOException {
     String entityTag = response.header("ETag").orElse(file.version());
     // Some servers omit the quotes in listings.
-    if (!entityTag.replace("\"", "").equals(file.version().replace("\"", ""))) {
+    if (!isImmutable() && !entityTag.replace("\"", "").equals(file.version().replace("\"", ""))) {
       throw InputErrors.createChanged(file);
     }
     String contentRange =

@@ -15,6 +15,7 @@ import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
+import com.bilwater.winnow.stores.source.MetadataStore;
 import com.bilwater.winnow.stores.source.SourceInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -27,11 +28,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The objects at {@code s3://BUCKET/KEY} locations under the input roots. */
-public final class S3InputStore implements InputStore {
+public final class S3InputStore implements InputStore, MetadataStore {
   private static final int MAX_EMPTY_PAGE_COUNT = 2000;
+  private static final int MAX_PAGE_KEY_COUNT = 1000;
   private static final int MAX_CACHED_PAGE_COUNT = 8;
 
   private final List<String> roots;
@@ -108,6 +111,36 @@ public final class S3InputStore implements InputStore {
         found.file(),
         found.modificationTime() + found.file().version(),
         tree == null ? SuccessMarker.toFileGlob(location.substring(nameStart)) : tree.glob);
+  }
+
+  @Override
+  public MetadataStore getMetadataStore(String location) {
+    return this;
+  }
+
+  @Override
+  public Optional<InputFile> findFile(String location) {
+    return findObject(createClient(parseAllowedLocation(location)), location)
+        .map(ListedObject::file);
+  }
+
+  @Override
+  public void visitNames(String directory, Consumer<String> visitor) {
+    S3Client client = createClient(parseAllowedLocation(directory));
+    S3Listing.Query query = new S3Listing.Query(directory, MAX_PAGE_KEY_COUNT, "/", "", "");
+    for (int pageCount = 0; pageCount < MAX_EMPTY_PAGE_COUNT; pageCount++) {
+      S3Listing page = S3Listing.requestPage(client, query);
+      page.streamLocations()
+          .forEach(location -> visitor.accept(location.substring(directory.length())));
+      if (page.isLast()) {
+        return;
+      }
+      query = query.continueAfter(page);
+    }
+    throw InputErrors.createLimitExceeded(
+        directory,
+        "the listing has more than %d pages; expire the table's old snapshots"
+            .formatted(MAX_EMPTY_PAGE_COUNT));
   }
 
   public List<InputFile> listSealedFiles(String directory) {

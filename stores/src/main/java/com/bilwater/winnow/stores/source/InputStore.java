@@ -9,6 +9,12 @@ import java.util.List;
 
 /** A file system or object store that holds inputs. Thread-safe. */
 public interface InputStore extends ByteSourceOpener, ExportStore {
+  /** Returns the store's lookups for the table at {@code location}, or refuses the location. */
+  default MetadataStore getMetadataStore(String location) {
+    throw InputErrors.createInvalidParameter(
+        "Input %s cannot be read as a table; put it on shared storage or S3".formatted(location));
+  }
+
   /** Returns the files of a file, directory or glob in name order; there is at least one. */
   default List<InputFile> listFiles(String location) {
     return listFiles(location, Long.MAX_VALUE);

@@ -18,6 +18,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,69 @@ class ResubmissionIT {
     assertThat(runOnCluster(1, run).readStdout()).contains("file count was 2 and is 1");
     deletePart(1);
     assertThat(runJob(run)).isEqualTo(secondId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --upload"})
+  void comparesEachSideInputThatTheResultHasNotReplaced(String options) throws Exception {
+    Files.writeString(
+        directory.resolve(name + "-edges.csv"),
+        "source,target,weight,ok\na,b,1,1\na,c,2,1\nb,d,3,1\nc,d,,0\n");
+    Path sites =
+        Files.writeString(
+            directory.resolve(name + "-sites.csv"), "id,city\na,Oslo\nb,Oslo\nc,Rome\nd,Bern\n");
+    Path pairs = Files.writeString(directory.resolve(name + ".csv"), HEADER + "a,b,1\n");
+    String job =
+        "matching --input %s-edges.csv --columns 1,2,3 --where ok=1 --vertex-table %1$s-sites.csv --different city"
+            .formatted(name);
+    String run =
+        "run %s --previous %s.csv --output %2$s.csv --request-id %2$s%s"
+            .formatted(job, name, options);
+
+    String firstId = runJob(run);
+
+    assertThat(Files.readAllLines(pairs))
+        .map(line -> line.replaceAll(".*,", ""))
+        .containsExactlyInAnyOrder("weight", "2", "3");
+    runner.runWinnow(0, "verify %s --result %s.csv".formatted(job, name));
+    assertThat(runJob(run)).isEqualTo(firstId);
+    Files.writeString(sites, "id,city\na,Oslo\nb,Pisa\nc,Rome\nd,Bern\n");
+    assertThat(runOnCluster(1, run).readStdout()).contains("INPUT_CHANGED", name + "-sites.csv");
+  }
+
+  @Test
+  void attachesToAJobOfATableUntilTheTableHasAnotherSnapshot() throws Exception {
+    Path table = Path.of("../formats/src/test/resources/tables/delta");
+    try (Stream<Path> files = Files.walk(table)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        server.putObject(name + "/" + table.relativize(file), Files.readAllBytes(file));
+      }
+    }
+    String run =
+        "run msf --input s3://bucket/%s --where day>2027-01-07 --output %1$s.csv --request-id %1$s"
+            .formatted(name);
+
+    JobStatus first = runOnCluster(0, run).readJson(JobStatus.class);
+
+    assertThat(List.of(first.input().snapshotId(), first.input().recordCount()))
+        .containsExactly("4", 4L);
+    assertThat(runJob(run)).isEqualTo(first.id());
+    // The commit removes the files that the previous one has added, and adds its removed ones.
+    String commit = Files.readString(table.resolve("_delta_log/%020d.json".formatted(4)));
+    server.putObject(
+        name + "/_delta_log/%020d.json".formatted(5),
+        commit
+            .replace("{\"add\"", "{\"old\"")
+            .replace("{\"remove\"", "{\"add\"")
+            .replace("{\"old\"", "{\"remove\"")
+            .getBytes(StandardCharsets.UTF_8));
+    assertThat(runOnCluster(1, run).readStdout()).contains("INPUT_CHANGED");
+    assertThat(
+            runOnCluster(0, run + " --retry-failed")
+                .readJson(JobStatus.class)
+                .input()
+                .recordCount())
+        .isEqualTo(6);
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.api;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.JobState;
@@ -214,7 +215,13 @@ final class AttachmentCheck {
       Attachment attachment, JobEntry job, ListedSources sources) {
     JobSpec spec = job.submission().spec();
     SourceComparison main =
-        compareInput(attachment, spec, spec.input(), sources.mainSource(), attachment.mainOffer());
+        compareInput(
+            attachment,
+            spec,
+            spec.input(),
+            spec.inputOptions().parseSelection(),
+            sources.mainSource(),
+            attachment.mainOffer());
     Optional<Reason> refusal = describeRefusal(job, spec.input(), main);
     for (Map.Entry<String, String> side : spec.getSideInputs().entrySet()) {
       String location = side.getValue();
@@ -230,7 +237,12 @@ final class AttachmentCheck {
                 job,
                 location,
                 compareInput(
-                    attachment, spec, location, recorded, attachment.getSideOffer(side.getKey())));
+                    attachment,
+                    spec,
+                    location,
+                    FileSelection.ALL,
+                    recorded,
+                    attachment.getSideOffer(side.getKey())));
       }
     }
     return refusal;
@@ -240,6 +252,7 @@ final class AttachmentCheck {
       Attachment attachment,
       JobSpec spec,
       String location,
+      FileSelection selection,
       @Nullable SourceIdentity recorded,
       FileSetDigest offer) {
     if (location.startsWith(WorkerPartMode.SCHEME)) {
@@ -263,17 +276,20 @@ final class AttachmentCheck {
         return SourceComparison.ofChange("the client has only a part of the job's inputs");
       }
     }
-    return compareSharedInput(location, digest, localPath);
+    return compareSharedInput(location, selection, digest, localPath);
   }
 
   private SourceComparison compareSharedInput(
-      String location, @Nullable FileSetDigest recorded, boolean localPath) {
+      String location,
+      FileSelection selection,
+      @Nullable FileSetDigest recorded,
+      boolean localPath) {
     List<WorkerEntry> workers = new ArrayList<>(listWorkers());
     workers.removeIf(WorkerEntry::down);
     Collections.shuffle(workers, runtime.getRandom());
     List<Message> replies = new ArrayList<>();
     for (WorkerEntry worker : workers.subList(0, Math.min(workers.size(), MAX_TRIED_WORKERS))) {
-      Message reply = digestInput(worker, new TaskMessage.DigestInput(location, false));
+      Message reply = digestInput(worker, new TaskMessage.DigestInput(location, false, selection));
       if (reply instanceof TaskMessage.InputDigest) {
         return SourceComparison.compareReply(recorded, reply);
       }

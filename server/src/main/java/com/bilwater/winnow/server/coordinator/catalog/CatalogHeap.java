@@ -56,7 +56,8 @@ public final class CatalogHeap {
         report.byteCount(),
         report.recordCount(),
         report.metric(),
-        report.notes());
+        report.notes(),
+        report.snapshotId());
   }
 
   /** Returns an equal offer whose file lists are compressed. */

@@ -128,6 +128,7 @@ public final class SubmissionChecks {
 
   /** Throws the job's refusal, if it is already known. */
   public static void validateSpec(JobSpec spec, Algorithm algorithm, double clusterFraction) {
+    var _ = spec.inputOptions().parseSelection();
     requireValid(!spec.input().isBlank(), "input", "empty", "a path or URI");
     requireValid(spec.maxRounds() > 0, "max_rounds", spec.maxRounds(), "at least 1");
     requireValid(spec.minRecords() >= 0, "min_records", spec.minRecords(), "at least 0");

@@ -75,6 +75,7 @@ public final class InputReloader implements InputRecovery {
   private List<TaskSource> taskSources = List.of();
 
   private @Nullable SourceLocator locator;
+  private @Nullable LoadedSource listedSource;
 
   public InputReloader(
       DriverContext context, WorkerTable workers, JobStorage storage, TaskScheduler scheduler) {
@@ -204,9 +205,18 @@ public final class InputReloader implements InputRecovery {
 
   private void advanceListing() {
     if (locator == null) {
-      String location = Objects.requireNonNull(getLocation(requestedTasks.iterator().next()));
+      Task first = requestedTasks.iterator().next();
+      listedSource = taskSources.get(first.index).source();
+      String location = Objects.requireNonNull(getLocation(first));
       locator =
-          new SourceLocator(context, workers, storage, scheduler, location, ListingPurpose.RELOAD);
+          new SourceLocator(
+              context,
+              workers,
+              storage,
+              scheduler,
+              location,
+              listedSource.getSelection(),
+              ListingPurpose.RELOAD);
     }
     SourceSet sources;
     try {
@@ -220,7 +230,7 @@ public final class InputReloader implements InputRecovery {
     }
     Map<Long, Integer> partIndexes = SourceExtent.indexParts(sources);
     for (Task task : List.copyOf(requestedTasks)) {
-      if (locator.getLocation().equals(getLocation(task))) {
+      if (taskSources.get(task.index).source().equals(listedSource)) {
         requestedTasks.remove(task);
         TaskSource taskSource = taskSources.get(task.index);
         startReload(

@@ -43,7 +43,7 @@ public final class SourceIdentifier {
 
   private static SourceIdentity identifySource(
       SourceLoader loader, @Nullable Long offeredChangeTimeSum) {
-    SourceSet sources = loader.getSources();
+    SourceSet sources = loader.getLocator().getListedSources();
     if (sources.upload() != null) {
       return SourceIdentity.ofSingleListing(
           FileSetDigest.ofOffer(sources.getFiles(), offeredChangeTimeSum), true);

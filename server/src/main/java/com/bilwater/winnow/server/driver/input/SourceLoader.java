@@ -405,6 +405,7 @@ public final class SourceLoader {
         context.assignment.spec().inputOptions(),
         mainLoader == null ? null : mainLoader.getInspection(),
         side,
+        locator.getTable(),
         columnBytes,
         inspectionWorkspaceBytes,
         inspection == null
@@ -659,7 +660,8 @@ public final class SourceLoader {
         getUpload() == null ? locator.getLocation() : null,
         Objects.requireNonNull(inspection),
         getOutputKind(),
-        describeExtents());
+        describeExtents(),
+        locator.getSelection());
   }
 
   /** Returns what the finished load has assumed about the input. */
@@ -668,7 +670,7 @@ public final class SourceLoader {
         context.assignment.spec(),
         getSchema(),
         getSourceColumns(),
-        !locator.listMarkerFingerprints().isEmpty());
+        !locator.listMarkerFingerprints().isEmpty() || locator.getTable() != null);
   }
 
   public SourceLocator getLocator() {

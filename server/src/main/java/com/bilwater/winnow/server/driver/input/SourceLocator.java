@@ -6,9 +6,14 @@ import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
+import com.bilwater.winnow.core.input.TableSnapshot;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.formats.schema.RowSelection;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.FileListing;
+import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
@@ -40,6 +45,15 @@ public final class SourceLocator {
   private ExportMarkers markers;
   private final Stage stage = new Stage("listing the input", Stage.Output.NONE);
   private @Nullable WorkerPartListing workerListing;
+  private FileSelection selection;
+  private @Nullable TableSnapshot table;
+
+  /** Whether the entry that fixes the snapshot for later drivers is not committed yet. */
+  private boolean snapshotPending;
+
+  /** The files before {@link #prunePartitions}. */
+  private @Nullable SourceSet listedSources;
+
   private @Nullable SourceSet sources;
   private @Nullable WorkerState clientFileWorker;
   private List<WorkerState> skippedWorkers = List.of();
@@ -59,8 +73,10 @@ public final class SourceLocator {
       JobStorage storage,
       TaskScheduler scheduler,
       String location,
+      FileSelection selection,
       ListingPurpose purpose) {
-    this(context, workers, storage, scheduler, location, List.of(), null, false, purpose);
+    this(
+        context, workers, storage, scheduler, location, selection, List.of(), null, false, purpose);
   }
 
   /**
@@ -74,6 +90,7 @@ public final class SourceLocator {
       JobStorage storage,
       TaskScheduler scheduler,
       String location,
+      FileSelection selection,
       List<InputFile> clientFiles,
       @Nullable Long clientChangeTimeSum,
       boolean uploadForced,
@@ -84,6 +101,18 @@ public final class SourceLocator {
     this.scheduler = scheduler;
     this.location = location;
     this.clientFiles = clientFiles;
+    if (selection.snapshotId() != null
+        && (!clientFiles.isEmpty() || location.startsWith(WorkerPartMode.SCHEME))) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "--snapshot is %s, but %s is not a Delta or Iceberg table on shared storage"
+              .formatted(selection.snapshotId(), location));
+    }
+    ListingDigest logged = context.loggedListings.get(location);
+    this.selection =
+        selection.snapshotId() == null && logged != null
+            ? selection.withSnapshot(logged.snapshotId())
+            : selection;
     // A client that sees more files than it may offer sends only their sum.
     this.clientChangeTimeSum =
         clientFiles.isEmpty() && Objects.equals(clientChangeTimeSum, 0L)
@@ -132,7 +161,8 @@ public final class SourceLocator {
             maxListingBytes,
             markerListed ? MarkerRequirement.fromSpec(spec) : null,
             clientChangeTimeSum,
-            purpose == ListingPurpose.RELOAD);
+            purpose == ListingPurpose.RELOAD,
+            location.startsWith(WorkerPartMode.SCHEME) ? FileSelection.ALL : selection);
     if (location.startsWith(WorkerPartMode.SCHEME)) {
       markers = createMarkers(context);
       workerListing =
@@ -156,6 +186,20 @@ public final class SourceLocator {
 
   String getLocation() {
     return location;
+  }
+
+  /** Returns the selection, with the snapshot of a table once that is listed. */
+  FileSelection getSelection() {
+    return selection;
+  }
+
+  @Nullable TableSnapshot getTable() {
+    return table;
+  }
+
+  /** Returns the finished listing, including the partitions that {@code --where} excludes. */
+  SourceSet getListedSources() {
+    return Objects.requireNonNull(listedSources);
   }
 
   /** Returns the worker that has shown that it sees the client's files, if one has. */
@@ -193,10 +237,11 @@ public final class SourceLocator {
       return sources;
     }
     try {
-      sources = readListing();
-      if (sources != null) {
+      SourceSet listed = readListing();
+      if (listed != null) {
         discardListing();
-        shrinkReservation(sources.getFiles());
+        shrinkReservation(listed.getFiles());
+        sources = prunePartitions(listed);
       }
     } catch (WinnowException failure) {
       if (reserved || failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED) {
@@ -206,6 +251,37 @@ public final class SourceLocator {
       queued = true;
     }
     return sources;
+  }
+
+  /**
+   * The listing of a table is pruned already, and its directories need not have the stored values.
+   */
+  private SourceSet prunePartitions(SourceSet listed) {
+    listedSources = listed;
+    return table != null || listed.parts().isEmpty()
+        ? listed
+        : new SourceSet(
+            RowSelection.prunePartitions(
+                location, listed.parts(), SourcePart::file, selection.conditions()),
+            listed.distinct(),
+            listed.upload());
+  }
+
+  /**
+   * Logs the snapshot of a table that this listing has chosen, and returns whether that is
+   * committed.
+   */
+  private boolean ensureSnapshotLogged() {
+    if (table != null && selection.snapshotId() == null) {
+      selection = selection.withSnapshot(table.id());
+      ListingDigest digest = ListingDigest.ofSnapshot(table.id());
+      context.loggedListings.put(location, digest);
+      snapshotPending = true;
+      context.commitEntry(
+          new CatalogMessage.RecordListing(context.lease, location, digest),
+          () -> snapshotPending = false);
+    }
+    return !snapshotPending;
   }
 
   /** Stops the listing's tasks, and frees their outputs. */
@@ -250,7 +326,7 @@ public final class SourceLocator {
       return parts;
     }
     if (!clientFiles.isEmpty() && stage.tasks.stream().anyMatch(Task::isInputUnresponsive)) {
-      return startUpload();
+      return createUpload();
     }
     if (!stage.checkFinished()) {
       return null;
@@ -258,12 +334,16 @@ public final class SourceLocator {
     List<InputFile> files = List.of();
     if (!stage.tasks.isEmpty()) {
       FileListing listing = stage.tasks.getFirst().decodeSummary(FileListing.class);
+      table = listing.table();
+      if (!ensureSnapshotLogged()) {
+        return null;
+      }
       markers.addSharedMarker(listing.marker());
       markers.requireUnconsumed();
       files = listing.decompressFiles();
     }
     if (!clientFiles.isEmpty() && !clientFiles.equals(ChangeTimes.removeFromVersions(files))) {
-      return startUpload();
+      return createUpload();
     }
     if (clientChangeTimeSum != null) {
       clientFileWorker = stage.tasks.getFirst().getOutputWorker();
@@ -277,6 +357,10 @@ public final class SourceLocator {
   }
 
   SourceSet startUpload() {
+    return prunePartitions(createUpload());
+  }
+
+  private SourceSet createUpload() {
     shrinkReservation(clientFiles);
     return SourceSet.createShared(
         clientFiles,

@@ -220,7 +220,8 @@ final class Acceptance implements CommitQueue.Commit {
             statistics.byteCount(),
             statistics.countSourceRows(),
             statistics.schema().getMetricName(),
-            listNotes());
+            listNotes(),
+            sources.getFirst().getSelection().snapshotId());
     return new CatalogMessage.AcceptJob(
         job.context.lease,
         manifest,

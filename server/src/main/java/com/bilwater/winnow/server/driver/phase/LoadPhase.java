@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
@@ -101,6 +102,7 @@ public final class LoadPhase implements Phase {
                     job.storage,
                     job.scheduler,
                     spec.input(),
+                    spec.inputOptions().parseSelection(),
                     offer.files(),
                     offer.changeTimeSum(),
                     offer.forced(),
@@ -221,6 +223,7 @@ public final class LoadPhase implements Phase {
               job.storage,
               job.scheduler,
               spec.input(),
+              spec.inputOptions().parseSelection(),
               ListingPurpose.LOAD_COMPLETE);
     }
     if (completeLocator.findSources() == null) {
@@ -329,6 +332,7 @@ public final class LoadPhase implements Phase {
             job.storage,
             job.scheduler,
             Objects.requireNonNull(spec.getSideInputs().get(side.name())),
+            FileSelection.ALL,
             sideOffer.files(),
             sideOffer.changeTimeSum(),
             offer.forced(),

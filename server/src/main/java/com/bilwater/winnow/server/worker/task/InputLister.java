@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -64,7 +65,8 @@ final class InputLister {
         maxDigestedBytes,
         () -> true,
         maxBytes -> {
-          List<InputFile> files = store.listFiles(request.location(), maxBytes);
+          List<InputFile> files =
+              new TableStore(store, request.selection()).listFiles(request.location(), maxBytes);
           return new TaskMessage.InputDigest(
               FileSetDigest.ofFiles(files.stream().map(ChangeTimes::addToVersion).toList()),
               request.partKeysRequired()
@@ -128,12 +130,13 @@ final class InputLister {
   }
 
   private byte[] encodeListing(TaskWork.ListInput work, long maxListingBytes) {
+    TableStore tables = new TableStore(store, work.selection());
     ExportLister.Export export =
         ScopedValue.where(TableFormats.RELOAD, work.reload())
             .call(
                 () ->
                     ExportLister.listExport(
-                        store, work.location(), maxListingBytes, work.requirement()));
+                        tables, work.location(), maxListingBytes, work.requirement()));
     List<InputFile> files = export.files().stream().map(ChangeTimes::addToVersion).toList();
     if (work.changeTimeSum() != null
         && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))) {
@@ -144,6 +147,8 @@ final class InputLister {
               + " are not the client's, or have changed; put them on shared storage, and submit the"
               + " job again");
     }
-    return RecordCodec.encode(FileListing.class, FileListing.compressFiles(files, export.marker()));
+    return RecordCodec.encode(
+        FileListing.class,
+        FileListing.compressFiles(files, export.marker()).withTable(tables.getSnapshot()));
   }
 }

@@ -136,9 +136,12 @@ final class InputTask {
     try {
       layout =
           mainInspection == null
-              ? reader.inspectInput(files, work.shape(), work.options())
+              ? reader.inspectInput(files, work.shape(), work.options(), work.table())
               : reader.inspectSideInput(
-                  files, decodeLayout(mainInspection), Objects.requireNonNull(work.side()));
+                  files,
+                  decodeLayout(mainInspection),
+                  Objects.requireNonNull(work.side()),
+                  work.table());
     } catch (WorkspaceExceededException e) {
       if (work.workspaceBytes() > 0) {
         throw e;
@@ -173,11 +176,8 @@ final class InputTask {
     long recordCount = 0;
     for (TaskWork.SourceFile source : sources) {
       InputFile file = registerFile(source);
-      // Parquet that is not filtered is counted from its metadata, without a workspace.
-      long workspaceBytes =
-          layout.text() == null && !layout.schema().skipsInvalidRows()
-              ? 0
-              : layout.getNativeMemoryBytes(file);
+
+      long workspaceBytes = layout.isCountedByFooter() ? 0 : layout.getNativeMemoryBytes(file);
       if (source.remoteCopies() != null || memory.getAvailableBytes() < workspaceBytes) {
         break;
       }

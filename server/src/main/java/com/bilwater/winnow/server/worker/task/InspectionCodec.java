@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.text.TextLayout;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.stores.source.FileSignature;
@@ -17,7 +18,8 @@ final class InspectionCodec {
   private static final InputSchema EMPTY_SCHEMA = new InputSchema(List.of(), false, false, 0);
 
   /**
-   * Starts with the components of {@link InputLayout}, which releases before 3.0.0 stored.
+   * Starts with the first four components of {@link InputLayout}, which releases before 3.0.0
+   * stored.
    *
    * @param omittedNameColumns the columns whose field's name is omitted, because it equals theirs
    */
@@ -26,7 +28,8 @@ final class InspectionCodec {
       @Nullable TextLayout text,
       FileSignature signature,
       boolean hasRecords,
-      int[] omittedNameColumns) {}
+      int[] omittedNameColumns,
+      RowSelection rows) {}
 
   private InspectionCodec() {}
 
@@ -52,7 +55,8 @@ final class InspectionCodec {
             layout.text(),
             layout.signature(),
             layout.hasRecords(),
-            omittedNameColumns);
+            omittedNameColumns,
+            layout.rows());
     return new TaskWork.Inspection(
         layout.schema(),
         sourceColumns,
@@ -73,7 +77,8 @@ final class InspectionCodec {
         replaceNames(selection, inspection.schema(), fieldNames),
         stored.text(),
         stored.signature(),
-        stored.hasRecords());
+        stored.hasRecords(),
+        stored.rows());
   }
 
   private static ColumnSelection replaceNames(

@@ -8,14 +8,23 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.text.TextLayout;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.stores.source.FileSignature;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class InspectionCodecTest {
+  /** What releases before 3.0.0 stored. */
+  record EarlierLayout(
+      ColumnSelection selection,
+      @Nullable TextLayout text,
+      FileSignature signature,
+      boolean hasRecords) {}
+
   private static final InputSchema SCHEMA =
       new InputSchema(
           Stream.of("height", "pair_0", "pair_1", "x2")
@@ -49,7 +58,14 @@ class InspectionCodecTest {
   void decodesTheLayoutOfAnEarlierRelease() {
     TaskWork.Inspection inspection =
         new TaskWork.Inspection(
-            SCHEMA, LAYOUT.sourceColumns(), RecordCodec.encode(InputLayout.class, LAYOUT), 0, 0);
+            SCHEMA,
+            LAYOUT.sourceColumns(),
+            RecordCodec.encode(
+                EarlierLayout.class,
+                new EarlierLayout(
+                    LAYOUT.selection(), LAYOUT.text(), LAYOUT.signature(), LAYOUT.hasRecords())),
+            0,
+            0);
 
     assertThat(InspectionCodec.decodeLayout(inspection)).isEqualTo(LAYOUT);
   }

@@ -211,7 +211,15 @@ class RemotePartSourceTest {
       List<TaskWork.SourceFile> parts, String localText) {
     TaskWork.InspectInput work =
         new TaskWork.InspectInput(
-            parts, InputShape.EDGES, InputOptions.DEFAULTS, null, null, Long.MAX_VALUE, 0, true);
+            parts,
+            InputShape.EDGES,
+            InputOptions.DEFAULTS,
+            null,
+            null,
+            null,
+            Long.MAX_VALUE,
+            0,
+            true);
     Attempt attempt = new Attempt(1, "inspect", 0, 0, 0, 0, true, 0, 0, 1, null, work);
     AttemptContext context =
         new AttemptContext(new JobLease(1, 1), address, attempt, () -> false, () -> {});

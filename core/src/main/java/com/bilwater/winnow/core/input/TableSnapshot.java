@@ -1,0 +1,23 @@
+package com.bilwater.winnow.core.input;
+
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version of a Delta or Iceberg table that a listing has selected, and the current names of its
+ * columns. A stored column that neither map has was dropped.
+ *
+ * @param namesByFieldId for Iceberg, by the field id in the data files
+ * @param namesByStoredName by the lower-case name in the data files; for Iceberg, it applies to
+ *     files without field ids
+ */
+public record TableSnapshot(
+    String id, Map<Integer, String> namesByFieldId, Map<String, String> namesByStoredName) {
+  /** Returns the name of a stored column in the table, or the empty string if it was dropped. */
+  public String getColumnName(@Nullable Integer fieldId, String storedName) {
+    return fieldId == null || namesByFieldId.isEmpty()
+        ? namesByStoredName.getOrDefault(storedName.toLowerCase(Locale.ROOT), "")
+        : namesByFieldId.getOrDefault(fieldId, "");
+  }
+}

@@ -1,0 +1,84 @@
+package com.bilwater.winnow.core.job;
+
+import com.bilwater.winnow.core.error.ParameterChecks;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * One value of {@code --where}.
+ *
+ * @param quoted whether {@code value} was in quotes, so that it is compared with text as text
+ */
+public record RowCondition(String column, Operator operator, String value, boolean quoted) {
+  private static final Pattern SYNTAX =
+      Pattern.compile(
+          "(?s)\\s*+(?:\"([^\"]++)\"\\s*+|([^=!<>\"]++))(<=|>=|!=|=|<|>)\\s*+(?:'([^']++)'\\s*+|\"([^\"]++)\"\\s*+|([^=!<>'\"]++))");
+
+  /** A comparison. */
+  public enum Operator {
+    EQUAL("="),
+    NOT_EQUAL("!="),
+    LESS("<"),
+    AT_MOST("<="),
+    GREATER(">"),
+    AT_LEAST(">=");
+
+    private final String symbol;
+
+    Operator(String symbol) {
+      this.symbol = symbol;
+    }
+
+    /**
+     * Returns whether the operator accepts a value whose comparison with the literal has the sign
+     * of {@code order}.
+     */
+    public boolean acceptsOrder(int order) {
+      return acceptsRange(order, order);
+    }
+
+    /**
+     * Returns whether the operator accepts some value from one of {@code minOrder} to one of {@code
+     * maxOrder}.
+     */
+    public boolean acceptsRange(int minOrder, int maxOrder) {
+      return switch (this) {
+        case EQUAL -> minOrder <= 0 && maxOrder >= 0;
+        case NOT_EQUAL -> minOrder != 0 || maxOrder != 0;
+        case LESS -> minOrder < 0;
+        case AT_MOST -> minOrder <= 0;
+        case GREATER -> maxOrder > 0;
+        case AT_LEAST -> maxOrder >= 0;
+      };
+    }
+  }
+
+  /** Parses {@code COLUMN OP VALUE}, or refuses the job. */
+  public static RowCondition parseCondition(String text) {
+    Matcher parts = SYNTAX.matcher(text);
+    ParameterChecks.requireValid(
+        parts.matches() && !Objects.toString(parts.group(6), "").strip().equalsIgnoreCase("null"),
+        "--where",
+        "'" + text + "'",
+        "COLUMN OP VALUE with one of =, !=, <, <=, > and >=. Repeat the option for several"
+            + " conditions, and quote a value that contains such a sign. No condition selects a"
+            + " null");
+    String quotedValue = parts.group(4) != null ? parts.group(4) : parts.group(5);
+    return new RowCondition(
+        parts.group(1) != null ? parts.group(1) : parts.group(2).strip(),
+        Stream.of(Operator.values())
+            .filter(operator -> operator.symbol.equals(parts.group(3)))
+            .findFirst()
+            .orElseThrow(),
+        quotedValue != null ? quotedValue : parts.group(6).strip(),
+        quotedValue != null);
+  }
+
+  /** Returns the option as messages name it. */
+  public String formatOption() {
+    return "--where '%s %s %s'"
+        .formatted(column, operator.symbol, quoted ? '"' + value + '"' : value);
+  }
+}

@@ -1,0 +1,257 @@
+package com.bilwater.winnow.formats.parquet;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.MissingValues;
+import com.bilwater.winnow.formats.schema.RowSelection;
+import com.bilwater.winnow.formats.schema.ValuePredicate;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.OpenFile;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.parquet.format.Type;
+
+/**
+ * Applies {@code --where} to the row groups of one split. It skips a group by its statistics, or
+ * else marks the rows that match. As a writer, it then removes the others from the group's batches.
+ *
+ * <p>A rejected row may have nulls, so the reader marks missing values, and this class refuses
+ * those of the accepted rows.
+ */
+final class RowGroupFilter implements RecordWriter {
+  private static final int MAX_TESTED_VALUE_BYTES = 64 << 10;
+
+  private record FieldTest(int field, ValuePredicate predicate) {}
+
+  private final OpenFile file;
+  private final List<ParquetColumn> columns;
+  private final ColumnSelection selection;
+  private final RecordWriter writer;
+  private final List<FieldTest> tests = new ArrayList<>();
+  private final ColumnReader.SplitState split;
+  private final RecordBatch output;
+  private final int[] acceptedRows;
+
+  /** One bit for each row of the current group: 1 if it is rejected. */
+  private MemorySegment mask = MemorySegment.NULL;
+
+  private long firstRow;
+  private long nextRow;
+  private long acceptedCount;
+
+  RowGroupFilter(
+      OpenFile file,
+      List<ParquetColumn> columns,
+      List<RowSelection.FieldCondition> conditions,
+      ColumnSelection selection,
+      RecordWriter writer) {
+    this.file = file;
+    this.columns = columns;
+    this.selection = selection;
+    this.writer = writer;
+    for (RowSelection.FieldCondition entry : conditions) {
+      ParquetColumn column = columns.get(entry.field());
+      tests.add(
+          new FieldTest(
+              entry.field(),
+              column
+                  .createPredicate(entry.condition())
+                  .orElseThrow(
+                      () ->
+                          InputErrors.createInvalidParameter(
+                              "%s: %s cannot be applied, because %s"
+                                  .formatted(
+                                      file.getLocation(),
+                                      entry.condition().formatOption(),
+                                      column.describeType())))));
+    }
+    split = new ColumnReader.SplitState(file, MAX_TESTED_VALUE_BYTES);
+    output = new RecordBatch(selection.schema().getTypes());
+    acceptedRows = new int[output.getCapacity()];
+  }
+
+  /**
+   * Marks the matching rows of {@code group} at the start of {@code workspace}. Returns the
+   * remainder, or nothing if no row matches.
+   */
+  Optional<MemorySegment> selectRows(
+      ParquetFooter.RowGroupMetadata group, MemorySegment workspace) {
+    for (FieldTest test : tests) {
+      ChunkMetadata chunk = group.chunks().get(test.field);
+      if (!test.predicate.mayMatchBounds(chunk.minValue(), chunk.maxValue())) {
+        return Optional.empty();
+      }
+    }
+    if (group.rowCount() > workspace.byteSize() * Byte.SIZE / 4) {
+      throw InputErrors.createLimitExceeded(
+          file.getLocation(),
+          "a row group has %d rows, but the limit with --where is %d; write smaller row groups"
+              .formatted(group.rowCount(), workspace.byteSize() * Byte.SIZE / 4));
+    }
+    mask =
+        workspace.asSlice(0, Math.ceilDiv(group.rowCount(), Long.SIZE) * Long.BYTES).fill((byte) 0);
+    firstRow = group.firstRow();
+    nextRow = 0;
+    MemorySegment remainder = workspace.asSlice(mask.byteSize());
+    for (FieldTest test : tests) {
+      SelectedChunk chunk = SelectedChunk.selectLeaf(file, columns, test.field, group);
+      chunk.readValues(split, group.rowCount(), new Tester(chunk, test.predicate), remainder);
+    }
+    for (long row = 0; row < group.rowCount(); row++) {
+      if (!isRejected(row)) {
+        return Optional.of(remainder);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isRejected(long row) {
+    return ((mask.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, row / Long.SIZE) >>> row) & 1) != 0;
+  }
+
+  private void markRow(int row, boolean matches) {
+    long word = mask.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, row / Long.SIZE);
+    mask.setAtIndex(
+        ValueLayout.JAVA_LONG_UNALIGNED, row / Long.SIZE, word | ((matches ? 0L : 1L) << row));
+  }
+
+  /** Returns the number of rows that were written. */
+  long getAcceptedCount() {
+    return acceptedCount;
+  }
+
+  @Override
+  public void writeBatch(RecordBatch batch) {
+    int count = 0;
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      acceptedRows[count] = row;
+      count += isRejected(nextRow + row) ? 0 : 1;
+    }
+    for (int column = 0; column < batch.getTypes().size(); column++) {
+      if (selection.isStored(column)) {
+        copyValues(batch, column, count);
+        requireValues(column, count);
+      }
+    }
+    nextRow += batch.getRowCount();
+    acceptedCount += count;
+    if (count > 0) {
+      output.setRowCount(count);
+      writer.writeBatch(output);
+    }
+  }
+
+  private void copyValues(RecordBatch batch, int column, int count) {
+    switch (batch.getTypes().get(column)) {
+      case INT64 -> {
+        long[] source = batch.getLongs(column);
+        long[] target = output.getLongs(column);
+        for (int row = 0; row < count; row++) {
+          target[row] = source[acceptedRows[row]];
+        }
+      }
+      case FLOAT64 -> {
+        double[] source = batch.getDoubles(column);
+        double[] target = output.getDoubles(column);
+        for (int row = 0; row < count; row++) {
+          target[row] = source[acceptedRows[row]];
+        }
+      }
+      case STRING -> {
+        StringColumn source = batch.getStrings(column);
+        for (int row = 0; row < count; row++) {
+          output
+              .getStrings(column)
+              .setValue(
+                  row,
+                  source.getBytes(),
+                  source.getOffset(acceptedRows[row]),
+                  source.getLength(acceptedRows[row]));
+        }
+      }
+    }
+  }
+
+  private void requireValues(int column, int count) {
+    for (int row = 0; row < count && !selection.schema().skipsInvalidRows(); row++) {
+      if (MissingValues.isMissing(output, column, row)) {
+        throw InputErrors.createMalformed(
+            "%s, row %d, column %s"
+                .formatted(
+                    file.getLocation(),
+                    firstRow + nextRow + acceptedRows[row] + 1,
+                    selection.describeColumn(column)),
+            "the value is null, empty or not a finite number; fill it in or remove the row"
+                + MissingValues.REMEDY);
+      }
+    }
+  }
+
+  /** Rejects the rows whose value in one column fails a condition. */
+  private final class Tester implements ValueSink {
+    private static final long JULIAN_DAY_OF_1970 = 2_440_588;
+
+    private final ParquetColumn column;
+    private final ValuePredicate predicate;
+    private final ValueConverter formatter;
+
+    Tester(SelectedChunk chunk, ValuePredicate predicate) {
+      column = chunk.column();
+      this.predicate = predicate;
+      formatter = ValueConverter.createFormatter(chunk);
+    }
+
+    @Override
+    public boolean acceptsNulls() {
+      return true;
+    }
+
+    @Override
+    public void storeNull(int row) {
+      markRow(row, false);
+    }
+
+    @Override
+    public int storeWords(long[] words, int count, int startRow) {
+      Type type = column.isUnsigned() ? Type.BYTE_ARRAY : column.getType();
+      for (int index = 0; index < count; index++) {
+        long word = words[index];
+        markRow(
+            startRow + index,
+            switch (type) {
+              case INT32 -> predicate.matchesInteger((word << Integer.SIZE) >> Integer.SIZE);
+              case INT64 -> predicate.matchesInteger(word);
+              case FLOAT -> predicate.matchesNumber(Float.intBitsToFloat((int) word), true);
+              case DOUBLE -> predicate.matchesNumber(Double.longBitsToDouble(word), false);
+              default -> predicate.matchesText(formatter.formatWord(word));
+            });
+      }
+      return count;
+    }
+
+    @Override
+    public boolean storeBinary(byte[] bytes, int length, int row) {
+      if (column.getType() == Type.INT96) {
+        ByteBuffer time = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        markRow(
+            row,
+            predicate.matchesInteger(
+                time.getLong() / 1000
+                    + TimeUnit.DAYS.toMicros(time.getInt() - JULIAN_DAY_OF_1970)));
+      } else if (column.isDecimal() || column.isUuid()) {
+        markRow(row, predicate.matchesText(formatter.formatBinary(bytes, length)));
+      } else {
+        markRow(row, predicate.matchesText(bytes, 0, length));
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package com.bilwater.winnow.formats.schema;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.TableSnapshot;
+import com.bilwater.winnow.core.job.RowCondition;
+import com.bilwater.winnow.stores.source.InputErrors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of an input that a job reads, and the table that names their columns.
+ *
+ * @param table null unless the input is a table
+ */
+public record RowSelection(List<RowCondition> conditions, @Nullable TableSnapshot table) {
+  public static final RowSelection ALL = new RowSelection(List.of(), null);
+
+  /** A condition on the 0-based {@code field} of a file. */
+  public record FieldCondition(int field, RowCondition condition) {}
+
+  /**
+   * Returns false if a {@code KEY=VALUE} directory of {@code location} fails one of {@code
+   * conditions}.
+   */
+  public static boolean matchesPath(String location, List<RowCondition> conditions) {
+    return conditions.stream()
+        .allMatch(
+            condition ->
+                findPartitionValue(location, condition)
+                    .map(value -> new ValuePredicate(condition, (byte) '.').matchesText(value))
+                    .orElse(true));
+  }
+
+  private static Optional<String> findPartitionValue(String location, RowCondition condition) {
+    return PartitionValues.parseLocation(location).entrySet().stream()
+        .filter(entry -> entry.getKey().equalsIgnoreCase(condition.column()))
+        .map(Map.Entry::getValue)
+        .reduce((_, innermost) -> innermost);
+  }
+
+  /**
+   * Returns the {@code parts} whose paths match {@code conditions}, or refuses the input at {@code
+   * location} if there is none.
+   */
+  public static <T> List<T> prunePartitions(
+      String location,
+      List<T> parts,
+      Function<T, InputFile> toFile,
+      List<RowCondition> conditions) {
+    if (conditions.isEmpty()) {
+      return parts;
+    }
+    List<T> selected =
+        parts.stream()
+            .filter(part -> matchesPath(toFile.apply(part).location(), conditions))
+            .toList();
+    if (selected.isEmpty()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_INCOMPLETE,
+          "--where selects none of the %d files of %s".formatted(parts.size(), location));
+    }
+    return selected;
+  }
+
+  /**
+   * Returns the conditions on the fields of the file at {@code location}, or nothing if none of its
+   * rows can match. A table's column that the file lacks is null.
+   */
+  public Optional<List<FieldCondition>> bindConditions(String location, List<String> fieldNames) {
+    List<FieldCondition> bound = new ArrayList<>();
+    boolean matches = true;
+    for (RowCondition condition : conditions) {
+      int field = findField(location, fieldNames, condition);
+      if (field >= 0) {
+        bound.add(new FieldCondition(field, condition));
+      } else if (findPartitionValue(location, condition).isPresent()) {
+        matches &= matchesPath(location, List.of(condition));
+      } else if (table != null) {
+        matches = false;
+      } else {
+        throw createUnknownColumn(
+            location,
+            condition,
+            Stream.concat(fieldNames.stream(), PartitionValues.listKeys(location).stream())
+                .toList());
+      }
+    }
+    return matches ? Optional.of(bound) : Optional.empty();
+  }
+
+  /** Returns the index in {@code names} that {@code condition} names, or -1. */
+  public static int findName(String location, List<String> names, RowCondition condition) {
+    String column = condition.column();
+    int[] matches =
+        IntStream.range(0, names.size())
+            .filter(
+                index ->
+                    names.contains(column)
+                        ? names.get(index).equals(column)
+                        : names.get(index).equalsIgnoreCase(column))
+            .toArray();
+    if (matches.length > 1) {
+      throw InputErrors.createAmbiguous(
+          location,
+          "%s matches %d columns; rename all but one"
+              .formatted(condition.formatOption(), matches.length));
+    }
+    return matches.length == 1 ? matches[0] : -1;
+  }
+
+  /** In a file without a header, a column is named by its 1-based index. */
+  private static int findField(String location, List<String> fieldNames, RowCondition condition) {
+    return findName(
+        location,
+        fieldNames.stream().allMatch(String::isEmpty)
+            ? IntStream.rangeClosed(1, fieldNames.size()).mapToObj(Integer::toString).toList()
+            : fieldNames,
+        condition);
+  }
+
+  public static WinnowException createUnknownColumn(
+      String location, RowCondition condition, List<String> names) {
+    return InputErrors.createInvalidParameter(
+        "%s: %s names no column; the columns are %s"
+            .formatted(
+                location,
+                condition.formatOption(),
+                names.stream().allMatch(String::isEmpty)
+                    ? "1 to " + names.size()
+                    : InputErrors.quoteText(String.join(",", names))));
+  }
+}

@@ -1,0 +1,138 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Parses a line of JSON Lines. A field is a member of the line's object, or of a nested object
+ * under its dotted path.
+ */
+public final class JsonLines {
+  /** The value of a field that is an array. */
+  static final String ARRAY = "\0[...]";
+
+  private static final int MAX_DEPTH = 32;
+  private static final Pattern FILE_NAME = Pattern.compile("(?is).*\\.(jsonl|ndjson)(\\.\\w+)?");
+
+  private JsonLines() {}
+
+  /**
+   * Passes the path and the text of each field that {@code filter} accepts. A null is the empty
+   * string.
+   *
+   * @throws LineException if the line is not one JSON object
+   */
+  static void visitFields(
+      String line, Predicate<String> filter, BiConsumer<String, String> visitor) {
+    JsonReader json = new JsonReader(new StringReader(line));
+    json.setStrictness(Strictness.STRICT);
+    json.setNestingLimit(MAX_DEPTH);
+    try {
+      visitObject(json, "", filter, visitor);
+      if (json.peek() == JsonToken.END_DOCUMENT) {
+        return;
+      }
+    } catch (IOException | IllegalStateException _) {
+      // Gson's message refers to its own settings.
+    }
+    throw new LineException(
+        "the line %s is not one JSON object of at most %d levels; correct or remove it, and write null instead of NaN"
+            .formatted(InputErrors.quoteText(line), MAX_DEPTH));
+  }
+
+  private static void visitObject(
+      JsonReader json, String prefix, Predicate<String> filter, BiConsumer<String, String> visitor)
+      throws IOException {
+    for (json.beginObject(); json.hasNext(); ) {
+      String path = prefix.isEmpty() ? json.nextName() : prefix + json.nextName();
+      JsonToken token = json.peek();
+      if (token == JsonToken.BEGIN_OBJECT) {
+        visitObject(json, path + ".", filter, visitor);
+      } else if (!filter.test(path)) {
+        json.skipValue();
+      } else if (token == JsonToken.BEGIN_ARRAY || token == JsonToken.NULL) {
+        json.skipValue();
+        visitor.accept(path, token == JsonToken.NULL ? "" : ARRAY);
+      } else {
+        visitor.accept(
+            path,
+            token == JsonToken.BOOLEAN ? Boolean.toString(json.nextBoolean()) : json.nextString());
+      }
+    }
+    json.endObject();
+  }
+
+  /**
+   * Returns whether the sample starts with objects, and is not just one JSON document with other
+   * members than those of a record.
+   */
+  public static boolean isJsonLines(String location, TextSample sample, InputRequest request) {
+    if (sample.lines().isEmpty()
+        || !sample.lines().getFirst().getText().stripLeading().startsWith("{")) {
+      return false;
+    }
+    List<String> names = new ArrayList<>();
+    try {
+      visitFields(sample.lines().getFirst().getText(), _ -> true, (name, _) -> names.add(name));
+    } catch (LineException _) {
+      return FILE_NAME.matcher(location).matches();
+    }
+    return sample.lines().size() > 1
+        || request.isRecognizedHeader(names)
+        || FILE_NAME.matcher(location).matches();
+  }
+
+  /**
+   * Returns the sample as a table, whose columns are the fields in the order of their first
+   * occurrence.
+   */
+  public static HeaderDetector.Table readTable(TextFile text, TextSample sample) {
+    Set<String> names = new LinkedHashSet<>();
+    List<Map<String, String>> objects = new ArrayList<>();
+    for (TextSample.Line line : sample.lines()) {
+      Map<String, String> values = new LinkedHashMap<>();
+      try {
+        visitFields(
+            line.getText(),
+            _ -> true,
+            (path, value) -> values.put(path, value.replace(ARRAY, "[...]")));
+      } catch (LineException e) {
+        throw new WinnowException(
+            e.getCode(), text.describeLine(line.offset()) + ": " + e.getMessage(), e);
+      }
+      names.addAll(values.keySet());
+      objects.add(values);
+    }
+    if (names.size() > InputLimits.MAX_FIELD_COUNT) {
+      throw InputErrors.createLimitExceeded(
+          text.file().getLocation(),
+          "the first objects have more fields than the limit of " + InputLimits.MAX_FIELD_COUNT);
+    }
+    List<TextSample.Row> rows = new ArrayList<>();
+    for (Map<String, String> values : objects) {
+      rows.add(
+          new TextSample.Row(
+              sample.lines().get(rows.size()).offset(),
+              names.stream().map(name -> values.getOrDefault(name, "")).toList(),
+              names.size(),
+              false));
+    }
+    return new HeaderDetector.Table(0, TextLayout.HeaderStyle.NONE, List.copyOf(names), rows);
+  }
+}

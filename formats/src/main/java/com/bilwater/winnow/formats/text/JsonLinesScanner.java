@@ -1,0 +1,135 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.stores.source.InputErrors;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Reads the objects of a range of JSON Lines into batches. An absent member is a missing value. */
+final class JsonLinesScanner {
+  private final List<String> fieldNames;
+  private final RowParser parsers;
+  private final RecordBatch batch;
+  private final RecordWriter writer;
+  private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
+
+  /** The fields that the job stores or tests. */
+  private final Map<String, Integer> fieldsByName = new LinkedHashMap<>();
+
+  // The fields of the current line. An offset is -1 until its field occurs.
+  private final int[] startOffsets;
+  private final int[] endOffsets;
+  private byte[] values = new byte[256];
+  private int valueBytes;
+
+  JsonLinesScanner(
+      List<String> fieldNames, RowParser parsers, RecordBatch batch, RecordWriter writer) {
+    this.fieldNames = fieldNames;
+    this.parsers = parsers;
+    this.batch = batch;
+    this.writer = writer;
+    startOffsets = new int[fieldNames.size()];
+    endOffsets = new int[fieldNames.size()];
+    RowFilter filter = parsers.getFilter();
+    for (int field = 0; field < fieldNames.size(); field++) {
+      if (parsers.getFieldParser(field) != null || (filter != null && filter.readsField(field))) {
+        fieldsByName.put(fieldNames.get(field), field);
+      }
+    }
+  }
+
+  /** Writes the records that start before {@code endOffset}, and returns their count. */
+  long scanRecords(LineBuffer lines, long endOffset) throws IOException {
+    RowFilter filter = parsers.getFilter();
+    long recordCount = 0;
+    int stringBytes = 0;
+    while (lines.getOffset() < endOffset && lines.readLine()) {
+      String line = decodeLine(lines);
+      if (line.isBlank()) {
+        continue;
+      }
+      Arrays.fill(startOffsets, -1);
+      Arrays.fill(endOffsets, -1);
+      valueBytes = 0;
+      JsonLines.visitFields(line, fieldsByName::containsKey, this::addField);
+      if (filter == null
+          || filter.acceptRow(values, field -> startOffsets[field], field -> endOffsets[field])) {
+        storeRow();
+        recordCount++;
+        stringBytes += Math.min(valueBytes, InputLimits.MAX_ID_BYTES);
+        if (batch.getRowCount() == batch.getCapacity()
+            || stringBytes > RecordBatch.MAX_STRING_BYTES - InputLimits.MAX_ID_BYTES) {
+          flushBatch();
+          stringBytes = 0;
+        }
+      }
+    }
+    flushBatch();
+    return recordCount;
+  }
+
+  private String decodeLine(LineBuffer lines) {
+    try {
+      return decoder
+          .decode(
+              ByteBuffer.wrap(
+                  lines.getBytes(),
+                  lines.getLineStart(),
+                  lines.getLineEnd() - lines.getLineStart()))
+          .toString();
+    } catch (CharacterCodingException _) {
+      throw new LineException("the line is not valid UTF-8, which JSON requires; convert the file");
+    }
+  }
+
+  private void addField(String path, String text) {
+    int field = Objects.requireNonNull(fieldsByName.get(path));
+    if (startOffsets[field] >= 0 || text.equals(JsonLines.ARRAY)) {
+      throw new LineException(
+          "the member %s %s, but must be one number or string"
+              .formatted(
+                  InputErrors.quoteText(fieldNames.get(field)),
+                  startOffsets[field] >= 0 ? "occurs twice" : "is an array"));
+    }
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (values.length < valueBytes + bytes.length) {
+      values = Arrays.copyOf(values, 2 * (valueBytes + bytes.length));
+    }
+    System.arraycopy(bytes, 0, values, valueBytes, bytes.length);
+    startOffsets[field] = valueBytes;
+    valueBytes += bytes.length;
+    endOffsets[field] = valueBytes;
+  }
+
+  private void storeRow() {
+    int row = batch.getRowCount();
+    for (int field : fieldsByName.values()) {
+      FieldParser parser = parsers.getFieldParser(field);
+      int start = Math.max(0, startOffsets[field]);
+      int end = Math.max(0, endOffsets[field]);
+      if (parser != null
+          && !parser.storeValue(values, start, end, batch, row)
+          && !parser.skipValue(values, start, end, batch, row)) {
+        throw parser.createError(new String(values, start, end - start, StandardCharsets.UTF_8));
+      }
+    }
+    batch.setRowCount(row + 1);
+  }
+
+  private void flushBatch() {
+    if (batch.getRowCount() > 0) {
+      writer.writeBatch(batch);
+      batch.setRowCount(0);
+    }
+  }
+}

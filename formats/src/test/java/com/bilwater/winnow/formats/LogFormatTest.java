@@ -1,0 +1,84 @@
+package com.bilwater.winnow.formats;
+
+import static com.bilwater.winnow.formats.MemoryInput.createEdges;
+import static com.bilwater.winnow.formats.MemoryInput.createPoints;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** JSON Lines and W3C extended logs. */
+class LogFormatTest {
+  private static final String FIELDS =
+      "#Version: 1.0\n#Fields: date x-edge-location c-ip time-taken\n";
+
+  @Test
+  void readsMembersInAnyOrderAndAtAnyDepth() {
+    MemoryInput input =
+        createEdges(
+                """
+                \uFEFF{"from": "a\\u00e9", "to": {"name": "b"}, "avg": 1.5, "result": [{"rtt": 1}]}\r
+                \r
+                {"avg": "2e1", "extra": null, "to": {"port": 1, "name": "\\"c\\""}, "from": "b"}
+                """)
+            .setOption("columns", "from,to.name,avg");
+
+    assertThat(input.readRows(input.inspectInput(), 7))
+        .containsExactly(List.of("a\u00e9", "b", 1.5), List.of("b", "\"c\"", 20.0));
+    assertThat(input.inspectInput().describeSettings()).containsEntry("format", "jsonl");
+  }
+
+  @Test
+  void findsTheColumnsOfJsonLinesByName() {
+    assertThat(createEdges("{\"weight\":3,\"target\":9007199254740993,\"source\":1}\n").readRows())
+        .containsExactly(List.of(1L, 9007199254740993L, 3.0));
+    assertThat(
+            createPoints("{\"lon\":5,\"lat\":50,\"user\":\"a\"}\n{\"lat\":1,\"lon\":2}").readRows())
+        .containsExactly(List.of(50.0, 5.0), List.of(1.0, 2.0));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"source":3,"target":4} | column weight is missing
+          {"source":3,"target":4,"weight":null} | column weight is missing
+          {"source":3,"target":4,"weight":[1]} | is an array
+          {"source":3,"source":4,"target":4,"weight":1} | occurs twice
+          {"source":3,"target":4,"weight":1 | is not one JSON object
+          {"source":3,"target":4,"weight":1}{} | is not one JSON object
+          3,4,1 | is not one JSON object
+          """)
+  void refusesAnInvalidLine(String line, String expectedText) {
+    createEdges("{\"source\":1,\"target\":2,\"weight\":1}\n".repeat(300) + line + "\n")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "line 301", expectedText);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", " "})
+  void readsTheFieldsDirectiveOfEachPart(String delimiter) {
+    MemoryInput input =
+        createEdges(
+            FIELDS + "2027-01-08 AMS1 198.51.100.2 1.25\n".replace(" ", delimiter) + FIELDS,
+            "#Fields: time-taken c-ip sc-status x-edge-location date\n"
+                + "2.5 198.51.100.3 200 FRA2 2027-01-08\n".replace(" ", delimiter));
+
+    assertThat(input.setOption("columns", "x-edge-location,c-ip,time-taken").readRows())
+        .containsExactly(
+            List.of("AMS1", "198.51.100.2", 1.25), List.of("FRA2", "198.51.100.3", 2.5));
+  }
+
+  @Test
+  void refusesADirectiveThatChangesTheColumnsWithinAFile() {
+    String row = "2027-01-08\tAMS1\t198.51.100.2\t1.25\n";
+
+    createEdges(FIELDS + row + FIELDS.replace("time-taken", "sc-bytes") + row)
+        .setOption("columns", "2,3,4")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "changes the columns");
+  }
+}

@@ -1,0 +1,168 @@
+package com.bilwater.winnow.formats;
+
+import static com.bilwater.winnow.formats.MemoryInput.createEdges;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputShape;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares {@code --where} in each format with the same condition in DuckDB. */
+class RowConditionTest {
+  /** The failed probes have no weight. */
+  private static final String PROBES =
+      """
+      SELECT i AS src, i + 1 AS dst, CASE WHEN i % 7 > 0 THEN i / 4 END AS rtt,
+        CASE WHEN i % 7 > 0 THEN 'ok' WHEN i % 2 = 0 THEN 'lost' END AS status,
+        DATE '2027-01-01' + (i // 1000)::INT AS day, TIMESTAMP '2027-01-01' + to_minutes(i) AS probed_at,
+        i % 3 = 0 AS tcp, (i % 100 / 10)::FLOAT AS loss, (i / 100)::DECIMAL(9, 2) AS price, (i / 100)::DECIMAL(30, 2) AS total,
+        9007199254740000 + i AS serial, (i - 2500)::INT AS drift, i::UBIGINT AS hops, 'r' || lpad(i::TEXT, 5, '0') AS rack
+      FROM range(5000) t(i)\
+      """;
+
+  private static final Map<String, byte[]> FILES = new TreeMap<>();
+
+  @BeforeAll
+  static void writeFiles(@TempDir Path directory) throws Exception {
+    FILES.put("parquet", DuckDb.exportParquet(directory, PROBES, ", ROW_GROUP_SIZE 2048"));
+    FILES.put("parquet v2", DuckDb.exportParquet(directory, PROBES, ", PARQUET_VERSION V2"));
+    Path csv = directory.resolve("probes.csv");
+    DuckDb.runQuery("COPY (%s) TO '%s'".formatted(PROBES, csv));
+    FILES.put("csv", Files.readAllBytes(csv));
+    List<String> lines = Files.readAllLines(csv);
+    List<String> names = List.of(lines.getFirst().split(",", -1));
+    StringBuilder json = new StringBuilder();
+    for (String line : lines.subList(1, lines.size())) {
+      JsonObject object = new JsonObject();
+      Iterator<String> values = List.of(line.split(",", -1)).iterator();
+      names.forEach(
+          name ->
+              object.add(
+                  name, JsonParser.parseString(values.next().replaceFirst("^2027-.*", "'$0'"))));
+      json.append(object).append('\n');
+    }
+    FILES.put("jsonl", json.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "src >= 0",
+        "rtt < 100.25",
+        "day = '2027-01-03'",
+        "day > '2027-01-02'",
+        "probed_at <= '2027-01-02 03:00:00'",
+        "probed_at > '2027-01-03T00:00:00Z'",
+        "tcp = true",
+        "tcp != TRUE",
+        "loss = 0.1",
+        "price >= 41.005",
+        "total < 2.5",
+        "serial > 9007199254744001",
+        "drift <= -2.5",
+        "hops < 9",
+        "rack >= 'r04096'",
+        "RACK != 'r00001'"
+      })
+  void selectsTheRowsThatSqlSelects(String condition) throws SQLException {
+    List<List<Object>> expected =
+        DuckDb.runQuery(
+            "SELECT src, dst, rtt FROM (%s) WHERE status = 'ok' AND %s ORDER BY src"
+                .formatted(PROBES, condition));
+
+    assertThat(expected).isNotEmpty();
+    FILES.forEach(
+        (format, file) -> {
+          MemoryInput input =
+              new MemoryInput(InputShape.EDGES, file)
+                  .setOption("columns", "src,dst,rtt")
+                  .addConditions("status=ok", condition);
+          assertThat(input.readRows(input.inspectInput(), 200_000)).as(format).isEqualTo(expected);
+        });
+  }
+
+  @Test
+  void refusesAMissingValueOnlyInASelectedRow() {
+    FILES.forEach(
+        (_, file) -> {
+          new MemoryInput(InputShape.EDGES, file)
+              .setOption("columns", "src,dst,rtt")
+              .addConditions("status != ok", "src > 0")
+              .assertRefused(ErrorCode.INPUT_MALFORMED, "column rtt", "--max-invalid-fraction");
+          new MemoryInput(InputShape.EDGES, file)
+              .setOption("columns", "src,dst,rtt")
+              .addConditions("city = Oslo")
+              .assertRefused(ErrorCode.INVALID_PARAMETER, "--where 'city = Oslo' names no column");
+        });
+  }
+
+  @Test
+  void skipsARowGroupByItsStatistics() {
+    byte[] file = Objects.requireNonNull(FILES.get("parquet")).clone();
+    Arrays.fill(file, 5, 100, (byte) -1);
+    MemoryInput input = new MemoryInput(InputShape.EDGES, file).setOption("columns", "src,dst");
+
+    assertThat(input.addConditions("src >= 4998").readRows())
+        .containsExactly(List.of(4998L, 4999L), List.of(4999L, 5000L));
+    new MemoryInput(InputShape.EDGES, file)
+        .setOption("columns", "src,dst")
+        .addConditions("src >= 2047")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "part-0");
+  }
+
+  @Test
+  void testsPartitionDirectoriesAndUnnamedColumns() {
+    MemoryInput partitioned =
+        createEdges()
+            .addPart("/day=2027-01-07/a.csv", "1,2,5\n")
+            .addPart("/day=2027-01-08/a.csv", "3,4,5\n5,6,70\n");
+
+    assertThat(partitioned.addConditions("day >= 2027-01-08", "3 < 10").readRows())
+        .containsExactly(List.of(3L, 4L, 5.0));
+    assertThat(
+            createEdges("src;dst;weight\n1;2;0,5\n3;4;1,5\n")
+                .addConditions("weight > 0.7")
+                .readRows())
+        .containsExactly(List.of(3L, 4L, 1.5));
+    assertThat(
+            createEdges("src,dst,zip\n1,2,007\n3,4,7\n")
+                .setOption("columns", "src,dst")
+                .addConditions("zip = '7'")
+                .readRows())
+        .containsExactly(List.of(3L, 4L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "day",
+        "day == 1",
+        "day <> 1",
+        "= 1",
+        "day =",
+        "a = 1 AND b = 2",
+        "a = 'x' OR b = 'y'",
+        "a != NULL"
+      })
+  void refusesOtherSyntax(String condition) {
+    createEdges("1,2\n")
+        .addConditions(condition)
+        .assertRefused(ErrorCode.INVALID_PARAMETER, "COLUMN OP VALUE");
+  }
+}

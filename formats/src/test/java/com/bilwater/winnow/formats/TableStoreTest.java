@@ -1,0 +1,274 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.table.TableStore;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.source.InputStore;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads tables that delta-rs and PyIceberg wrote, from disk and from S3. */
+class TableStoreTest {
+  private static final Path TABLES = Path.of("src/test/resources/tables").toAbsolutePath();
+  @AutoClose private static final S3TestServer SERVER = new S3TestServer();
+  private static final InputStore STORE = InputStores.createUnrestricted(SERVER.getEnvironment());
+
+  @BeforeAll
+  static void uploadTables() throws IOException {
+    for (Path file : listFiles(TABLES)) {
+      SERVER.putObject(TABLES.relativize(file).toString(), Files.readAllBytes(file));
+    }
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  private static Path copyTable(String name, Path directory) throws IOException {
+    for (Path file : listFiles(TABLES.resolve(name))) {
+      Path copy = directory.resolve(TABLES.relativize(file));
+      Files.createDirectories(Objects.requireNonNull(copy.getParent()));
+      Files.copy(file, copy);
+    }
+    return directory.resolve(name);
+  }
+
+  private static InputOptions createOptions(@Nullable String snapshot, String... conditions) {
+    return InputOptions.builder().snapshot(snapshot).where(List.of(conditions)).build();
+  }
+
+  private static TableStore.Listing listTable(Object location, InputOptions options) {
+    return TableStore.listInput(STORE, location.toString(), options.parseSelection(), null);
+  }
+
+  /** Returns the sources of the edges, whose other columns it checks. */
+  private static List<Long> readSources(Object location, InputOptions options) {
+    TableStore.Listing listing = listTable(location, options);
+    InputReader reader = new InputReader(STORE);
+    InputLayout layout =
+        reader.inspectInput(listing.files(), InputShape.EDGES, options, listing.snapshot());
+    List<Long> sources = new ArrayList<>();
+    for (List<Object> row : MemoryInput.readSplits(reader, layout, listing.files(), 1 << 20)) {
+      long source = (Long) row.getFirst();
+      assertThat(row).containsExactly(source, source + 100, source / 2.0);
+      sources.add(source);
+    }
+    return sources.stream().sorted().toList();
+  }
+
+  private static List<String> listSnapshotIds() throws IOException {
+    Path metadata =
+        listFiles(TABLES.resolve("iceberg")).stream()
+            .filter(file -> file.toString().endsWith(".json"))
+            .toList()
+            .getLast();
+    return JsonParser.parseString(Files.readString(metadata))
+        .getAsJsonObject()
+        .getAsJsonArray("snapshots")
+        .asList()
+        .stream()
+        .map(snapshot -> snapshot.getAsJsonObject().get("snapshot-id").getAsString())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "delta | | | 3 | 0 2 3 8 9 20 21",
+        "delta/ | 1 | | 2 | 0 1 2 3 4 5 6 7",
+        "delta | 2 | | 2 | 0 2 3 4 5 6 7",
+        "delta | 3 | day > 2027-01-07 | 2 | 4 5 6 7 8 9",
+        "delta | | region = eu west+1; rtt_ms >= 1 | 1 | 2 3",
+        "iceberg | | | 2 | 0 1 2 3 4 6 7",
+        "iceberg | | region = eu west+1 | 1 | 0 1 2 3",
+        "iceberg | | probed_at >= 2027-01-08; rtt_ms != 3 | 1 | 4 7",
+        "iceberg | | rtt_ms < 1 | 1 | 0 1"
+      })
+  void readsTheLiveFilesOfASnapshot(
+      String name,
+      @Nullable String snapshot,
+      @Nullable String where,
+      int fileCount,
+      String sources) {
+    InputOptions options =
+        createOptions(snapshot, where == null ? new String[0] : where.split(";", -1));
+
+    for (String location : List.of(TABLES + "/" + name, "s3://bucket/" + name)) {
+      assertThat(listTable(location, options).files()).hasSize(fileCount);
+      assertThat(readSources(location, options))
+          .map(String::valueOf)
+          .containsExactly(sources.split(" ", -1));
+    }
+  }
+
+  @Test
+  void reportsTheCurrentSnapshot() throws IOException {
+    assertThat(listTable(TABLES.resolve("delta"), InputOptions.DEFAULTS).snapshot().id())
+        .isEqualTo("4");
+    assertThat(listTable(TABLES.resolve("iceberg"), InputOptions.DEFAULTS).snapshot().id())
+        .isEqualTo(listSnapshotIds().reversed().get(1));
+  }
+
+  @Test
+  void readsAnEarlierIcebergSnapshotWithItsOwnColumnNames() throws IOException {
+    InputOptions options = InputOptions.builder().columns(List.of("src", "dst", "latency")).build();
+    Path metadata =
+        listFiles(TABLES.resolve("iceberg")).stream()
+            .filter(file -> file.toString().contains("metadata/00002-"))
+            .findAny()
+            .orElseThrow();
+
+    assertThat(readSources(metadata, options)).containsExactly(0L, 1L, 2L, 3L);
+    assertThat(
+            readSources(
+                TABLES.resolve("iceberg"),
+                options.toBuilder().snapshot(listSnapshotIds().getFirst()).build()))
+        .containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void readsADeltaTableWhoseEarlyCommitsHaveExpired(@TempDir Path directory) throws IOException {
+    Path table = copyTable("delta", directory);
+    for (int version = 0; version <= 2; version++) {
+      Files.delete(table.resolve("_delta_log/%020d.json".formatted(version)));
+    }
+    // An unfinished checkpoint lacks its second part.
+    Files.writeString(
+        table.resolve("_delta_log/%020d.checkpoint.%010d.%010d.parquet".formatted(4, 1, 2)), "");
+
+    assertThat(readSources(table, InputOptions.DEFAULTS))
+        .containsExactly(0L, 2L, 3L, 8L, 9L, 20L, 21L);
+    MemoryInput.assertRefused(
+        () -> listTable(table, createOptions("1")), ErrorCode.INPUT_INCOMPLETE, "has expired");
+  }
+
+  @Test
+  void followsTheColumnMappingOfADeltaTable(@TempDir Path directory) throws IOException {
+    Path table = copyTable("delta", directory);
+    String metadata =
+        Files.readAllLines(table.resolve("_delta_log/%020d.json".formatted(0))).stream()
+            .filter(line -> line.contains("metaData"))
+            .findAny()
+            .orElseThrow();
+    Files.writeString(
+        table.resolve("_delta_log/%020d.json".formatted(5)),
+        metadata.replaceFirst(
+            "rtt_ms(.*?)\\{}",
+            "delay$1"
+                + Matcher.quoteReplacement(
+                    "{\\\"delta.columnMapping.physicalName\\\":\\\"rtt_ms\\\"}")));
+
+    assertThat(
+            readSources(
+                table,
+                createOptions(null, "delay > 10").toBuilder()
+                    .columns(List.of("src", "dst", "delay"))
+                    .build()))
+        .containsExactly(21L);
+  }
+
+  @Test
+  void refusesRowLevelDeletionsByName(@TempDir Path directory) throws IOException {
+    Path table = copyTable("delta", directory);
+    String add =
+        Files.readAllLines(table.resolve("_delta_log/%020d.json".formatted(3))).stream()
+            .filter(line -> line.startsWith("{\"add\""))
+            .findAny()
+            .orElseThrow();
+    JsonObject action = JsonParser.parseString(add).getAsJsonObject();
+    action
+        .getAsJsonObject("add")
+        .add("deletionVector", JsonParser.parseString("{storageType: u, cardinality: 1}"));
+    Path commit =
+        Files.writeString(
+            table.resolve("_delta_log/%020d.json".formatted(5)),
+            add.replaceFirst("add", "remove") + "\n" + action + "\n");
+    String deletingId = listSnapshotIds().getLast();
+
+    MemoryInput.assertRefused(
+        () -> listTable(table, InputOptions.DEFAULTS),
+        ErrorCode.INPUT_MALFORMED,
+        "a deletion vector");
+    assertThat(readSources(table, createOptions(null, "day < 2027-01-09")))
+        .containsExactly(0L, 2L, 3L, 20L, 21L);
+    MemoryInput.assertRefused(
+        () -> listTable(TABLES.resolve("iceberg"), createOptions(deletingId)),
+        ErrorCode.INPUT_MALFORMED,
+        "position deletes");
+    Files.writeString(
+        commit,
+        "{\"protocol\":{\"minReaderVersion\":3,\"readerFeatures\":[\"catalogManaged\"]}}",
+        StandardOpenOption.APPEND);
+    MemoryInput.assertRefused(
+        () -> listTable(table, InputOptions.DEFAULTS), ErrorCode.INPUT_MALFORMED, "catalogManaged");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "delta, 5, , INVALID_PARAMETER, the latest version",
+    "iceberg, 5, , INVALID_PARAMETER, has no snapshot 5",
+    "write_delta.py, 1, , INVALID_PARAMETER, but --snapshot is 1",
+    "delta, , city = Oslo, INVALID_PARAMETER, names no column",
+    "iceberg, , cost = 9, INVALID_PARAMETER, names no column",
+    "iceberg, , probed_at = 9, INVALID_PARAMETER, must be a date or time",
+    "delta, , day = 2027-02-01, INPUT_INCOMPLETE, no data file that --where selects",
+    "delta/day=2027-01-08, , , INPUT_AMBIGUOUS, Pass that directory as --input"
+  })
+  void refusesWhatTheTableLacks(
+      String name,
+      @Nullable String snapshot,
+      @Nullable String where,
+      ErrorCode expectedCode,
+      String expectedText) {
+    InputOptions options = where == null ? createOptions(snapshot) : createOptions(snapshot, where);
+
+    MemoryInput.assertRefused(
+        () -> listTable(TABLES.resolve(name), options), expectedCode, expectedText);
+  }
+
+  @Test
+  void refusesDamagedOrAmbiguousIcebergMetadata(@TempDir Path directory) throws IOException {
+    Path table = copyTable("iceberg", directory);
+    for (Path file : listFiles(table)) {
+      if (file.toString().endsWith(".avro")) {
+        byte[] bytes = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(bytes, bytes.length - 20));
+      }
+    }
+    MemoryInput.assertRefused(
+        () -> listTable(table, InputOptions.DEFAULTS),
+        ErrorCode.INPUT_MALFORMED,
+        "corrupt or truncated");
+
+    Files.writeString(table.resolve("metadata/00099-a.metadata.json"), "{}");
+    Files.writeString(table.resolve("metadata/00099-b.metadata.json"), "{}");
+    MemoryInput.assertRefused(
+        () -> listTable(table, InputOptions.DEFAULTS),
+        ErrorCode.INPUT_AMBIGUOUS,
+        "have the same version");
+  }
+}
