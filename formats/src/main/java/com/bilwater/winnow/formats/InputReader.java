@@ -530,18 +530,17 @@ public final class InputReader {
         });
   }
 
-  /** Announces the header, and the split with a margin for its last line. */
+  /** Announces the split with a margin for its last line, and the header of a remote file. */
   private static void announceText(InputLayout layout, ByteRange split, ByteSource source) {
     long endByte = split.endByte() + ByteSource.MAX_GAP_BYTES;
-    if (!(source instanceof RemoteSource)
-        || (split.startByte() > 0
-            && !(layout.signature() == FileSignature.PLAIN
-                && Objects.requireNonNull(layout.text()).isSplittable()))) {
+    if (split.startByte() > 0
+        && !(layout.signature() == FileSignature.PLAIN
+            && Objects.requireNonNull(layout.text()).isSplittable())) {
       return;
     }
     source.announceRanges(
-        split.startByte() == 0
-            ? List.of(new ByteRange(0, endByte))
+        split.startByte() == 0 || !(source instanceof RemoteSource)
+            ? List.of(new ByteRange(Math.max(0, split.startByte() - 1), endByte))
             : List.of(
                 new ByteRange(0, ByteSource.MAX_GAP_BYTES),
                 new ByteRange(split.startByte() - 1, endByte)));

@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -96,17 +95,10 @@ public final class AtomicFile implements AutoCloseable {
    *     #ALIGNMENT_BYTES}
    */
   void writeAlignedBytes(ByteBuffer bytes, long offset) {
-    if (directWritesEnabled) {
-      try (FileChannel directChannel =
-          DirectIo.openFile(temporaryFile, Set.of(StandardOpenOption.WRITE))) {
-        writeFully(directChannel, bytes, offset);
-        return;
-      } catch (IOException e) {
-        // If the cause is the disk, the ordinary write reports it.
-        directWritesEnabled = false;
-      }
+    if (!directWritesEnabled || !DirectIo.tryWrite(temporaryFile, bytes, offset)) {
+      directWritesEnabled = false;
+      writeBytes(bytes, offset);
     }
-    writeBytes(bytes, offset);
   }
 
   private static void writeFully(FileChannel channel, ByteBuffer bytes, long offset)

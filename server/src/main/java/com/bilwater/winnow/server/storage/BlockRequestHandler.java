@@ -188,7 +188,8 @@ final class BlockRequestHandler {
               case COMMIT -> StreamPriority.COMMIT;
               case REPAIR -> StreamPriority.REPAIR;
               case BACKGROUND -> StreamPriority.BACKGROUND;
-            });
+            },
+            request.durable() && hasManyReplicas(key));
     awaitDisk(key, copy);
     List<ReplicaFailure> failures = new ArrayList<>(copy.resultNow().replicaFailures());
     StoredBlock block = adoptReplica(key, request);

@@ -61,6 +61,7 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
   private static final int REQUEST_BUFFER_COUNT = 8;
 
   private static final int UPLOAD_BUFFER_COUNT = 15;
+  private static final int DIRECT_BUFFER_BYTES = 1 << 20;
 
   private final StorageEnvironment environment;
   private final RpcClient<Message> rpcClient;
@@ -89,7 +90,8 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
    *
    * @param maxDiskBytes the limit on the total size of the block files
    * @param slotCount the number of tasks that the worker runs at once
-   * @param spareBytes the native memory that copies may use for larger buffers
+   * @param spareBytes the native memory that copies may use for larger buffers. Those for direct
+   *     I/O take half as much again
    */
   public StorageService(
       Path blockDirectory,
@@ -105,7 +107,12 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
     BufferPool requestBuffers = new BufferPool(PageFormat.MAX_PAGE_BYTES, REQUEST_BUFFER_COUNT);
     peerHealth = new PeerHealth(environment);
     store = new BlockStore(new BlockDirectory(blockDirectory, maxDiskBytes), environment);
-    copier = new BlockCopier(store, this::createReplicaClient, threadCount, spareBytes);
+    BufferPool directBuffers =
+        new BufferPool(
+            DIRECT_BUFFER_BYTES,
+            Math.clamp(spareBytes / 2 / DIRECT_BUFFER_BYTES, 0, 2 * threadCount));
+    copier =
+        new BlockCopier(store, this::createReplicaClient, threadCount, spareBytes, directBuffers);
     syncer =
         new BlockSyncer(
             store,
@@ -113,7 +120,7 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
             file -> DurableFiles.syncChannel(file, false, DurableFiles.Purpose.BLOCK));
     verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
     writeHandler = new WriteStreamHandler(store, environment, threadCount + 2);
-    readHandler = new ReadStreamHandler(store, verifier);
+    readHandler = new ReadStreamHandler(store, verifier, directBuffers);
     scanner = new FileScanner(store, verifier, syncer);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
     replicationEnvironment =

@@ -122,8 +122,12 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
   }
 
   public void restartStorage(long maxDiskBytes) throws IOException {
+    restartStorage(maxDiskBytes, 0);
+  }
+
+  public void restartStorage(long maxDiskBytes, long spareBytes) throws IOException {
     storage.close();
-    storage = new StorageService(directory, maxDiskBytes, 1, 0, this, client);
+    storage = new StorageService(directory, maxDiskBytes, 1, spareBytes, this, client);
   }
 
   public int getConnectionCount() {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.stores.local;
 
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.io.DirectIo;
 import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.stores.listing.LocalInputFiles;
@@ -17,11 +18,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a local file. A source is read once, so a long sequential read of a file that was not in
- * the page cache frees the pages behind it. A file that was cached stays so, for its other readers.
+ * Reads a local file. A source is read once, so a file that was not in the page cache stays out of
+ * it: long aligned reads are direct, and other sequential ones free the pages behind them. A file
+ * that was cached stays so, for its other readers.
  */
 public final class LocalFileSource implements ByteSource {
   /**
@@ -29,12 +32,20 @@ public final class LocalFileSource implements ByteSource {
    */
   private static final long EVICTION_BYTES = 4 << 20;
 
+  /** A direct read gets no read-ahead from the kernel. */
+  private static final int MIN_DIRECT_BYTES = 1 << 20;
+
   private static final int PROBE_COUNT = 4;
   private static final String INODE_SEPARATOR = "@";
 
   private final InputFile file;
   private final Path path;
   private final FileChannel channel;
+
+  /** Null for a small file, or if direct I/O has failed. */
+  private @Nullable FileChannel directChannel;
+
+  private boolean readsDirectly;
 
   /** The range that has been read sequentially since the last eviction. */
   private long rangeStart;
@@ -47,6 +58,14 @@ public final class LocalFileSource implements ByteSource {
     this.file = file;
     this.path = path;
     channel = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+    if (file.sizeBytes() >= EVICTION_BYTES) {
+      try {
+        directChannel =
+            DirectIo.openFile(path, Set.of(StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS));
+      } catch (IOException _) {
+        // The file system has no direct I/O.
+      }
+    }
   }
 
   /**
@@ -70,6 +89,19 @@ public final class LocalFileSource implements ByteSource {
 
   @Override
   public int readBytes(long position, ByteBuffer target) throws IOException {
+    if (directChannel != null
+        && (readsDirectly || target.remaining() >= MIN_DIRECT_BYTES)
+        && DirectIo.isAligned(target, position)
+        && !wasCached()) {
+      readsDirectly = true;
+      try {
+        return directChannel.read(target, position);
+      } catch (IOException _) {
+        // If the cause is the disk, the ordinary read reports it.
+        directChannel.close();
+        directChannel = null;
+      }
+    }
     int byteCount = channel.read(target, position);
     rangeStart = position == rangeEnd ? rangeStart : position;
     rangeEnd = position + Math.max(0, byteCount);
@@ -112,6 +144,10 @@ public final class LocalFileSource implements ByteSource {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      if (directChannel != null) {
+        directChannel.close();
+      }
+    }
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.storage.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
 import com.bilwater.winnow.server.storage.store.BlockKey;
 import com.bilwater.winnow.server.storage.store.BlockStore;
@@ -48,8 +49,26 @@ final class LocalPageReader implements AutoCloseable {
     return openBlock.trailer().selectPages(firstRecord, recordCount, maxBytes, maxRecords);
   }
 
-  /** Fills {@code target} from {@code offset} within the selected {@code range}, unverified. */
-  void readBytes(PageRange range, long offset, MemorySegment target) throws IOException {
+  /**
+   * Reads from {@code offset} within the selected {@code range} into {@code buffer}, and returns
+   * the slice that has those bytes, unverified. A long read leaves an uncached block uncached.
+   */
+  MemorySegment readPart(PageRange range, long offset, MemorySegment buffer) throws IOException {
+    StoredBlock selected = requireNonNull(block);
+    long byteCount = Math.min(buffer.byteSize(), range.byteCount() - offset);
+    MemorySegment part = null;
+    if (selected.isEvictedAfterScans() && buffer.byteSize() > PageFormat.MAX_PAGE_BYTES) {
+      long fileOffset = requireNonNull(openBlock).trailer().getFileOffset(range) + offset;
+      part = store.getDirectory().tryReadDirectly(selected, fileOffset, byteCount, buffer);
+    }
+    if (part == null) {
+      part = buffer.asSlice(0, byteCount);
+      readBytes(range, offset, part);
+    }
+    return part;
+  }
+
+  private void readBytes(PageRange range, long offset, MemorySegment target) throws IOException {
     BlockStore.OpenBlock open = requireNonNull(openBlock);
     long fileOffset = open.trailer().getFileOffset(range) + offset;
     try {

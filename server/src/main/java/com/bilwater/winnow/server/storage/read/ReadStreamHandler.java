@@ -38,7 +38,11 @@ public final class ReadStreamHandler {
   private final ElasticExecutor threads = new ElasticExecutor("block-read");
   private final BufferPool buffers = new BufferPool(PageFormat.MAX_PAGE_BYTES, BUFFER_COUNT);
 
-  public ReadStreamHandler(BlockStore store, BlockVerifier verifier) {
+  /** For longer ranges, which then take fewer thread switches and may use direct I/O. */
+  private final BufferPool largeBuffers;
+
+  public ReadStreamHandler(BlockStore store, BlockVerifier verifier, BufferPool largeBuffers) {
+    this.largeBuffers = largeBuffers;
     this.store = store;
     this.verifier = verifier;
   }
@@ -46,6 +50,12 @@ public final class ReadStreamHandler {
   /** Never blocks. */
   public StreamHandler<Message> acceptStream(OpenRead request, MessageStream<Message> stream) {
     return new Read(request, stream);
+  }
+
+  private BufferPool.@Nullable Buffer tryAcquireBuffer(PageRange range) {
+    BufferPool.Buffer large =
+        range.byteCount() > PageFormat.MAX_PAGE_BYTES ? largeBuffers.tryAcquireBuffer() : null;
+    return large != null ? large : buffers.tryAcquireBuffer();
   }
 
   private record Credit(long byteCount, long recordCount) {}
@@ -132,7 +142,7 @@ public final class ReadStreamHandler {
 
     private boolean sendRange(LocalPageReader reader, PageRange range, boolean last)
         throws IOException {
-      try (BufferPool.Buffer pooled = buffers.tryAcquireBuffer()) {
+      try (BufferPool.Buffer pooled = tryAcquireBuffer(range)) {
         MemorySegment buffer =
             pooled != null
                 ? pooled.segment()
@@ -140,9 +150,7 @@ public final class ReadStreamHandler {
                     new byte[(int) Math.min(range.byteCount(), FALLBACK_BUFFER_BYTES)]);
         long offset = 0;
         do {
-          MemorySegment part =
-              buffer.asSlice(0, Math.min(buffer.byteSize(), range.byteCount() - offset));
-          reader.readBytes(range, offset, part);
+          MemorySegment part = reader.readPart(range, offset, buffer);
           PageRange header = offset == 0 ? range : null;
           offset += part.byteSize();
           boolean complete = offset == range.byteCount();

@@ -42,10 +42,20 @@ public final class BlockCopier implements AutoCloseable {
   private final FairExecutor cacheThreads;
 
   private final BufferPool buffers;
+  private final BufferPool directBuffers;
 
-  /** Creates a copier whose buffers are large if they then fit {@code spareBytes}. */
+  /**
+   * Creates a copier whose buffers are large if they then fit {@code spareBytes}.
+   *
+   * @param directBuffers for copies that bypass the page cache
+   */
   public BlockCopier(
-      BlockStore store, Supplier<ReplicaClient> clientFactory, int threadCount, long spareBytes) {
+      BlockStore store,
+      Supplier<ReplicaClient> clientFactory,
+      int threadCount,
+      long spareBytes,
+      BufferPool directBuffers) {
+    this.directBuffers = directBuffers;
     this.store = store;
     this.clientFactory = clientFactory;
     replicaThreads = new FairExecutor("block-copy", threadCount);
@@ -60,6 +70,7 @@ public final class BlockCopier implements AutoCloseable {
    *
    * @param admittedRecords the records that the ledger must admit first, or 0
    * @param priority {@code TASK} for a broadcast block, which is only cached
+   * @param uncached whether the copy should stay out of the page cache
    */
   public CompletableFuture<StoreOutcome> copyBlock(
       JobLease lease,
@@ -67,7 +78,8 @@ public final class BlockCopier implements AutoCloseable {
       int checksum,
       long admittedRecords,
       List<String> sourceAddresses,
-      StreamPriority priority) {
+      StreamPriority priority,
+      boolean uncached) {
     boolean cacheOnly = priority == StreamPriority.TASK;
     BlockWriter writer = store.getOrCreateWriter(lease, blockId, cacheOnly);
     if (writer == null) {
@@ -84,7 +96,16 @@ public final class BlockCopier implements AutoCloseable {
     return writer.getOrStartCopy(
         () ->
             CompletableFuture.supplyAsync(
-                () -> runCopy(writer, checksum, sourceAddresses, priority, expectedBytes),
+                () -> {
+                  try (BufferPool.Buffer direct =
+                          uncached ? directBuffers.tryAcquireBuffer() : null;
+                      writer) {
+                    if (direct != null) {
+                      writer.bypassPageCache(direct.segment());
+                    }
+                    return runCopy(writer, checksum, sourceAddresses, priority, expectedBytes);
+                  }
+                },
                 executor));
   }
 
@@ -105,8 +126,7 @@ public final class BlockCopier implements AutoCloseable {
     BlockSlice slice =
         new BlockSlice(
             key.blockId(), writer.getNextRecord(), Integer.MAX_VALUE, sourceAddresses, checksum);
-    try (writer;
-        BufferPool.Buffer buffer = buffers.acquireBuffer();
+    try (BufferPool.Buffer buffer = buffers.acquireBuffer();
         SliceStream stream =
             new SliceStream(
                 client, key, slice, priority, expectedBytes, new SliceStream.Listener() {})) {

@@ -83,7 +83,8 @@ public final class BroadcastCache {
                   BlockInfo.UNKNOWN_CHECKSUM,
                   0,
                   sources,
-                  StreamPriority.TASK),
+                  StreamPriority.TASK,
+                  false),
               () -> {});
       return new StoreOutcome(
           outcome.stored(),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.io.DirectIo;
 import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.core.system.PageCache;
@@ -11,6 +12,8 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
@@ -292,6 +295,19 @@ public final class BlockDirectory {
   public void evictBlock(StoredBlock block) {
     if (block.getInfo().byteCount() >= MIN_EVICTED_BYTES) {
       PageCache.evictRange(getFilePath(block), 0, 0);
+    }
+  }
+
+  boolean tryWriteDirectly(Path file, ByteBuffer bytes, long position) throws IOException {
+    guard.requireSameDirectory();
+    return DirectIo.tryWrite(file, bytes, position);
+  }
+
+  /** Calls {@link DirectIo#tryRead} for the file of {@code block}. */
+  public @Nullable MemorySegment tryReadDirectly(
+      StoredBlock block, long position, long byteCount, MemorySegment buffer) throws IOException {
+    try (DiskPermit _ = DiskPermit.acquirePermit()) {
+      return DirectIo.tryRead(getFilePath(block), position, byteCount, buffer);
     }
   }
 

@@ -45,6 +45,7 @@ public final class BlockWriter implements BlockSink {
   private int epoch;
 
   private @Nullable FileChannel file;
+  private @Nullable DirectAppender directAppender;
   private @Nullable BlockInfo finishedBlock;
   private @Nullable CompletableFuture<StoreOutcome> copy;
   private long recordCount;
@@ -100,6 +101,19 @@ public final class BlockWriter implements BlockSink {
         copy = startCopy.get();
       }
       return copy;
+    }
+  }
+
+  /**
+   * Keeps the block out of the page cache, unless it already has pages. The aligned {@code buffer}
+   * is in use until the writer is finished or closed.
+   */
+  public void bypassPageCache(MemorySegment buffer) {
+    try (var _ = lock.acquireLock()) {
+      if (byteCount == 0) {
+        directAppender =
+            new DirectAppender(directory, directory.getFilePath(key, fileNumber), buffer);
+      }
     }
   }
 
@@ -165,6 +179,11 @@ public final class BlockWriter implements BlockSink {
         BlockTrailer trailer = BlockTrailer.create(key, kind, indexEntries.build().toArray());
         writeBytes(trailer.getBytes());
         try {
+          if (directAppender != null) {
+            try (DiskPermit _ = DiskPermit.acquirePermit()) {
+              directAppender.flushBytes(requireNonNull(file));
+            }
+          }
           requireNonNull(file).close();
         } catch (IOException e) {
           throw abortAfterFailure(e);
@@ -217,6 +236,10 @@ public final class BlockWriter implements BlockSink {
                 StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.WRITE);
         NodeCounter.CREATED_BLOCK_FILES.addCount(1);
+      }
+      if (directAppender != null) {
+        directAppender.appendBytes(bytes, file);
+        return;
       }
       ByteBuffer buffer = bytes.asByteBuffer();
       while (buffer.hasRemaining()) {

@@ -2,8 +2,8 @@ package com.bilwater.winnow.server.storage.store;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.NativeMemory;
 import com.bilwater.winnow.runtime.NodeRuntime;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Deque;
@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** At most a fixed number of equal native buffers, allocated on first use and never freed. */
 public final class BufferPool {
-  private static final int ALIGNMENT_BYTES = 4096;
   private static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(60);
 
   /** Shared by the process, so that a worker reuses the buffers of its warm-up. */
@@ -64,7 +63,6 @@ public final class BufferPool {
 
   private Buffer takeBuffer() {
     MemorySegment segment = freeBuffers.pollFirst();
-    return new Buffer(
-        this, segment == null ? Arena.global().allocate(bufferBytes, ALIGNMENT_BYTES) : segment);
+    return new Buffer(this, segment == null ? NativeMemory.allocateBuffer(bufferBytes) : segment);
   }
 }

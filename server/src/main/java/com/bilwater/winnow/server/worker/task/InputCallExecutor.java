@@ -103,10 +103,18 @@ public final class InputCallExecutor implements AutoCloseable {
    */
   <T> T runCall(
       CallTarget target, BooleanSupplier urgent, Supplier<T> call, @Nullable Runnable cleanup) {
+    return isLocal(target.getLocation())
+        ? startCall(target, urgent, call, cleanup).get()
+        : call.get();
+  }
+
+  /**
+   * Starts a call to a local file, and returns the rest of {@link #runCall}, which the caller must
+   * run exactly once.
+   */
+  <T> Supplier<T> startCall(
+      CallTarget target, BooleanSupplier urgent, Supplier<T> call, @Nullable Runnable cleanup) {
     String location = target.getLocation();
-    if (!isLocal(location)) {
-      return call.get();
-    }
     BiConsumer<Path, Path> linkListener =
         (requestedPath, resolvedPath) -> {
           target.recordResolution(requestedPath, resolvedPath);
@@ -131,19 +139,26 @@ public final class InputCallExecutor implements AutoCloseable {
                     .call(call::get);
               },
               threads);
-      if (!awaitCall(result, probe, lookupCount, urgent)) {
-        BlockedInputCalls.Call blocked = blockedCalls.addCall(target, runtime.getTimeNanos());
-        throw abandonCall(
-            location, result.whenComplete((_, _) -> blockedCalls.removeCall(blocked)), cleanup);
-      }
-    } finally {
+    } catch (RuntimeException | Error e) {
       permits.release();
+      throw e;
     }
-    try {
-      return result.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    return () -> {
+      try {
+        if (!awaitCall(result, probe, lookupCount, urgent)) {
+          BlockedInputCalls.Call blocked = blockedCalls.addCall(target, runtime.getTimeNanos());
+          throw abandonCall(
+              location, result.whenComplete((_, _) -> blockedCalls.removeCall(blocked)), cleanup);
+        }
+      } finally {
+        permits.release();
+      }
+      try {
+        return result.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
+    };
   }
 
   private WinnowException abandonCall(

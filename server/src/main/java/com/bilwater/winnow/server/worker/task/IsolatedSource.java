@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.io.DirectIo;
 import com.bilwater.winnow.server.storage.store.BufferPool;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call costs two thread switches, so sequential reads are served from a window that doubles
  * with each call. The buffer has one window for each announced range, such as a Parquet column,
- * which a call fills up to the end of that range.
+ * which a call fills up to the end of that range. A single range gets two windows of a large
+ * buffer, of which one is read in the background.
  */
 final class IsolatedSource implements ByteSource {
   /** The largest read for which the JDK keeps a thread's native buffer. */
@@ -31,6 +34,7 @@ final class IsolatedSource implements ByteSource {
 
   private static final int MIN_POOLED_READ_BYTES = 64 << 10;
   private static final int MAX_WINDOW_COUNT = 4;
+  private static final int MIN_PREFETCHING_BUFFER_BYTES = 2 << 20;
 
   /** Longer reads of text save thread switches, but lose as much by leaving the CPU cache. */
   private static final int MAX_DOUBLED_BYTES = 512 << 10;
@@ -60,6 +64,9 @@ final class IsolatedSource implements ByteSource {
   private List<ByteRange> announcedRanges = List.of();
   private @Nullable ByteSource source;
 
+  /** Waits for the read in the background, whose window is meanwhile not in {@link #windows}. */
+  private @Nullable Supplier<Window> prefetch;
+
   /** Set once a call is abandoned. The executor then owns the source and the buffer. */
   private @Nullable WinnowException timeout;
 
@@ -85,21 +92,73 @@ final class IsolatedSource implements ByteSource {
   public int readBytes(long position, ByteBuffer target) throws IOException {
     requireNoTimeout();
     Window window = removeWindow(position);
+    if ((window == null || position == window.getEndByte()) && prefetch != null) {
+      if (window != null) {
+        windows.add(window);
+      }
+      finishPrefetch();
+      window = removeWindow(position);
+    }
     if (window == null || position == window.getEndByte()) {
       int readAheadBytes =
           window == null ? 0 : Math.min(2 * window.bytes().limit(), MAX_DOUBLED_BYTES);
       for (ByteRange range : announcedRanges) {
-        if (buffer.isDirect() && position >= range.startByte() && position < range.endByte()) {
+        if (buffer.isDirect() && !isPrefetching() && containsPosition(range, position)) {
           readAheadBytes = (int) Math.min(range.endByte() - position, buffer.capacity());
         }
       }
       window = readWindow(window, position, Math.max(target.remaining(), readAheadBytes));
     }
     windows.add(window);
+    if (prefetch == null && isPrefetching() && window.bytes().limit() > 0) {
+      startPrefetch(announcedRanges.getFirst(), window.getEndByte());
+    }
     int offset = (int) (position - window.startByte());
     int byteCount = Math.min(target.remaining(), window.bytes().limit() - offset);
     target.put(window.bytes().slice(offset, byteCount));
     return window.bytes().limit() == 0 ? -1 : byteCount;
+  }
+
+  private static boolean containsPosition(ByteRange range, long position) {
+    return position >= range.startByte() && position < range.endByte();
+  }
+
+  private boolean isPrefetching() {
+    return announcedRanges.size() == 1 && buffer.capacity() >= MIN_PREFETCHING_BUFFER_BYTES;
+  }
+
+  /**
+   * Starts to read over the oldest window, with the alignment that direct I/O needs. If that fails,
+   * the window stays empty, and the read that needs its bytes reports the error.
+   */
+  private void startPrefetch(ByteRange range, long position) {
+    if (!containsPosition(range, position) || windows.size() < 2) {
+      return;
+    }
+    long startByte = DirectIo.alignDown(position);
+    ByteBuffer bytes = windows.removeFirst().bytes().clear();
+    bytes.limit((int) Math.min(bytes.capacity(), DirectIo.alignUp(range.endByte() - startByte)));
+    ByteSource file = requireNonNull(source);
+    Supplier<Window> read =
+        () -> {
+          try {
+            file.readBytes(startByte, bytes);
+            return new Window(startByte, bytes.flip());
+          } catch (IOException | RuntimeException _) {
+            return new Window(-1, bytes.limit(0));
+          }
+        };
+    prefetch =
+        recordTimeout(
+            () -> executor.startCall(callTarget, urgent, read, this::closeAbandonedSource));
+  }
+
+  private void finishPrefetch() {
+    Supplier<Window> pending = prefetch;
+    prefetch = null;
+    if (pending != null) {
+      windows.add(recordTimeout(pending));
+    }
   }
 
   /** Removes the window that has the byte at {@code position}, or else one that ends there. */
@@ -149,7 +208,7 @@ final class IsolatedSource implements ByteSource {
 
   /** Replaces the windows with empty ones. A heap buffer is too small for several. */
   private void divideBuffer() {
-    int count = buffer.isDirect() ? Math.max(1, announcedRanges.size()) : 1;
+    int count = isPrefetching() ? 2 : buffer.isDirect() ? Math.max(1, announcedRanges.size()) : 1;
     int capacity = buffer.capacity() / count;
     windows.clear();
     for (int index = 0; index < count; index++) {
@@ -159,6 +218,7 @@ final class IsolatedSource implements ByteSource {
 
   @Override
   public void announceRanges(List<ByteRange> ranges) {
+    finishPrefetch();
     int previousCount = announcedRanges.size();
     announcedRanges = ranges.size() > MAX_WINDOW_COUNT ? List.of() : List.copyOf(ranges);
     if (timeout == null && announcedRanges.size() != previousCount) {
@@ -173,6 +233,7 @@ final class IsolatedSource implements ByteSource {
 
   @Override
   public void close() throws IOException {
+    finishPrefetch();
     if (timeout == null) {
       releaseBuffer();
       runAction(() -> requireNonNull(source).close());
@@ -187,10 +248,20 @@ final class IsolatedSource implements ByteSource {
 
   private void runAction(FileAction action) throws IOException {
     requireNoTimeout();
+    finishPrefetch();
     try {
-      executor.runCall(callTarget, urgent, () -> runUnchecked(action), this::closeAbandonedSource);
+      recordTimeout(
+          () ->
+              executor.runCall(
+                  callTarget, urgent, () -> runUnchecked(action), this::closeAbandonedSource));
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
+    }
+  }
+
+  private <T> T recordTimeout(Supplier<T> call) {
+    try {
+      return call.get();
     } catch (WinnowException e) {
       timeout = e.getCode() == ErrorCode.INPUT_UNRESPONSIVE ? e : null;
       throw e;

@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.server.storage.store.BufferPool;
+import com.bilwater.winnow.stores.listing.LocalInputFiles;
+import com.bilwater.winnow.stores.local.LocalInputStore;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,9 +23,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +37,10 @@ class IsolatedSourceTest {
 
   @AutoClose
   private final InputCallExecutor executor = new InputCallExecutor(1, 0, Duration.ofMillis(200));
+
+  @AutoClose
+  private final InputCallExecutor largeExecutor =
+      new InputCallExecutor(1, 1L << 30, Duration.ofMillis(200));
 
   private final Semaphore readPermits = new Semaphore(0);
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -77,8 +89,7 @@ class IsolatedSourceTest {
     int rangeBytes = 1 << 20;
     List<ByteRange> ranges =
         List.of(new ByteRange(0, rangeBytes), new ByteRange(rangeBytes, 2 * rangeBytes));
-    try (InputCallExecutor largeExecutor = new InputCallExecutor(1, 1L << 30);
-        ByteSource source = IsolatedSource.openFile(largeExecutor, _ -> file, FILE, () -> false)) {
+    try (ByteSource source = IsolatedSource.openFile(largeExecutor, _ -> file, FILE, () -> false)) {
       source.announceRanges(ranges);
       for (int offset = 0; offset < rangeBytes; offset += 4096) {
         file.checkRead(source, offset, 4096);
@@ -91,11 +102,73 @@ class IsolatedSourceTest {
   }
 
   @Test
-  void returnsTheBytesOfRandomReadsWithAndWithoutAPooledBuffer() throws IOException {
+  void readsAnUncachedFileInTheBackground(@TempDir Path directory) throws IOException {
+    ArraySource expected = new ArraySource((9 << 20) + 77);
+    Path path = Files.write(directory.resolve("edges.csv"), expected.bytes);
+    DurableFiles.syncPath(path);
+    InputFile file = LocalInputFiles.describeFile(path);
+    for (int startByte : List.of(0, 1_234_567)) {
+      PageCache.evictRange(path, 0, 0);
+      try (ByteSource source =
+          IsolatedSource.openFile(
+              largeExecutor, LocalInputStore.createUnrestricted(), file, () -> false)) {
+        source.announceRanges(List.of(new ByteRange(startByte, file.sizeBytes() + 1000)));
+        expected.checkSequentialReads(source, startByte, expected.bytes.length);
+
+        assertThat(source.readBytes(file.sizeBytes(), ByteBuffer.allocate(1))).isEqualTo(-1);
+      }
+    }
+  }
+
+  @Test
+  void reportsAFailedPrefetchOnlyIfItsBytesAreRead() throws IOException {
+    ArraySource file = new ArraySource();
+    file.beforeRead =
+        position -> {
+          if (position > 0) {
+            throw new IllegalStateException("bad sector");
+          }
+        };
+    try (ByteSource source = openAndPrefetch(file)) {
+      source.checkUnchanged();
+    }
+    try (ByteSource source = openAndPrefetch(file)) {
+      assertThatThrownBy(() -> file.checkRead(source, 1 << 20, 1)).hasMessage("bad sector");
+    }
+  }
+
+  @Test
+  void keepsTheBufferOfAHungPrefetchOutOfThePoolUntilTheReadReturns() throws Exception {
+    BufferPool pool = largeExecutor.getReadBuffers();
+    assertThat(pool.tryAcquireBuffer()).isNotNull();
+    ArraySource file = new ArraySource();
+    file.beforeRead = position -> readPermits.acquireUninterruptibly(position > 0 ? 1 : 0);
+    ByteSource source = openAndPrefetch(file);
+
+    assertThatThrownBy(source::close)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_UNRESPONSIVE);
+    assertThat(pool.tryAcquireBuffer()).isNull();
+    readPermits.release();
+    closed.await();
+
+    assertThat(pool.tryAcquireBuffer()).isNotNull();
+  }
+
+  private ByteSource openAndPrefetch(ArraySource file) throws IOException {
+    ByteSource source = IsolatedSource.openFile(largeExecutor, _ -> file, FILE, () -> true);
+    source.announceRanges(List.of(new ByteRange(0, file.bytes.length)));
+    file.checkRead(source, 0, 1 << 17);
+    return source;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsTheBytesOfRandomReadsWithAndWithoutAPooledBuffer(boolean large) throws IOException {
     ArraySource file = new ArraySource();
     List<ByteSource> sources = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
-      sources.add(IsolatedSource.openFile(executor, _ -> file, FILE, () -> false));
+      sources.add(
+          IsolatedSource.openFile(large ? largeExecutor : executor, _ -> file, FILE, () -> false));
     }
     Random random = new Random(5);
     int position = 0;
@@ -134,12 +207,24 @@ class IsolatedSourceTest {
     assertThat(pool.tryAcquireBuffer()).isNotNull();
   }
 
-  private static final class ArraySource implements ByteSource {
-    final byte[] bytes = new byte[4 << 20];
+  private final class ArraySource implements ByteSource {
+    final byte[] bytes;
     int callCount;
+    LongConsumer beforeRead = _ -> {};
 
     ArraySource() {
+      this(4 << 20);
+    }
+
+    ArraySource(int byteCount) {
+      bytes = new byte[byteCount];
       new Random(3).nextBytes(bytes);
+    }
+
+    void checkSequentialReads(ByteSource source, int startByte, int endByte) throws IOException {
+      for (int position = startByte; position < endByte; position += 100_000) {
+        checkRead(source, position, Math.min(100_000, endByte - position));
+      }
     }
 
     void checkRead(ByteSource source, int position, int byteCount) throws IOException {
@@ -153,13 +238,16 @@ class IsolatedSourceTest {
     @Override
     public int readBytes(long position, ByteBuffer target) {
       callCount++;
+      beforeRead.accept(position);
       int byteCount = (int) Math.min(target.remaining(), bytes.length - position);
       target.put(bytes, (int) position, byteCount);
       return byteCount == 0 ? -1 : byteCount;
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      closed.countDown();
+    }
   }
 
   private ByteSource openSource() throws IOException {
