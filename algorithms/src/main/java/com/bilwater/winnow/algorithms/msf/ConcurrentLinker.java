@@ -41,7 +41,7 @@ final class ConcurrentLinker {
   void joinRoots(int[] parents, int[] children, int count) {
     orderPairs(parents, children, count);
     vertices.getValues(parents, count, firstValues);
-    markSlots(selectUnseenSlots(parents, count));
+    markUnseenVertices(parents, firstValues, count);
     vertices.getValues(children, count, firstValues);
     prepareLinks(parents, count);
     vertices.exchangeValues(children, count, firstValues, newValues, secondValues);
@@ -60,11 +60,16 @@ final class ConcurrentLinker {
     }
   }
 
-  private int selectUnseenSlots(int[] candidates, int count) {
+  /** Marks those of {@code count} slots as seen whose recent {@code values} are 0. */
+  void markUnseenVertices(int[] candidates, int[] values, int count) {
+    markSlots(selectUnseenSlots(candidates, values, count));
+  }
+
+  private int selectUnseenSlots(int[] candidates, int[] values, int count) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
       slots[selectedCount] = candidates[index];
-      selectedCount += UnionFind.countUnseen(firstValues[index]);
+      selectedCount += UnionFind.countUnseen(values[index]);
     }
     return selectedCount;
   }

@@ -68,8 +68,10 @@ final class CostModel {
   /** A machine receives about this many times what one connection carries. */
   private static final double LINKS_PER_MACHINE = 3.2;
 
-  /** The time of a range that reads {@linkplain JoinRuns join runs}, relative to that without. */
-  private static final double JOIN_RUN_FRACTION = 0.85;
+  private static final double JOIN_RUN_EDGE_NANOS = 10;
+
+  /** The slowest of equal ranges is later by this, times the logarithm of their count. */
+  private static final double SLOWEST_RANGE_DELAY = 0.1;
 
   private static final int MAX_RANGE_COUNT = 32;
   private static final long MIN_RANGE_RECORDS = 8192;
@@ -98,6 +100,12 @@ final class CostModel {
     int rangeCount = 1;
     Stage map = pass.stages().getFirst();
     double records = (double) map.outputRecords();
+    int joinRunCount = 0;
+    if (map.operation() instanceof Operation.Select select) {
+      // Join runs replace repeated reads of the sorted run, for which the ranges are charged.
+      records -= (double) (map.taskCount() * select.countJoinRunEdges());
+      joinRunCount = select.joinRunSizes().size();
+    }
     double runCount = (double) map.runCount();
     double taskCount = (double) map.taskCount();
     double readFraction = pass.extension() == null ? 1 : pass.extension().inputFraction();
@@ -166,22 +174,21 @@ final class CostModel {
           SERVING_FRACTION * requestNanos
               + Math.min(SERVING_FRACTION, 0.5 / limits.machineCount())
                   * (readNanos - requestNanos);
-      double joinFraction =
-          index == 1 && map.operation() instanceof Operation.Select select && select.writesJoinRun()
-              ? JOIN_RUN_FRACTION
-              : 1;
-      RangeModel ranges =
-          new RangeModel(records, (double) groups.domain().maxVertexCount(), runCount);
       for (int count = 2; count <= maxRangeCount; count *= 2) {
+        boolean readsJoinRuns = index == 1 && count == joinRunCount + 1;
+        RangeModel ranges =
+            new RangeModel(
+                records, (double) groups.domain().maxVertexCount(), runCount, readsJoinRuns);
         // The highest range still reads every edge, which a single thread does from few machines.
         double minNanos =
             pass.limitThreads(stage.operation(), limits.slotCount(), count, (long) records)
                         .threadCount()
                     == 1
-                ? readNanos
+                ? readNanos * (readsJoinRuns ? RangeModel.JOIN_RUN_FRACTION : 1)
                 : 0;
         double rangeNanos =
-            joinFraction * Math.max(minNanos, taskNanos * ranges.estimateTimeFraction(count));
+            Math.max(minNanos, taskNanos * ranges.estimateTimeFraction(count))
+                * (1 + SLOWEST_RANGE_DELAY * network.getDistantShare() * StrictMath.log(count));
         double splitCost =
             estimateStage(pass, stage.operation(), groups, count, rangeNanos, records)
                 + (count - 1) * (RANGE_NANOS + servingNanos);
@@ -337,7 +344,8 @@ final class CostModel {
           + select.getMaxEdgeCount()
               * (FOREST_EDGE_NANOS
                   + (select.writesJoinRun() ? SCAN_NANOS : 0)
-                  + (select.threadCount() > 1 ? FOREST_EDGE_NANOS : 0));
+                  + (select.threadCount() > 1 ? FOREST_EDGE_NANOS : 0))
+          + (double) select.countJoinRunEdges() * JOIN_RUN_EDGE_NANOS;
     }
     if (!(operation instanceof Operation.Scan scan)) {
       return taskRecords * MERGE_NANOS + estimateForest(groups.getPartitionDomain(), taskRecords);

@@ -10,6 +10,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.ThreadStates;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ final class ForestTask {
       components = List.of(new UnionFind(createVertices()));
       SpanningForestFilter forest =
           new SpanningForestFilter(task, components.getFirst(), labels, this::writeEdges);
-      joinSplits(merge.joinScanner(), (edges, _) -> forest.joinEdges(edges));
+      joinSplits(merge, components, (edges, _) -> forest.joinEdges(edges));
       merge
           .merger()
           .mergeRuns(
@@ -79,7 +80,7 @@ final class ForestTask {
     } else {
       ParallelForestFilter forest = createParallelFilter(merge.threadCount());
       components = forest.getComponents();
-      joinSplits(merge.joinScanner(), (edges, split) -> forest.joinEdges(split, edges));
+      joinSplits(merge, components, (edges, split) -> forest.joinEdges(split, edges));
       merge
           .merger()
           .mergeRunsInParallel(
@@ -97,8 +98,8 @@ final class ForestTask {
   }
 
   private VertexTable createVertices() {
-    return new VertexTable(
-        context.getMemory(), task.scope().getForestDomain(task.groups().getPartitionDomain()));
+    return VertexTable.createInParallel(
+        context, task.scope().getForestDomain(task.groups().getPartitionDomain()));
   }
 
   private ParallelForestFilter createParallelFilter(int threadCount) {
@@ -109,15 +110,34 @@ final class ForestTask {
     output.writeEdges(edges, task.partition());
   }
 
-  private void joinSplits(InputScanner scanner, ObjIntConsumer<EdgeBatch> joinEdges) {
+  /** Takes one view of the components per split. */
+  private void joinSplits(
+      Operation.Merge merge, List<UnionFind> components, ObjIntConsumer<EdgeBatch> joinEdges) {
+    InputScanner scanner = merge.joinScanner();
+    VertexDomain domain = task.groups().domain();
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     task.splits()
         .forEachSplit(
             context,
             scanner.readerBytes(),
-            (split, index) ->
-                JoinRuns.readEdges(scanner, split, edges -> joinEdges.accept(edges, index)));
+            (split, index) -> {
+              Consumer<EdgeBatch> joiner = edges -> joinEdges.accept(edges, index);
+              if (!JoinRuns.hasJoinRuns(split)) {
+                scanner.readInputs(split, true, joiner);
+                return;
+              }
+              if (domain.isDense()) {
+                joiner =
+                    new AscendingJoiner(components.get(index), domain.minId(), scanner.batchRows())
+                        ::joinEdges;
+              }
+              JoinRuns.readEdges(scanner, merge.merger().pageRows(), split, joiner);
+            });
     context.getMemory().releaseTo(allocatedBytes);
+    if (JoinRuns.hasJoinRuns(context)) {
+      // An AscendingJoiner does not maintain the bitmap.
+      components.getFirst().getGiantComponent().startSweep(components.getFirst());
+    }
   }
 
   /** Takes each thread's view of the last forest's components; none if the task does not prune. */

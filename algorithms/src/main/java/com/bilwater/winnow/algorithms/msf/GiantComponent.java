@@ -22,6 +22,9 @@ final class GiantComponent {
   /** The component must have a third of the sampled vertices. */
   private static final int MAX_SAMPLES_PER_MEMBER = 3;
 
+  /** A bitmap that exceeds the cache misses as the table does, so it must reject most edges. */
+  private static final int MIN_SUMMARIZED_MEMBER_SAMPLES = SAMPLE_SIZE * 7 / 8;
+
   /** An edge that only the table rejects costs as much as sweeping this many other slots. */
   private static final int SWEPT_SLOTS_PER_MISSED_EDGE = 12;
 
@@ -32,6 +35,8 @@ final class GiantComponent {
 
   /** A sweep that adds less than a third of the other slots doubles the interval between sweeps. */
   private static final int MAX_SWEPT_SLOTS_PER_MEMBER = 3;
+
+  private static final int SLOTS_PER_SEARCHED_SLOT = 1024;
 
   private static final int SWEPT_WORDS_PER_STEP = EdgeBatch.MAX_CAPACITY / Integer.SIZE;
 
@@ -92,7 +97,7 @@ final class GiantComponent {
    */
   void recordMissedEdges(int edgeCount, UnionFind components) {
     if (wordCount > 0 && missedCount.addAndGet(edgeCount) > maxMissedCount) {
-      startSweep(components);
+      startSweepIfDue(components);
     }
     while (nextWord.get() < wordCount) {
       int firstWord = nextWord.getAndAdd(SWEPT_WORDS_PER_STEP);
@@ -116,20 +121,48 @@ final class GiantComponent {
             : SWEPT_SLOTS_PER_CACHED_EDGE);
   }
 
-  private synchronized void startSweep(UnionFind components) {
-    if (missedCount.get() <= maxMissedCount) {
-      return;
+  private synchronized void startSweepIfDue(UnionFind components) {
+    if (missedCount.get() > maxMissedCount) {
+      startSweep(components);
     }
+  }
+
+  /** Starts a sweep, which the next callers of {@link #recordMissedEdges} share. */
+  synchronized void startSweep(UnionFind components) {
     missedCount.set(0);
-    if (isEmpty() && !chooseComponent(components)) {
+    if (wordCount == 0 || (isEmpty() && !chooseComponent(components))) {
       return;
     }
     long otherCount = getSlotCount() - memberCount.get();
     backoffShift += sweptCount - otherCount < sweptCount / MAX_SWEPT_SLOTS_PER_MEMBER ? 1 : 0;
     sweptCount = otherCount;
     maxMissedCount = getSweepCost(otherCount / 2) << backoffShift;
-    bitmap.clearBits(new int[] {components.findRoot(memberSlot)}, 1);
+    addFormerRoots(components);
     nextWord.set(0);
+  }
+
+  /**
+   * Adds the root, and the members among the lowest slots. Joins leave the former roots there,
+   * which a sweep would reach in the same step as their parents, and so miss with all descendants.
+   */
+  private void addFormerRoots(UnionFind components) {
+    int root = components.findRoot(memberSlot);
+    int[] slots = components.getScratch()[0];
+    for (int first = 0; first < getSlotCount() / SLOTS_PER_SEARCHED_SLOT; first += slots.length) {
+      int otherCount =
+          bitmap.listSetBits(
+              first,
+              (int) Math.min(slots.length, getSlotCount() / SLOTS_PER_SEARCHED_SLOT - first),
+              slots);
+      int addedCount = 0;
+      for (int index = 0; index < otherCount; index++) {
+        slots[addedCount] = slots[index];
+        addedCount += 1 - UnionFind.countDifferent(components.findRoot(slots[index]), root);
+      }
+      bitmap.clearBits(slots, addedCount);
+      memberCount.addAndGet(addedCount);
+    }
+    bitmap.clearBits(new int[] {root}, 1);
   }
 
   /** Returns false if no component is large enough. */
@@ -137,7 +170,9 @@ final class GiantComponent {
     int slotLimit = (int) Math.min(Integer.MAX_VALUE, getSlotCount());
     int[] roots = components.findSeenRoots(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, slotLimit));
     Map.Entry<Integer, Integer> mode = UnionFind.findMostFrequentRoot(roots);
-    if (MAX_SAMPLES_PER_MEMBER * mode.getValue() <= roots.length) {
+    if (bitmap.hasSummary()
+        ? mode.getValue() < MIN_SUMMARIZED_MEMBER_SAMPLES
+        : MAX_SAMPLES_PER_MEMBER * mode.getValue() <= roots.length) {
       return false;
     }
     bitmap.setAllBits();

@@ -82,13 +82,13 @@ sealed interface Operation {
    * contributes at most {@code maxSplitEdgeCount}, and about 7/8 of that.
    *
    * @param prefixEdgeCount the edges of all tasks that the next stage reads
-   * @param writesJoinRun whether the task also writes a {@link JoinRuns join run}
+   * @param joinRunSizes the most edges of each {@linkplain JoinRuns join run} of a task, ascending
    */
   record Select(
       InputScanner scanner,
       int maxSplitEdgeCount,
       long prefixEdgeCount,
-      boolean writesJoinRun,
+      List<Long> joinRunSizes,
       int threadCount)
       implements Operation {
     /** The buffer of a split holds this many times its output. */
@@ -102,12 +102,21 @@ sealed interface Operation {
       return (long) threadCount * maxSplitEdgeCount;
     }
 
-    Select withJoinRun() {
-      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, true, threadCount);
+    boolean writesJoinRun() {
+      return !joinRunSizes.isEmpty();
+    }
+
+    /** Returns the most edges of all join runs of a task. */
+    long countJoinRunEdges() {
+      return joinRunSizes.stream().mapToLong(Long::longValue).sum();
+    }
+
+    Select withJoinRuns(List<Long> sizes) {
+      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, sizes, threadCount);
     }
 
     Select withThreadCount(int count) {
-      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, writesJoinRun, count);
+      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, joinRunSizes, count);
     }
 
     long getSplitBytes(VertexDomain domain) {
@@ -116,9 +125,9 @@ sealed interface Operation {
           + 2 * TaskMemory.ALIGNMENT_BYTES;
     }
 
-    /** Returns the size of the buffer in which several splits' edges become a join run. */
+    /** Returns the size of the buffer in which several splits' edges become join runs. */
     long getJoinRunCapacity() {
-      return writesJoinRun && threadCount > 1 ? getMaxEdgeCount() : 0;
+      return writesJoinRun() && threadCount > 1 ? getMaxEdgeCount() : 0;
     }
 
     @Override

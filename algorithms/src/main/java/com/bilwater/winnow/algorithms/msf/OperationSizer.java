@@ -10,6 +10,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
+import java.util.List;
 import java.util.Optional;
 
 /** Fits the buffers of each {@link Operation} to the task memory and the input-fraction cap. */
@@ -31,7 +32,7 @@ final class OperationSizer {
   private static final long MAX_MERGE_BYTES = 1L << 30;
 
   /** Lets each thread that joins preceding edges read from several machines at once. */
-  private static final int MAX_JOIN_READER_BYTES = 24 << 20;
+  private static final int MAX_JOIN_READER_BYTES = 64 << 20;
 
   /** The table entries of a larger batch leave the TLB between its lookups and its links. */
   private static final int JOIN_BATCH_ROWS = 512;
@@ -259,7 +260,7 @@ final class OperationSizer {
         Math.clamp(
             Math.min(edgeCount, capacity / Operation.Select.BUFFER_FACTOR), 1, Integer.MAX_VALUE),
         prefix.edgeCount(),
-        false,
+        List.of(),
         1);
   }
 

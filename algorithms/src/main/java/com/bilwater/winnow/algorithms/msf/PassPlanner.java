@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +48,9 @@ final class PassPlanner {
   private static final double SCANNED_EDGES_PER_SELECTED_EDGE = 8;
 
   private static final int MAX_SELECTING_WAVES = 8;
+
+  /** Each range that reads join runs needs its own from every task. */
+  private static final int MAX_JOINING_RANGE_COUNT = 16;
 
   /** With several tasks per worker, fast workers take over those of slow or lost ones. */
   private static final List<Integer> SCANNING_WAVE_COUNTS = List.of(1, 3, 6);
@@ -222,8 +226,7 @@ final class PassPlanner {
   /** Adds the passes with and without join runs whose map tasks fit a worker. */
   private void addSelectingPass(
       List<Pass> passes, Operation.Select select, long taskCount, long scanBytes) {
-    for (Operation.Select variant :
-        taskCount > 1 ? List.of(select, select.withJoinRun()) : List.of(select)) {
+    for (Operation.Select variant : listJoinRunVariants(select, taskCount)) {
       if (variant.threadCount() == 1
           || (variant.getMemoryBytes(singleGroup) <= limits.taskMemoryBytes()
               && variant.getBufferedRecords() + sizer.getMaxPageRows() <= cap.bufferedRecords()
@@ -235,6 +238,33 @@ final class PassPlanner {
             scanBytes);
       }
     }
+  }
+
+  /**
+   * Returns {@code select}, and the same with the join runs of each range count that is not
+   * excessive.
+   */
+  private List<Operation.Select> listJoinRunVariants(Operation.Select select, long taskCount) {
+    List<Operation.Select> variants = new ArrayList<>(List.of(select));
+    RangeModel ranges =
+        new RangeModel(
+            (double) select.prefixEdgeCount(),
+            (double) singleGroup.domain().maxVertexCount(),
+            (double) taskCount,
+            true);
+    for (int rangeCount = 2;
+        taskCount > 1 && rangeCount <= MAX_JOINING_RANGE_COUNT;
+        rangeCount *= 2) {
+      Operation.Select variant =
+          select.withJoinRuns(
+              Arrays.stream(ranges.estimateEnds(rangeCount), 0, rangeCount - 1)
+                  .mapToObj(end -> end / taskCount)
+                  .toList());
+      if (rangeCount == 2 || taskCount * variant.countJoinRunEdges() <= recordCount) {
+        variants.add(variant);
+      }
+    }
+    return variants;
   }
 
   private void addGroupedPasses(List<Pass> passes, long scanBytes, long taskCount) {

@@ -131,11 +131,13 @@ final class PassProgram {
     previousSummarized = summarized;
     SortedRuns sortedRuns = summarized ? SortedRuns.decodeOutput(output) : null;
     List<Run> runs = output.runs();
+    long plannedRecords = 0;
     if (sortedRuns != null
         && pass.stages().get(stageIndex).operation() instanceof Operation.Select select) {
       sortedRuns = sortedRuns.selectPrefix(select.prefixEdgeCount());
       runs = sortedRuns.getRuns();
       end = sortedRuns.getEnd();
+      plannedRecords = select.writesJoinRun() ? select.prefixEdgeCount() : 0;
       extensions = sortedRuns.listExtensions();
       prefixRecords = Runs.countRecords(runs);
     }
@@ -145,9 +147,14 @@ final class PassProgram {
     lastStage = stage.canFinishEarly(stageRecords, runs.size());
     VertexGroups groups = lastStage ? stage.groups().withGroupCount(1) : stage.groups();
     if (lastStage && sortedRuns != null) {
-      return createTasks(
-          groups,
-          TaskInput.splitRanges(sortedRuns, pass.getDomain().maxVertexCount(), pass.rangeCount()));
+      // Join runs end at the ranges of a prefix of the planned size.
+      RangeModel model =
+          new RangeModel(
+              (double) Math.max(stageRecords, plannedRecords),
+              (double) pass.getDomain().maxVertexCount(),
+              runs.size(),
+              plannedRecords > 0);
+      return createTasks(groups, TaskInput.splitRanges(sortedRuns, model, pass.rangeCount()));
     }
     Map<Integer, List<Run>> partitions = new TreeMap<>();
     for (Run run : runs) {

@@ -27,6 +27,11 @@ final class QuantileCollector {
     higherIdMask = -1L << (idBits - Math.min(MAX_KEPT_ID_BITS, idBits / 2));
   }
 
+  /** Chooses the smallest step for a stream of {@code count} edges, before its first edge. */
+  void expectEdges(long count) {
+    step = Math.max(1, Math.ceilDiv(count, MAX_QUANTILE_COUNT));
+  }
+
   void addEdges(EdgeBatch edges) {
     long start = edgeCount;
     edgeCount += edges.getSize();

@@ -6,15 +6,19 @@ package com.bilwater.winnow.algorithms.msf;
  * and take longer than the others. journal/msf-range-tasks.md has the measurements.
  *
  * @param vertexCount the vertices of the merge's union-find structure
+ * @param readsJoinRuns whether the preceding edges are in {@link JoinRuns}
  */
-record RangeModel(double recordCount, double vertexCount, double runCount) {
+record RangeModel(double recordCount, double vertexCount, double runCount, boolean readsJoinRuns) {
+  /** The time to receive and join an edge of a join run, relative to one of a sorted run. */
+  static final double JOIN_RUN_FRACTION = 0.75;
+
   // The times per edge, relative to that of merging and writing a link.
   private static final double MERGE_TIME = 0.45;
   private static final double LINK_JOIN_TIME = 0.37;
   private static final double JOIN_TIME = 0.17;
 
   /** What each run beyond {@link #BASE_RUN_COUNT} adds to the time of merging an edge. */
-  private static final double RUN_TIME = 1.0 / 400;
+  private static final double RUN_TIME = 1.0 / 1000;
 
   private static final int BASE_RUN_COUNT = 16;
   private static final int BISECTION_STEPS = 16;
@@ -24,7 +28,7 @@ record RangeModel(double recordCount, double vertexCount, double runCount) {
    * planner calls this thousands of times, so it uses the closed form for the mean rates.
    */
   double estimateTimeFraction(int rangeCount) {
-    double joinTime = sumTimes(recordCount, LINK_JOIN_TIME, JOIN_TIME);
+    double joinTime = estimateJoinTime(recordCount);
     double mergedShare =
         1 - StrictMath.pow(1 - joinTime / estimateMergeTime(recordCount), rangeCount);
     return joinTime / mergedShare / sumTimes(recordCount, 1, MERGE_TIME);
@@ -62,10 +66,13 @@ record RangeModel(double recordCount, double vertexCount, double runCount) {
 
   /** Returns the end of the range from {@code start} that takes {@code time}. */
   private double findEnd(double start, double time) {
-    double mergeTime =
-        estimateMergeTime(start) + Math.max(0, time - sumTimes(start, LINK_JOIN_TIME, JOIN_TIME));
+    double mergeTime = estimateMergeTime(start) + Math.max(0, time - estimateJoinTime(start));
     double linkCount = Math.min(vertexCount, mergeTime / (1 + getRunTime()));
     return linkCount + (mergeTime - estimateMergeTime(linkCount)) / (MERGE_TIME + getRunTime());
+  }
+
+  private double estimateJoinTime(double edgeCount) {
+    return sumTimes(edgeCount, LINK_JOIN_TIME, JOIN_TIME) * (readsJoinRuns ? JOIN_RUN_FRACTION : 1);
   }
 
   private double estimateMergeTime(double edgeCount) {

@@ -16,7 +16,7 @@ final class SelectTask implements ParallelEdgeSink {
   private final TaskContext context;
   private final TaskOutput output;
 
-  /** A copy of the run, if several splits form one that becomes a join run. */
+  /** A copy of the run, if several splits form one that has join runs. */
   private final EdgeBuffer mergedEdges;
 
   SelectTask(MsfTask task, Operation.Select select, TaskContext context) {
@@ -33,6 +33,8 @@ final class SelectTask implements ParallelEdgeSink {
     VertexDomain domain = task.groups().domain();
     List<EdgeSelector> selectors =
         task.splits().runSplits(context, select.getSplitBytes(domain), this::selectSplit);
+    output.expectEdges(
+        selectors.stream().mapToLong(selector -> selector.getEdges().getSize()).sum());
     EdgeBuffer edges = mergedEdges;
     if (select.threadCount() == 1) {
       selectors.getFirst().sortEdges(this::writeEdges);
@@ -43,7 +45,7 @@ final class SelectTask implements ParallelEdgeSink {
     }
     output.endRun();
     if (select.writesJoinRun()) {
-      JoinRuns.writeRun(task, context, edges, output.getQuantileStep());
+      JoinRuns.writeRuns(task, context, edges, select.joinRunSizes(), output.getQuantileStep());
     }
     return output.encodeSummary(
         Collections.min(selectors.stream().map(EdgeSelector::getLimit).toList()),

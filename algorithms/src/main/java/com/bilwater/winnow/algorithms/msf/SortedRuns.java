@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ final class SortedRuns {
   private final List<Run> runs;
 
   /** The {@linkplain JoinRuns join runs} by task; empty if the tasks wrote none. */
-  private final Map<Integer, Run> joinRuns;
+  private final Map<Integer, List<Run>> joinRuns;
 
   /** The quantiles that precede the end of the runs, and then that end, in ascending order. */
   private final List<Edge> limits;
@@ -34,7 +35,10 @@ final class SortedRuns {
   record Summary(Edge limit, long step, List<Edge> quantiles, List<Long> inputKeys) {}
 
   private SortedRuns(
-      List<Summary> summaries, List<Run> runs, Map<Integer, Run> joinRuns, List<Edge> limits) {
+      List<Summary> summaries,
+      List<Run> runs,
+      Map<Integer, List<Run>> joinRuns,
+      List<Edge> limits) {
     this.joinRuns = joinRuns;
     this.summaries = summaries;
     this.runs = runs;
@@ -51,10 +55,10 @@ final class SortedRuns {
             .flatMap(summary -> summary.quantiles().stream())
             .filter(edge -> edge.compareTo(end) < 0);
     List<Run> runs = new ArrayList<>();
-    Map<Integer, Run> joinRuns = new HashMap<>();
+    Map<Integer, List<Run>> joinRuns = new HashMap<>();
     for (Run run : output.runs()) {
       if (run.partition() == JoinRuns.PARTITION) {
-        joinRuns.put(run.task(), run);
+        joinRuns.computeIfAbsent(run.task(), _ -> new ArrayList<>()).add(run);
       } else {
         runs.add(run);
       }
@@ -133,7 +137,7 @@ final class SortedRuns {
   List<Run> sliceRange(Edge start, Edge end) {
     List<Run> slices = new ArrayList<>();
     for (Run run : runs) {
-      long skippedCount = getMinCountBefore(run, start);
+      long skippedCount = sliceBefore(run, start).recordCount();
       slices.add(run.slice(skippedCount, getMaxCountBefore(run, end) - skippedCount));
     }
     slices.removeIf(slice -> slice.recordCount() == 0);
@@ -143,9 +147,21 @@ final class SortedRuns {
   /** Returns the edges that {@link #sliceRange} skips, in no order. They precede {@code start}. */
   List<Run> sliceBefore(Edge start) {
     return runs.stream()
-        .map(run -> joinRuns.getOrDefault(run.task(), run).slice(0, getMinCountBefore(run, start)))
+        .map(run -> sliceBefore(run, start))
         .filter(slice -> slice.recordCount() > 0)
         .toList();
+  }
+
+  /** If any task has join runs, the slice is the longest of those that precedes {@code start}. */
+  private Run sliceBefore(Run run, Edge start) {
+    long count = getMinCountBefore(run, start);
+    if (count == 0 || joinRuns.isEmpty()) {
+      return run.slice(0, count);
+    }
+    return joinRuns.getOrDefault(run.task(), List.of()).stream()
+        .filter(joinRun -> joinRun.recordCount() <= count)
+        .max(Comparator.comparingLong(Run::recordCount))
+        .orElseGet(() -> run.slice(0, 0));
   }
 
   private long getMinCountBefore(Run run, Edge edge) {

@@ -62,7 +62,7 @@ record Stage(
         Math.ceilDiv(recordCount, taskCount),
         taskCount,
         limitProduct(taskCount, select.getMaxEdgeCount(), recordCount)
-            * (select.writesJoinRun() ? 2 : 1),
+            + taskCount * select.countJoinRunEdges(),
         taskCount,
         taskCount);
   }

@@ -2,7 +2,6 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.core.round.Run;
-import com.bilwater.winnow.core.round.Runs;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,18 +15,10 @@ import java.util.List;
  * @param precedingRuns edges before {@code start}, which the task joins without sorting them
  */
 record TaskInput(List<Run> runs, List<Run> precedingRuns, Edge start, Edge end) {
-  /**
-   * Splits a merge on {@code vertexCount} vertices into at most {@code rangeCount} ascending ranges
-   * that take equally long.
-   */
-  static List<TaskInput> splitRanges(SortedRuns runs, long vertexCount, int rangeCount) {
+  /** Splits a merge into at most {@code rangeCount} ascending ranges that take equally long. */
+  static List<TaskInput> splitRanges(SortedRuns runs, RangeModel model, int rangeCount) {
     List<TaskInput> inputs = new ArrayList<>();
-    long[] ends =
-        new RangeModel(
-                (double) Runs.countRecords(runs.getRuns()),
-                (double) vertexCount,
-                runs.getRuns().size())
-            .estimateEnds(rangeCount);
+    long[] ends = model.estimateEnds(rangeCount);
     Edge start = Edge.MIN;
     for (int range = 0; range < rangeCount; range++) {
       Edge end = range == rangeCount - 1 ? runs.getEnd() : runs.estimatePosition(ends[range]);

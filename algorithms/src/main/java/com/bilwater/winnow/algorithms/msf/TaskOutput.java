@@ -28,6 +28,11 @@ final class TaskOutput {
     writer = new EdgeWriter(true, task.outputPageRows());
   }
 
+  /** See {@link QuantileCollector#expectEdges}. */
+  void expectEdges(long count) {
+    quantiles.expectEdges(count);
+  }
+
   /** Appends {@code edges} to the current run, or to a new run labelled {@code partition}. */
   void writeEdges(EdgeBatch edges, int partition) {
     if (run == null) {

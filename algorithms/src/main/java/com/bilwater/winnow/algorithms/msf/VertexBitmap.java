@@ -41,6 +41,10 @@ final class VertexBitmap {
     return wordCount;
   }
 
+  boolean hasSummary() {
+    return summary.byteSize() > 0;
+  }
+
   int getWord(int index) {
     return words.get(JAVA_INT_UNALIGNED, (long) index * Integer.BYTES);
   }

@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -52,6 +53,7 @@ final class VertexTable implements VertexValues {
   private static final long BUCKET_MULTIPLIER = 0xCCCC_CCCDL;
 
   private static final int BUCKET_SHIFT = 34;
+  private static final long CLEARED_SLICE_BYTES = 8 << 20;
 
   private final MemorySegment table;
   private final MemorySegment values;
@@ -101,6 +103,21 @@ final class VertexTable implements VertexValues {
     bucketCount = other.bucketCount;
     bucketMultiplier = other.bucketMultiplier;
     shared = true;
+  }
+
+  /** Allocates {@link #getRequiredBytes}, and clears them on all threads of {@code context}. */
+  static VertexTable createInParallel(TaskContext context, VertexDomain domain) {
+    MemorySegment bytes =
+        context.getMemory().allocateBytes("vertex table", getRequiredBytes(domain));
+    context.runInParallel(
+        (int) Math.ceilDiv(bytes.byteSize(), CLEARED_SLICE_BYTES),
+        index -> {
+          long start = index * CLEARED_SLICE_BYTES;
+          bytes
+              .asSlice(start, Math.min(CLEARED_SLICE_BYTES, bytes.byteSize() - start))
+              .fill((byte) 0);
+        });
+    return new VertexTable(bytes, domain);
   }
 
   @Override

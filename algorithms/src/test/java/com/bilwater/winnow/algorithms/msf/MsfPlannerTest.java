@@ -112,10 +112,12 @@ class MsfPlannerTest {
             .choosePlan();
 
     Stage map = Objects.requireNonNull(plan.prefix()).stages().getFirst();
-    int copyCount = joinRunAllowed && ((Operation.Select) map.operation()).writesJoinRun() ? 2 : 1;
+    long joinRunRecords =
+        map.taskCount() * ((Operation.Select) map.operation()).countJoinRunEdges();
     assertThat(plan.toJobPlan().rounds().getFirst().name()).isEqualTo("select prefix");
-    assertThat(plan.toJobPlan().rounds().getFirst().shuffleRecords())
-        .isLessThan((long) (copyCount * 7 * vertexCount));
+    assertThat(plan.toJobPlan().rounds().getFirst().shuffleRecords() - joinRunRecords)
+        .isLessThan((long) (7 * vertexCount));
+    assertThat(joinRunRecords).isLessThanOrEqualTo(joinRunAllowed ? (long) edgeCount / 16 : 0);
   }
 
   @ParameterizedTest

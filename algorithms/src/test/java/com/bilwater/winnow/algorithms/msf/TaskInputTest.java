@@ -43,7 +43,11 @@ class TaskInputTest {
         SortedRuns.decodeOutput(new StageOutput(runs, summaries))
             .selectPrefix(12L * STEP * RUN_COUNT);
 
-    List<TaskInput> ranges = TaskInput.splitRanges(prefix, 4L * STEP * RUN_COUNT, RANGE_COUNT);
+    List<TaskInput> ranges =
+        TaskInput.splitRanges(
+            prefix,
+            new RangeModel(12.0 * STEP * RUN_COUNT, 4.0 * STEP * RUN_COUNT, RUN_COUNT, false),
+            RANGE_COUNT);
 
     List<Long> ends =
         ranges.stream()
