@@ -52,3 +52,18 @@ The regression is gone, but nothing is gained: the cluster is now busy for most 
 
 3. The whole production night on 160 machines. Its prefix merge and its download are five times as long as in the fifth, on as many machines, and its driver has five times the messages. Which steps decide it,
    and what do the three faults of the target cost? Fewer machines have no room for the input.
+
+| b0ca2f27, seed 4471, three nights on one cluster | Seconds | CPU-s | Median machine has loaded after | The slowest |
+|---|---|---|---|---|
+| First | 79.2 | 9,400 | 11.1 s | 47, 43, 41, 38, 26 s |
+| Second | 77.8 | 8,300 | 9.1 s | 49, 42, 19 s |
+| The leader is killed at 36 s and the driver's host at 40 s | 67.6 | 8,500 | 9.4 s | 36, 26, 26, 20 s |
+
+All digests were equal. The client's files exceeded the size that I could fetch, and I noticed that only after the machines were gone, so the forest's file was not compared with the separate solver's in these runs.
+The rack stopped only after publication. My start script also waited six minutes for workers that were up but `DEGRADED`.
+
+**Two to four machines decided each night.** They lost over half of their time to other tenants, and their transfer probes were slow enough to mark their links as degraded. A degraded worker stores no block,
+so each wrote its load through that link, at 30 to 60 MB/s. Its tasks took 10 to 20 s, against 2 s while the same machine was not marked. The bytes must cross the link in any case, but only before acceptance.
+Such a worker now stores its own load, unless its disk is at fault. Writers also pause their copies during every scan of the input, whose slowest task took three to seven times the median.
+
+The 30 s after the load were: first scan 1.6 to 3.5, prefix merge 12 to 14, two extensions 7.5, digest 1.2 and download 5.5. The successor driver started 2.5 s after the kill, and adopted the running merges.

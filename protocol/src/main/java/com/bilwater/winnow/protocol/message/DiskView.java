@@ -16,9 +16,10 @@ public record DiskView(long fingerprint, Map<String, Fault> faultsByWorkerId) {
    *
    * @param damageCount how often its replicas have changed without a request
    * @param failing whether its disk fails or hangs, so that none of its replicas counts
+   * @param slow whether its disk, and not its link, is the reason if it is degraded
    */
-  public record Fault(long damageCount, boolean failing) {
-    public static final Fault NONE = new Fault(0, false);
+  public record Fault(long damageCount, boolean failing, boolean slow) {
+    public static final Fault NONE = new Fault(0, false, false);
   }
 
   public Fault getFault(String workerId) {

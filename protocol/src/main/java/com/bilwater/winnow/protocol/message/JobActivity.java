@@ -8,7 +8,7 @@ public enum JobActivity {
   IDLE,
   COMPUTING,
 
-  /** Loading or the first scan, in which the job waits for its slowest worker. */
+  /** Loading or scanning the input, in which the job waits for its slowest worker. */
   READING_INPUT;
 
   /** Returns the activity of a worker whose queued and running attempts are {@code attempts}. */
@@ -20,10 +20,8 @@ public enum JobActivity {
   }
 
   private static boolean readsInput(TaskWork work) {
-    // Later scans depend on a broadcast of an earlier round.
     return work instanceof TaskWork.LoadInput
         || (work instanceof TaskWork.Compute compute
-            && compute.broadcast().isEmpty()
             && !compute.inputs().isEmpty()
             && compute.inputs().getFirst().run().stage() == 0);
   }

@@ -98,6 +98,36 @@ class LargeLoadTest extends ScriptedScenario {
     assertJobSucceeds();
   }
 
+  @ParameterizedTest
+  @CsvSource({"SLOW_LINK, false", "SLOW_DISK, true"})
+  void degradedHolderWritesItsLoadRemotelyOnlyIfItsDiskIsAtFault(
+      WorkerFault fault, boolean expectedRemote) {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    SimulatedWorker holder = cluster.getWorker("worker-3");
+    fault.injectInto(holder.health);
+    loop.advanceTime(15_000);
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 8 * 40_000_000L, 8, 16);
+    for (int index = 0; index < 8; index++) {
+      input.setHolders(index, List.of(cluster.addresses.get(index)));
+    }
+    job = cluster.submitJob(new JobShape(1, 8, 1, 1, false, 8), input, 1, 0);
+    waitUntil(
+        "the holder writes a block",
+        () ->
+            sentMessages.stream()
+                .anyMatch(
+                    sent ->
+                        sent.source().equals(holder.address)
+                            && (storesInput(sent)
+                                || sent.message() instanceof BlockMessage.OpenWrite)));
+
+    assertThat(getDriverHost().view.cluster().degradedWorkerIds()).contains(holder.address);
+    assertThat(getMessages(BlockMessage.OpenWrite.class).count() > 0).isEqualTo(expectedRemote);
+    holder.health.removeFaults();
+    assertJobSucceeds();
+  }
+
   /** The victim is a writer with a backlog, and also the successor of other writers. */
   @ParameterizedTest
   @CsvSource({"true, 60", "false, 60", "true, 100", "false, 100"})

@@ -41,7 +41,9 @@ final class DiskFaultTable {
         DiskView.Fault fault = entry.getValue();
         fingerprint = Hashing.deriveKey(fingerprint, entry.getKey().hashCode());
         fingerprint =
-            Hashing.deriveKey(fingerprint, 2 * fault.damageCount() + (fault.failing() ? 1 : 0));
+            Hashing.deriveKey(
+                fingerprint,
+                4 * fault.damageCount() + (fault.failing() ? 2 : 0) + (fault.slow() ? 1 : 0));
       }
       view = new DiskView(fingerprint, faults);
     }

@@ -121,7 +121,9 @@ public final class FailureDetector {
     diskFaults.recordFault(
         worker.getProcess(),
         new DiskView.Fault(
-            heartbeat.usage().damageCount(), health.hasFailingDisk(worker.getInfo())));
+            heartbeat.usage().damageCount(),
+            health.hasFailingDisk(worker.getInfo()),
+            health.hasSlowDisk(worker.getInfo())));
   }
 
   /** Ignores the keepalive of a worker whose last heartbeat went to another leader. */

@@ -108,7 +108,9 @@ public final class FleetHealth {
       if (isStalled.test(Objects.requireNonNull(table.findWorker(worker.info.id())))) {
         worker.excusedUntilMillis = nowMillis + plan.getTimeoutMillis() + plan.intervalMillis();
       }
-      findings.computeIfAbsent(worker, _ -> disks.assessDisk(worker, nowMillis));
+      Finding diskFinding =
+          findings.computeIfAbsent(worker, _ -> disks.assessDisk(worker, nowMillis));
+      worker.diskAtFault = diskFinding != null || (worker.diskAtFault && worker.finding != null);
     }
     Set<BrokenPath> brokenPaths =
         pathAssessment.assessPaths(ring, workersByAddress, findings, nowMillis);
@@ -266,6 +268,12 @@ public final class FleetHealth {
   public boolean hasFailingDisk(WorkerInfo info) {
     ObservedWorker worker = findWorker(info);
     return worker != null && worker.diskFailing;
+  }
+
+  /** Returns whether the worker's disk has had a fault since the worker was last healthy. */
+  public boolean hasSlowDisk(WorkerInfo info) {
+    ObservedWorker worker = findWorker(info);
+    return worker != null && worker.diskAtFault;
   }
 
   public boolean isDegraded(WorkerInfo info) {

@@ -60,6 +60,8 @@ final class ObservedWorker {
   /** Whether its disk fails or hangs, by the last assessment. */
   boolean diskFailing;
 
+  boolean diskAtFault;
+
   /** Kept until the worker has been healthy for {@link #readmissionDelayMillis}. */
   @Nullable Finding finding;
 

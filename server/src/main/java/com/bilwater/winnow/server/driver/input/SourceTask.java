@@ -196,7 +196,8 @@ public final class SourceTask extends Task {
     return stage.durable
         && source.byteCount() >= MIN_REMOTE_LOAD_BYTES
         && getFailedWorkers().isEmpty()
-        && source.holders().stream().anyMatch(WorkerState::isResponsive);
+        && source.holders().stream()
+            .anyMatch(holder -> holder.isResponsive() && !holder.isDegraded());
   }
 
   @Override

@@ -219,8 +219,16 @@ public final class Placement {
         .orElse(null);
   }
 
-  public boolean canWriteLocally(WorkerState writer, long cappedRecords) {
-    return canStore(writer, cappedRecords) && hasDiskSpace(writer) && !writer.isDegraded();
+  /**
+   * Returns whether {@code writer} may store a block itself. One with a slow link does so while it
+   * is {@code loading}: the rounds can then start before the block has crossed that link.
+   */
+  public boolean canWriteLocally(WorkerState writer, long cappedRecords, boolean loading) {
+    boolean eligible =
+        writer.isUsable()
+            ? !writer.isDegraded()
+            : loading && writer.isReady() && !writer.getDiskFault().slow();
+    return eligible && hasCapacity(writer, cappedRecords) && hasDiskSpace(writer);
   }
 
   /** Returns the topology by which the replicas of {@code block} are placed and counted. */
@@ -309,7 +317,7 @@ public final class Placement {
 
   /** Returns {@code writer} if it can store a new block, or else the least loaded worker. */
   public @Nullable WorkerState chooseFirstWorker(WorkerState writer, long cappedRecords) {
-    return canWriteLocally(writer, cappedRecords)
+    return canWriteLocally(writer, cappedRecords, false)
         ? writer
         : chooseOverflowWorker(writer, cappedRecords);
   }

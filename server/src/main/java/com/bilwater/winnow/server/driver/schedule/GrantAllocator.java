@@ -117,7 +117,8 @@ final class GrantAllocator {
     if (attempt.task.stage.durable
         && prefersRequests(attempt.task)
         && attempt.output.countBlocks() > knownBlockCount
-        && !placement.canWriteLocally(attempt.worker, minRecords)) {
+        && !placement.canWriteLocally(
+            attempt.worker, minRecords, attempt.task.stage.copiesDeferrable)) {
       // The reported records raise the cap in the next pass, which may make room on the writer.
       return new DriverMessage.GrantDeferred();
     }
@@ -155,8 +156,9 @@ final class GrantAllocator {
     WorkerState writer = attempt.worker;
     long minRecords = demand.recordCount() == 0 ? 0 : getMinBlockRecords(demand.recordCount());
     long remainingRecords = demand.recordCount();
-    boolean local = placement.canWriteLocally(writer, 0);
-    boolean targetMissing = !placement.canWriteLocally(writer, minRecords);
+    boolean loading = attempt.task.stage.copiesDeferrable;
+    boolean local = placement.canWriteLocally(writer, 0, loading);
+    boolean targetMissing = !placement.canWriteLocally(writer, minRecords, loading);
     if (local) {
       if (!hasSpareDisk(writer, MIN_LOCAL_BLOCKS) && !demand.required()) {
         return;
