@@ -12,9 +12,38 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker is destroyed at a moment that the test chooses. */
 class WorkerLossTest extends ScriptedScenario {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void protectsShuffleAndReducersOnlyAfterRepeatedFailures(int failureCount) {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(task -> !task.isReduceTask(), 6000);
+    submitJob(new JobShape(1, 2, 3, 50, false, 8), 400_000, 1);
+    waitForAcceptance();
+    for (int count = 0; count < failureCount; count++) {
+      SimulatedWorker worker =
+          cluster.getWorkers().stream()
+              .filter(other -> other.executor.hasFreeSlot() && !other.equals(getDriverHost()))
+              .findFirst()
+              .orElseThrow();
+      faults.injectFault(FaultInjector.Fault.CRASH, worker, 100);
+      loop.advanceTime(2000);
+    }
+    delayTasks(SyntheticTask::isReduceTask, 3000);
+
+    assertJobSucceeds();
+    List<Attempt> reducers = getStartedAttempts(SyntheticTask::isReduceTask);
+    assertThat(reducers).hasSize(3 * failureCount);
+    assertThat(((TaskWork.Compute) reducers.getLast().work()).inputs())
+        .flatMap(TaskWork.LocatedRun::slices)
+        .isNotEmpty()
+        .allMatch(slice -> slice.addresses().size() == failureCount);
+  }
+
   @Test
   void keepsACopyWhoseReplyWasLost() {
     startCluster(5, 1, LARGE_DISK_BYTES);

@@ -39,6 +39,7 @@ public final class WorkerTable {
   /** The draining workers that this driver treats as up, because the job stalled without them. */
   private final Set<String> requiredDrainingIds = new HashSet<>();
 
+  private final ChurnMeter churn = new ChurnMeter();
   private final BitSet responsiveWorkers = new BitSet();
   private Map<String, WorkerInfo> membership = Map.of();
   private Set<String> degradedWorkerIds = Set.of();
@@ -227,6 +228,11 @@ public final class WorkerTable {
     for (WorkerState worker : ring) {
       WorkerInfo known = worker.getInfo();
       WorkerInfo info = workers.get(known.id());
+      if (!worker.isDown()
+          && info != null
+          && (info.state() == WorkerInfo.State.DOWN || info.incarnation() != known.incarnation())) {
+        churn.recordLoss(context.getTimeMillis());
+      }
       worker.updateMembership(
           info == null ? known.withState(WorkerInfo.State.DOWN) : ignoreDrainIfRequired(info));
       if (info == null) {
@@ -293,6 +299,11 @@ public final class WorkerTable {
 
   public int countDegradedWorkers() {
     return degradedWorkerCount;
+  }
+
+  /** Returns whether workers fail so often that the next failure probably hits a running stage. */
+  public boolean isChurning() {
+    return churn.isChurning(ring.size(), context.getTimeMillis());
   }
 
   /** Returns how often a worker has become degraded or unresponsive. */

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.schedule;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import java.util.ArrayList;
@@ -10,10 +11,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Gives a second replica to shuffle output that is cheap to copy and feeds long tasks.
+ * Gives a second replica to shuffle output that is cheap to copy and feeds long tasks, and to all
+ * of it while workers keep failing.
  *
  * <p>Every reduce task reads from every map task until it ends. With one replica, the loss of any
- * machine would fail all reduce attempts, duplicates included. See journal/fault-recovery.md.
+ * machine makes all reduce attempts wait for a rerun. See journal/fault-recovery.md.
  */
 final class ShuffleReplication {
   /** The stream must be this many times smaller than its task's input. */
@@ -22,11 +24,13 @@ final class ShuffleReplication {
   private static final long MAX_COPY_WAIT_MILLIS = 1000;
 
   private final DriverContext context;
+  private final WorkerTable workers;
   private final JobStorage storage;
   private final List<Block> copiedBlocks = new ArrayList<>();
   private long lastCopyMillis;
 
-  ShuffleReplication(DriverContext context, JobStorage storage) {
+  ShuffleReplication(DriverContext context, WorkerTable workers, JobStorage storage) {
+    this.workers = workers;
     this.context = context;
     this.storage = storage;
   }
@@ -35,9 +39,10 @@ final class ShuffleReplication {
   void copyOutput(Task task) {
     for (Map.Entry<OutputKind, List<Block>> stream : task.getStreams().entrySet()) {
       long byteCount = Block.countBytes(stream.getValue());
-      if (stream.getKey().isShuffle()
-          && byteCount * MIN_REDUCTION_FACTOR <= task.getWorkBytes()
-          && byteCount * task.stage.tasks.size() >= SpeculationPolicy.MIN_CRITICAL_TASK_BYTES) {
+      boolean cheap =
+          byteCount * MIN_REDUCTION_FACTOR <= task.getWorkBytes()
+              && byteCount * task.stage.tasks.size() >= SpeculationPolicy.MIN_CRITICAL_TASK_BYTES;
+      if (stream.getKey().isShuffle() && (cheap || workers.isChurning())) {
         for (Block block : stream.getValue()) {
           storage.blocks.requireReplicas(block, ReplicaCounts.MIN_DURABLE_REPLICAS, false);
           copiedBlocks.add(block);

@@ -181,7 +181,7 @@ final class SpeculationPolicy {
     if (now >= nextSpeculationMillis
         && task.attempts.size() < (suspect || ignoresOptional ? MAX_CONCURRENT_ATTEMPTS : 2)
         && (suspect
-            || (task.critical && !shuffleReplication.isCopying())
+            || ((task.critical || workers.isChurning()) && !shuffleReplication.isCopying())
             || getTimes(task.stage).isStraggler(attempt, now))
         && attempts.launchAttempt(
             task,

@@ -76,7 +76,7 @@ public final class TaskScheduler {
     selector = new WorkerSelector(context, workers, storage, loads);
     allocator = new GrantAllocator(storage.grants, placement);
     attempts = new AttemptTable(context, workers, storage, allocator, loads, selector);
-    shuffleReplication = new ShuffleReplication(context, storage);
+    shuffleReplication = new ShuffleReplication(context, workers, storage);
     speculation =
         new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
     stealing = new WorkStealing(context, workers, loads, selector, attempts, speculation);
