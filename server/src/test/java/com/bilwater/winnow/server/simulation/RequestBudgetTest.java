@@ -27,25 +27,25 @@ class RequestBudgetTest {
   /** The mean requests of the batch by type, for each of {@link #WORKER_COUNTS}. */
   private static final Map<String, List<Integer>> EXPECTED_COUNTS =
       Map.ofEntries(
-          Map.entry("Ack", List.of(13, 7, 6)),
-          Map.entry("CommitBatch", List.of(20, 19, 19)),
-          Map.entry("CopyReport", List.of(321, 394, 403)),
-          Map.entry("DeleteBlocks", List.of(1, 8, 0)),
-          Map.entry("EndWrite", List.of(0, 45, 94)),
+          Map.entry("Ack", List.of(13, 9, 6)),
+          Map.entry("CommitBatch", List.of(21, 19, 19)),
+          Map.entry("CopyReport", List.of(312, 326, 390)),
+          Map.entry("DeleteBlocks", List.of(19, 3, 0)),
+          Map.entry("EndWrite", List.of(0, 24, 46)),
           Map.entry("Gather", List.of(5, 7, 8)),
-          Map.entry("Heartbeat", List.of(430, 860, 1100)),
+          Map.entry("Heartbeat", List.of(438, 905, 1088)),
           Map.entry("ListLocations", List.of(16, 96, 200)),
           Map.entry("Listings", List.of(16, 96, 200)),
-          Map.entry("OpenWrite", List.of(0, 46, 96)),
+          Map.entry("OpenWrite", List.of(0, 25, 46)),
           Map.entry("RecordListing", List.of(3, 3, 3)),
-          Map.entry("RequestGrant", List.of(0, 22, 2)),
+          Map.entry("RequestGrant", List.of(0, 28, 5)),
           Map.entry("RequestListing", List.of(3, 3, 3)),
           Map.entry("ReserveDisk", List.of(6, 6, 6)),
-          Map.entry("RunStage", List.of(900, 1213, 1260)),
-          Map.entry("StageReport", List.of(1188, 1445, 1427)),
+          Map.entry("RunStage", List.of(941, 1166, 1237)),
+          Map.entry("StageReport", List.of(1134, 1386, 1431)),
           Map.entry("StartDriver", List.of(6, 6, 6)),
-          Map.entry("StoreBlock", List.of(132, 169, 137)),
-          Map.entry("StoreOutput", List.of(604, 814, 922)),
+          Map.entry("StoreBlock", List.of(132, 143, 133)),
+          Map.entry("StoreOutput", List.of(584, 651, 788)),
           Map.entry("WorkerListing", List.of(0, 0, 0)));
 
   private static final int MAX_ROUND_TRIPS = 32;

@@ -77,6 +77,7 @@ public final class DriverSupervisor {
   private final Map<WorkerProcess, Map<JobLease, DriverState>> statesByHost = new HashMap<>();
   private final Set<Long> assigningJobIds = new HashSet<>();
   private int activeJobCount;
+  private long countedLastJobId;
 
   public DriverSupervisor(
       Catalog catalog,
@@ -103,11 +104,9 @@ public final class DriverSupervisor {
             Comparator.comparing(placement::getSlotClass)
                 .reversed()
                 .thenComparing(JobEntry.QUEUE_ORDER));
-    activeJobCount = 0;
+    countActiveJobs();
     for (JobEntry job : catalog.getJobs()) {
-      boolean active = !job.isFinished() && !job.isWaitingForInput();
-      activeJobCount += active ? 1 : 0;
-      if (!active || assigningJobIds.contains(job.id())) {
+      if (!isActive(job) || assigningJobIds.contains(job.id())) {
         continue;
       }
       String cause = findAssignmentCause(job);
@@ -355,8 +354,23 @@ public final class DriverSupervisor {
         .computeIfAbsent(lease, _ -> new DriverState());
   }
 
-  /** Returns the number of jobs that required a driver at the last check. */
+  private static boolean isActive(JobEntry job) {
+    return !job.isFinished() && !job.isWaitingForInput();
+  }
+
+  private void countActiveJobs() {
+    activeJobCount = (int) catalog.getJobs().stream().filter(DriverSupervisor::isActive).count();
+    countedLastJobId = catalog.getLastJobId();
+  }
+
+  /**
+   * Returns the number of jobs that required a driver at the last check or submission. The first
+   * drivers of a batch choose their widths from it before the next check.
+   */
   public int getActiveJobCount() {
+    if (countedLastJobId != catalog.getLastJobId()) {
+      countActiveJobs();
+    }
     return activeJobCount;
   }
 }

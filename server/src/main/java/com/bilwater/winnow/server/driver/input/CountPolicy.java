@@ -23,11 +23,30 @@ final class CountPolicy {
   /** The blocks of a load shrink with its cap, and each costs more messages than a count task. */
   private static final double MIN_CAP_GROWTH = 1.25;
 
+  private static final long MAX_WHOLE_SPLIT_BYTES = 64 << 20;
+  private static final int MIN_WHOLE_SPLIT_DIVISOR = 3;
+
   private CountPolicy() {}
 
+  private static boolean isRemote(SourceSet sources) {
+    return sources.upload() != null || sources.parts().getFirst().file().location().contains("://");
+  }
+
+  /**
+   * Returns whether a split of {@code splitBytes} is counted to its end. A task that fills much of
+   * its machine's share fits only under nearly the final cap. Without that it would write most
+   * blocks to other machines, and every round would read them from there.
+   *
+   * @param shareBytes the source bytes of the most records that a task should store locally
+   */
+  static boolean isCountedWhole(SourceSet sources, long splitBytes, long shareBytes) {
+    return !isRemote(sources)
+        && splitBytes <= MAX_WHOLE_SPLIT_BYTES
+        && splitBytes > shareBytes / MIN_WHOLE_SPLIT_DIVISOR;
+  }
+
   static boolean isCountedByInspection(SourceSet sources, double fraction) {
-    boolean remote =
-        sources.upload() != null || sources.parts().getFirst().file().location().contains("://");
+    boolean remote = isRemote(sources);
     return fraction < 1
         && sources.parts().size() <= (remote ? 1 : MAX_LOCAL_PART_COUNT)
         && sources.countBytes() <= BYTES_PER_REPLACED_TASK / fraction

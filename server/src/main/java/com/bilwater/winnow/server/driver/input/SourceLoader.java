@@ -90,6 +90,8 @@ public final class SourceLoader {
   /** For an input without a sample. An upload is one of these copies. */
   private static final int DISK_BYTES_PER_SOURCE_BYTE = 3;
 
+  private record CountTask(SourceTask task, long byteCount, long maxRecords) {}
+
   record LoadWork(LoadPlan plan, OutputKind kind, SketchOptions sketch, int firstTaskIndex) {}
 
   record InspectionWork(
@@ -114,6 +116,7 @@ public final class SourceLoader {
   private List<List<SourceSet.FileRange>> groups = List.of();
   private @Nullable TaskKey inspectionKey;
   private @Nullable SourceTask sampleTask;
+  private final List<CountTask> countTasks = new ArrayList<>();
   private final List<Task> loadTasks = new ArrayList<>();
 
   /** Set once a reader has found another change time than the listing. */
@@ -127,6 +130,10 @@ public final class SourceLoader {
   private long inspectionWorkspaceBytes;
   private TaskWork.FileCount inspectedCount = TaskWork.FileCount.NONE;
   private long countedRecords;
+
+  /** The mean source bytes of a row in the splits that were counted to their end, or 0. */
+  private double rowBytes;
+
   private int maxSlotCount;
   private boolean hasRecords;
   private InputObservations observations = InputObservations.NONE;
@@ -280,13 +287,7 @@ public final class SourceLoader {
       return false;
     }
     stage.tasks.forEach(scheduler::withdrawTask);
-    long stageRecords =
-        stage.tasks.stream()
-            .filter(task -> task.isFinished() && !task.equals(sampleTask))
-            .mapToLong(task -> task.decodeSummary(TaskWork.RecordCount.class).recordCount())
-            .sum();
-    countedRecords =
-        plan != null ? plan.countedRecords() : Math.max(stageRecords, inspectedCount.recordCount());
+    applyCounts();
     return true;
   }
 
@@ -462,6 +463,7 @@ public final class SourceLoader {
       planSplits(found);
     }
     stage = new Stage("counting records", Stage.Output.NONE);
+    countTasks.clear();
     if (requiresSample()) {
       SourcePart part = getSources().getLargestPart();
       sampleTask =
@@ -502,16 +504,42 @@ public final class SourceLoader {
             : groups.stream()
                 .limit((long) Math.min(MAX_COUNT_TASKS, Math.ceil(8 / fraction)))
                 .toList();
+    long shareBytes = getMaxLocalTaskBytes();
     for (List<SourceSet.FileRange> group : countedGroups) {
-      stage.tasks.add(
+      long byteCount = SourceSet.countBytes(group);
+      boolean whole = CountPolicy.isCountedWhole(getSources(), byteCount, shareBytes);
+      long groupRecords = whole ? Long.MAX_VALUE : maxRecords;
+      SourceTask task =
           new SourceTask(
               stage,
-              describeSource(group, longLoad ? Long.MAX_VALUE : COUNTED_BYTES),
+              describeSource(group, longLoad || whole ? Long.MAX_VALUE : COUNTED_BYTES),
               worker ->
                   new TaskWork.CountRecords(
-                      found, SourceSet.locateSplits(group, worker, getUpload()), maxRecords),
-              null));
+                      found, SourceSet.locateSplits(group, worker, getUpload()), groupRecords),
+              null);
+      stage.tasks.add(task);
+      countTasks.add(new CountTask(task, byteCount, groupRecords));
     }
+  }
+
+  /** Takes the lower bound of the record count, and the size of rows, from the finished counts. */
+  private void applyCounts() {
+    long stageRecords = 0;
+    long wholeBytes = inspectedCount.byteCount();
+    long wholeRecords = inspectedCount.recordCount();
+    for (CountTask count : countTasks) {
+      if (count.task().isFinished()) {
+        long recordCount = count.task().decodeSummary(TaskWork.RecordCount.class).recordCount();
+        stageRecords += recordCount;
+        if (recordCount < count.maxRecords()) {
+          wholeBytes += count.byteCount();
+          wholeRecords += recordCount;
+        }
+      }
+    }
+    countedRecords =
+        plan != null ? plan.countedRecords() : Math.max(stageRecords, inspectedCount.recordCount());
+    rowBytes = wholeRecords == 0 ? 0 : (double) wholeBytes / (double) wholeRecords;
   }
 
   /** Returns about {@code groupCount} groups, equally many for each set of holders. */
@@ -618,6 +646,9 @@ public final class SourceLoader {
                 observations = observations.mergeWith(summary.observations());
               });
       task.setWorkKey(workKey);
+      if (rowBytes > 0) {
+        task.setRowBytes(rowBytes);
+      }
       loadStage.tasks.add(task);
       loadTasks.add(task);
     }

@@ -55,11 +55,13 @@ public final class SourceTask extends Task {
   private static final long MIN_REMOTE_LOAD_BYTES = 16 << 20;
 
   private static final int MIN_TYPICAL_ROW_BYTES = 12;
+  private static final double ROW_BYTES_MARGIN = 1.1;
   private static final byte[] NO_SUMMARY = {};
   private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
 
   private final Resources writerResources;
   private @Nullable TaskKey workKey;
+  private double minRowBytes = MIN_TYPICAL_ROW_BYTES;
   private Source source;
   private Function<WorkerState, TaskWork> workFactory;
   private final @Nullable Consumer<byte[]> summaryConsumer;
@@ -112,6 +114,11 @@ public final class SourceTask extends Task {
     throw new IllegalStateException("The source of an accepted load task has been discarded");
   }
 
+  /** Takes the mean size of the rows that were counted. Other splits may have shorter ones. */
+  void setRowBytes(double rowBytes) {
+    minRowBytes = rowBytes / ROW_BYTES_MARGIN;
+  }
+
   /** Lets a successor driver adopt the output; see {@link #computeWorkKey}. */
   void setWorkKey(@Nullable TaskKey workKey) {
     this.workKey = workKey;
@@ -152,7 +159,7 @@ public final class SourceTask extends Task {
 
   @Override
   protected long estimateOutputRecords() {
-    return getWorkBytes() / MIN_TYPICAL_ROW_BYTES;
+    return (long) ((double) getWorkBytes() / minRowBytes);
   }
 
   /** A load task finds no records if no Parquet row group starts in its range. */

@@ -154,6 +154,13 @@ public final class Placement {
     return cappedInputRecords > cap.storedRecords() && isPrefetchExtensible();
   }
 
+  /**
+   * Returns whether {@code recordCount} need over half a share, and such machines are plentiful.
+   */
+  public boolean fillsShare(long recordCount) {
+    return recordCount > cap.storedRecords() / 2 && hasSpareMachines();
+  }
+
   private boolean isPrefetchExtensible() {
     return prefetchExtensible
         && cap.bufferedRecords() < 4 * MAX_PREFETCH_RECORDS
@@ -183,11 +190,10 @@ public final class Placement {
         getUnplannedRecords(worker) - getSmallBlockRecords(), 0, MAX_PREFETCH_RECORDS);
   }
 
-  /** Returns the prefetch records of {@code worker} relative to those of an empty machine. */
-  public double getPrefetchShare(WorkerState worker) {
-    return (double) getPrefetchRecords(worker)
-        / (double)
-            Math.clamp(cap.storedRecords() - getSmallBlockRecords(), 1, MAX_PREFETCH_RECORDS);
+  /** Returns the part of the share of {@code worker} that is neither used nor planned. */
+  public double getFreeShare(WorkerState worker) {
+    return (double) Math.max(0, getUnplannedRecords(worker))
+        / (double) Math.max(1, cap.storedRecords());
   }
 
   private long getSmallBlockRecords() {

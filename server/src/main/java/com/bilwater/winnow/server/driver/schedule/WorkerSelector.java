@@ -65,7 +65,7 @@ final class WorkerSelector {
   private static final long MIN_LONG_DIGEST_BYTES = 64 << 20;
   private static final double MIN_HELD_INPUT_SHARE = 0.75;
   private static final double IDLE_BONUS = 0.4;
-  private static final double PREFETCH_BONUS = 1;
+  private static final double EMPTY_BONUS = 1;
   private static final double CONNECTED_BONUS = 0.5;
 
   /** A task whose input has this many holders returns to the worker that has connected to them. */
@@ -99,7 +99,8 @@ final class WorkerSelector {
   private final Map<TaskPosition, WorkerState> connectedWorkers = new HashMap<>();
 
   /** A free worker, and its load when it entered the heap. */
-  private record Candidate(WorkerState worker, int usedSlotCount, double cost, int tieBreaker)
+  private record Candidate(
+      WorkerState worker, int usedSlotCount, double freeShare, double cost, int tieBreaker)
       implements Comparable<Candidate> {
     @Override
     public int compareTo(Candidate other) {
@@ -110,7 +111,7 @@ final class WorkerSelector {
   }
 
   // Computed on demand, and valid for one pass.
-  private final Map<Boolean, Queue<Candidate>> freeCandidatesByPrefetch = new HashMap<>();
+  private final Map<Boolean, Queue<Candidate>> freeCandidatesByPreference = new HashMap<>();
   private @Nullable List<WorkerState> idleCandidates;
   private @Nullable Task locatedTask;
   private @Nullable Set<String> sampledIdleIds;
@@ -128,7 +129,7 @@ final class WorkerSelector {
   /** Discards what was derived from the earlier state of workers and blocks. */
   void startPass() {
     sampledIdleIds = null;
-    freeCandidatesByPrefetch.clear();
+    freeCandidatesByPreference.clear();
     idleCandidates = null;
     locatedTask = null;
   }
@@ -324,42 +325,52 @@ final class WorkerSelector {
   }
 
   private List<WorkerState> findLeastLoadedWorkers(Task task) {
-    boolean prefetching = placement.canExtendPrefetch(task.cappedInputRecords);
+    boolean emptyPreferred = prefersEmptyMachine(task);
     Queue<Candidate> freeCandidates =
-        freeCandidatesByPrefetch.computeIfAbsent(
-            prefetching,
+        freeCandidatesByPreference.computeIfAbsent(
+            emptyPreferred,
             _ ->
                 new PriorityQueue<>(
                     workers.getRing().stream()
                         .filter(
                             worker ->
                                 worker.isUsable() && hasFreeSlot(worker) && !isAvoided(worker, 0))
-                        .map(worker -> createCandidate(worker, prefetching))
+                        .map(worker -> createCandidate(worker, emptyPreferred))
                         .toList()));
     List<WorkerState> freeWorkers = new ArrayList<>();
     List<Candidate> removedCandidates = new ArrayList<>();
     while (freeWorkers.size() < COMPARED_WORKER_COUNT && !freeCandidates.isEmpty()) {
       Candidate candidate = freeCandidates.remove();
       WorkerState worker = candidate.worker();
-      if (candidate.usedSlotCount() == loads.getValue(worker).usedSlotCount) {
+      if (candidate.usedSlotCount() == loads.getValue(worker).usedSlotCount
+          && (!emptyPreferred || candidate.freeShare() == placement.getFreeShare(worker))) {
         removedCandidates.add(candidate);
         if (canLaunch(task, worker) && reachesInput(task, worker)) {
           freeWorkers.add(worker);
         }
       } else if (hasFreeSlot(worker)) {
-        freeCandidates.add(createCandidate(worker, prefetching));
+        freeCandidates.add(createCandidate(worker, emptyPreferred));
       }
     }
     freeCandidates.addAll(removedCandidates);
     return freeWorkers;
   }
 
-  private Candidate createCandidate(WorkerState worker, boolean prefetching) {
+  /**
+   * Returns whether {@code task} would fill its machine's share, with prefetched or loaded records.
+   */
+  private boolean prefersEmptyMachine(Task task) {
+    return placement.canExtendPrefetch(task.cappedInputRecords)
+        || (task.stage.durable && placement.fillsShare(task.estimateOutputRecords()));
+  }
+
+  private Candidate createCandidate(WorkerState worker, boolean emptyPreferred) {
+    double freeShare = emptyPreferred ? placement.getFreeShare(worker) : 0;
     return new Candidate(
         worker,
         loads.getValue(worker).usedSlotCount,
-        getLoadCost(worker, false)
-            - (prefetching ? PREFETCH_BONUS * placement.getPrefetchShare(worker) : 0),
+        freeShare,
+        getLoadCost(worker, false) - EMPTY_BONUS * freeShare,
         context.random.nextInt());
   }
 
@@ -480,8 +491,7 @@ final class WorkerSelector {
         localBytes.size() >= MIN_FAN_IN
             && workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT;
     WorkerState connected = wideFanIn ? connectedWorkers.get(new TaskPosition(task)) : null;
-    double prefetchBonus =
-        placement.canExtendPrefetch(task.cappedInputRecords) ? PREFETCH_BONUS : 0;
+    double emptyBonus = prefersEmptyMachine(task) ? EMPTY_BONUS : 0;
     // The job waits for a result's digest as for a critical task.
     boolean longDigest = !task.stage.writesBlocks && task.getWorkBytes() >= MIN_LONG_DIGEST_BYTES;
     double slowdownWeight = task.critical || longDigest ? CRITICAL_SLOWDOWN_WEIGHT : 0;
@@ -493,7 +503,7 @@ final class WorkerSelector {
       double cost =
           getLoadCost(worker, wideStage)
               + slowdownWeight * (loads.getValue(worker).getSlowdown() + getBacklogCost(worker))
-              - prefetchBonus * placement.getPrefetchShare(worker)
+              - emptyBonus * placement.getFreeShare(worker)
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
               + FAILED_COST
                   * (Collections.frequency(task.getFailedWorkers(), worker)
