@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An accepted job loses the one worker that has the task memory of its plan. */
@@ -32,6 +35,40 @@ class ReplanTest extends ScriptedScenario {
     waitUntil("a round is committed", () -> getEntry().execution().rounds().size() == 1);
     assertThat(getTaskMemoryBytes()).isEqualTo(LARGE_TASK_BYTES);
     largeWorker.killProcess();
+  }
+
+  /** Fewer machines get a larger share for blocks, and a smaller one for buffers. */
+  @ParameterizedTest
+  @CsvSource({"17, 16", "19, 4"})
+  void keepsTheCapWhileAttemptsOfTheEarlierPlanRun(int lostCount, int partitionCount) {
+    startCluster(new SimulatedCluster.Topology(32, 1, 0, 4, LARGE_DISK_BYTES));
+    cluster.algorithms = new AlgorithmRegistry(List.of(new SyntheticAlgorithm(1, true)));
+    cluster.network.delayRule =
+        (_, _, message) ->
+            message instanceof TaskMessage.RunStage stage
+                    && stage.lease().epoch() > 1
+                    && !stage.cancelledIds().isEmpty()
+                ? 2800
+                : 0;
+    delayTasks(_ -> true, 2000);
+    job =
+        cluster.submitJob(
+            new JobShape(1, 64, partitionCount, 100, false, 8),
+            new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 300_000, 8, 8),
+            0.53,
+            0);
+    waitForAcceptance();
+    for (SimulatedWorker worker :
+        cluster.getWorkers().stream()
+            .filter(other -> !other.equals(getDriverHost()))
+            .limit(lostCount)
+            .toList()) {
+      faults.destroyWorker(worker);
+      faults.setWorkerMode(worker, WorkerEntry.Mode.REMOVED);
+    }
+
+    assertThat(loop.runUntil(() -> getEntry().getResult() != null, 400_000)).isTrue();
+    assertThat(getEntry().events()).anyMatch(event -> event.type().equals("REPLANNED"));
   }
 
   @Test

@@ -16,7 +16,9 @@ import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -55,8 +57,13 @@ public final class Placement {
   private final UnusableFiles unusableFiles;
   private final ShareIssuer shares;
   private RecordCap cap = RecordCap.UNLIMITED;
+
+  /** The largest buffer limit under which an earlier driver's attempts on a machine started. */
+  private final Map<MachineLedger, Long> inheritedLimitsByMachine = new HashMap<>();
+
   private long inheritedBufferLimit;
   private boolean prefetchExtensible = true;
+  private boolean limitsChanged;
   private boolean avoidingUnaccountedMachines;
   private boolean zonesRequiredForAll = true;
 
@@ -124,18 +131,22 @@ public final class Placement {
 
   /** Returns the most records that the tasks of one machine may buffer. */
   public long getBufferLimit() {
-    return Math.max(cap.bufferedRecords(), inheritedBufferLimit);
+    return limitsChanged
+        ? cap.bufferedRecords()
+        : Math.max(cap.bufferedRecords(), inheritedBufferLimit);
   }
 
   /**
    * Allows what an earlier driver has proven, whose attempts would otherwise fill their machines.
    */
-  public void raiseInheritedBufferLimit(long recordCount) {
+  public void raiseInheritedBufferLimit(WorkerState worker, long recordCount) {
+    inheritedLimitsByMachine.merge(worker.getMachine(), recordCount, Math::max);
     inheritedBufferLimit = Math.max(inheritedBufferLimit, recordCount);
   }
 
   public void clearInheritedBufferLimit() {
     inheritedBufferLimit = 0;
+    inheritedLimitsByMachine.clear();
   }
 
   public boolean canBuffer(WorkerState worker, long recordCount) {
@@ -206,7 +217,14 @@ public final class Placement {
 
   /** Returns false for a machine whose record count is unknown, which counts as full. */
   public boolean isAccounted(MachineLedger machine) {
-    return context.assignment.maxInputFraction() >= 1 || machine.areStoredRecordsKnown();
+    return context.assignment.maxInputFraction() >= 1
+        || (machine.areStoredRecordsKnown() && !hasOversizedBuffers(machine));
+  }
+
+  /** A plan for fewer machines gives blocks a part of what the earlier plan's attempts buffer. */
+  private boolean hasOversizedBuffers(MachineLedger machine) {
+    return limitsChanged
+        && inheritedLimitsByMachine.getOrDefault(machine, 0L) > cap.bufferedRecords();
   }
 
   boolean isFull(WorkerState worker) {
@@ -369,6 +387,14 @@ public final class Placement {
    */
   public void avoidUnaccountedMachines() {
     avoidingUnaccountedMachines = true;
+  }
+
+  /**
+   * Records that the job was planned again, so that earlier drivers divided the cap differently.
+   */
+  public void recordChangedLimits() {
+    limitsChanged = true;
+    avoidUnaccountedMachines();
   }
 
   /**

@@ -267,7 +267,7 @@ public final class RecoveryPhase implements Phase {
     loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
     job.reloader.enableReloads(input.sources());
     job.scheduler.adoption.setCommittedStageCount(1);
-    findChangedLimits().ifPresent(_ -> job.storage.placement.avoidUnaccountedMachines());
+    findChangedLimits().ifPresent(_ -> job.storage.placement.recordChangedLimits());
     job.storage.blocks.chargeRetiredChunks(
         input.statistics().recordCount(), input.statistics().byteCount());
     job.replanner.setRecoveredChoice(choice);

@@ -45,7 +45,7 @@ final class InheritedAttempts {
       TaskAttempt attempt = attempts.inheritAttempt(running, offer.worker());
       orphansByKey.computeIfAbsent(running.identity().key(), _ -> new ArrayList<>(1)).add(attempt);
       unfinishedCount++;
-      placement.raiseInheritedBufferLimit(running.maxBufferedRecords());
+      placement.raiseInheritedBufferLimit(offer.worker(), running.maxBufferedRecords());
     }
   }
 
