@@ -50,11 +50,10 @@ final class ApiClient {
   Response callLeader(String method, String path, @Nullable Object body)
       throws InterruptedException {
     NodeRuntime runtime = NodeRuntime.getCurrent();
-    byte[] bytes = body == null ? new byte[0] : ApiJson.GSON.toJson(body).getBytes(UTF_8);
+
     long startNanos = runtime.getTimeNanos();
     while (true) {
-      String url = coordinatorUrls.get(runtime.getRandom().nextInt(coordinatorUrls.size())) + path;
-      Response response = sendRequest(method, url, bytes);
+      Response response = callCoordinator(method, path, body);
       if (response.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
         return response;
       }
@@ -63,6 +62,12 @@ final class ApiClient {
           .isLessThan(RETRY_TIMEOUT);
       runtime.sleep(RETRY_DELAY);
     }
+  }
+
+  Response callCoordinator(String method, String path, @Nullable Object body) {
+    int index = NodeRuntime.getCurrent().getRandom().nextInt(coordinatorUrls.size());
+    byte[] bytes = body == null ? new byte[0] : ApiJson.GSON.toJson(body).getBytes(UTF_8);
+    return sendRequest(method, coordinatorUrls.get(index) + path, bytes);
   }
 
   /** Follows redirects, and returns status 503 after a transport failure. */

@@ -43,6 +43,9 @@ import java.util.random.RandomGenerator;
 
 /** Runs random jobs through the HTTP API, one at a time, and checks every answer. */
 final class JobClient {
+  /** Marks the objects whose parts the store may refuse. */
+  static final String DENIED_KEY_SUFFIX = "-denied";
+
   private static final Duration JOB_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final String CLIENT_DIRECTORY = "/client/";
@@ -55,6 +58,8 @@ final class JobClient {
     SHARED,
     /** Shared, and written only after the submission. */
     AWAITED,
+    /** Shared, and written again with the same content while it may be loading. */
+    REWRITTEN,
     WORKER_PARTS,
     UPLOAD
   }
@@ -89,6 +94,10 @@ final class JobClient {
       runtime.sleep(Duration.ofMillis(random.nextInt(3000)));
       cluster.installSharedFiles(directory, workload.textsByName());
       cluster.installSharedFiles(directory, Map.of("_SUCCESS", ""));
+    } else if (source == Source.REWRITTEN) {
+      runtime.sleep(Duration.ofMillis(random.nextInt(30)));
+      cluster.deleteInput(directory);
+      cluster.installSharedFiles(directory, workload.textsByName());
     }
     boolean cancelled = random.nextInt(8) == 0;
     if (cancelled) {
@@ -101,7 +110,12 @@ final class JobClient {
         .containsExactly(status.id());
     api.getValue(getPath(status) + "/events", JobEventList.class);
     api.getValue(getPath(status) + "/explanation", JobExplanation.class);
-    if (!isRefusalJustified(status, source)
+    if (status.state() == JobState.FAILED
+        && status.reason().code() == ErrorCode.OUTPUT_NOT_ALLOWED) {
+      assertThat(request.job().output()).contains(DENIED_KEY_SUFFIX);
+      assertThat(Workload.listDigests(status)).isEqualTo(workload.expectedDigests());
+      checkDownloads(status);
+    } else if (!isRefusalJustified(status, source)
         && !(cancelled && status.state() == JobState.CANCELLED)) {
       ClusterSimulationTest.requireDigest(status);
       assertThat(Workload.listDigests(status)).isEqualTo(workload.expectedDigests());
@@ -122,6 +136,7 @@ final class JobClient {
   private boolean isRefusalJustified(JobStatus status, Source source) {
     return status.state() == JobState.REFUSED
         && (status.reason().message().contains("Input/output error")
+            || status.reason().message().contains(DENIED_KEY_SUFFIX)
             || (source == Source.WORKER_PARTS
                 && diskReplaced.getAsBoolean()
                 && LOST_PART_CODES.contains(status.reason().code())));
@@ -144,7 +159,7 @@ final class JobClient {
     JobSpecBuilder builder = workload.createBuilder(directory);
     UploadOffer offer = null;
     switch (source) {
-      case SHARED -> cluster.installSharedFiles(directory, workload.textsByName());
+      case SHARED, REWRITTEN -> cluster.installSharedFiles(directory, workload.textsByName());
       case AWAITED -> builder.waitForInput(JOB_TIMEOUT);
       case WORKER_PARTS -> {
         builder = workload.createBuilder(WorkerPartMode.SCHEME + directory);
@@ -169,8 +184,12 @@ final class JobClient {
     }
     // Only a result with the same tables may replace another.
     String output =
-        "%s/%s-%s.csv"
-            .formatted(SimulatedCluster.OUTPUT_ROOT, name, workload.expectedDigests().getLast());
+        "%s/%s-%s%s.csv"
+            .formatted(
+                SimulatedCluster.OUTPUT_ROOT,
+                name,
+                workload.expectedDigests().getLast(),
+                random.nextInt(6) == 0 ? DENIED_KEY_SUFFIX : "");
     builder
         .name("job")
         .priority(random.nextInt(2))

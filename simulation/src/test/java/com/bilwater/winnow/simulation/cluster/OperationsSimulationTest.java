@@ -28,6 +28,8 @@ class OperationsSimulationTest {
   private static final int PROCEDURE_COUNT = 3;
   private static final List<Duration> MAX_FAULT_DURATIONS =
       List.of(Duration.ofMillis(200), Duration.ofSeconds(2), Duration.ofSeconds(15));
+  private static final List<Duration> MAX_TASK_DURATIONS =
+      List.of(Duration.ZERO, Duration.ofMillis(100), Duration.ofMillis(700));
   private static final List<MockS3Server.Fault> S3_FAULTS =
       List.of(
           MockS3Server.Fault.CLOSED_CONNECTION,
@@ -59,9 +61,10 @@ class OperationsSimulationTest {
                 random.nextInt(4, 9),
                 zoneCount > 0 ? 4 : random.nextInt(4),
                 zoneCount,
-                store.getEnvironment()),
+                store.getEnvironment(),
+                MAX_TASK_DURATIONS.get(random.nextInt(MAX_TASK_DURATIONS.size()))),
             _ -> Map.of());
-    Operator operator = new Operator(cluster);
+    Operator operator = new Operator(cluster, simulation.getNetwork());
     SimulatedProcess process = simulation.addMachine("clients").startProcess();
     List<FaultSchedule> schedules = new ArrayList<>();
     List<Thread> injectors = new ArrayList<>();
@@ -125,10 +128,16 @@ class OperationsSimulationTest {
             .submitTask(() -> new MockS3Server(InetSocketAddress.createUnresolved("s3", 0)))
             .get();
     store.setFaultSelector(
-        _ ->
-            random.nextInt(10) == 0
-                ? S3_FAULTS.get(random.nextInt(S3_FAULTS.size()))
-                : MockS3Server.Fault.NONE);
+        request -> {
+          if (request.getRequestURI().getPath().contains(JobClient.DENIED_KEY_SUFFIX)
+              && !MockS3Server.getParameter(request, "partNumber").isEmpty()
+              && random.nextBoolean()) {
+            return MockS3Server.Fault.ACCESS_DENIED;
+          }
+          return random.nextInt(10) == 0
+              ? S3_FAULTS.get(random.nextInt(S3_FAULTS.size()))
+              : MockS3Server.Fault.NONE;
+        });
     return store;
   }
 }

@@ -13,6 +13,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.storage.store.BlockDirectory;
 import com.bilwater.winnow.simulation.SimulatedNode;
 import com.bilwater.winnow.simulation.disk.SimulatedDisk;
+import com.bilwater.winnow.simulation.network.SimulatedNetwork;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -45,7 +46,8 @@ final class Operator {
     NEW_MACHINE,
     SWAPPED_MACHINES,
     CLUSTER_POWER_LOSS,
-    TRANSIENT_IO_ERRORS
+    TRANSIENT_IO_ERRORS,
+    BROKEN_PATH
   }
 
   @FunctionalInterface
@@ -56,13 +58,15 @@ final class Operator {
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final RandomGenerator random = runtime.getRandom();
   private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
   private final ApiClient api;
   private final Set<ByteBuffer> corruptContents = new HashSet<>();
   private final List<SimulatedNode<?>> reservedNodes = new ArrayList<>();
   private final List<Procedure> procedures = new ArrayList<>(List.of(Procedure.values()));
   private boolean diskReplaced;
 
-  Operator(SimulatedCluster cluster) {
+  Operator(SimulatedCluster cluster, SimulatedNetwork network) {
+    this.network = network;
     this.cluster = cluster;
     api = cluster.getClient();
   }
@@ -109,6 +113,15 @@ final class Operator {
           sleepUpTo(Duration.ofMillis(500));
           node.startProcess();
         }
+      }
+      case BROKEN_PATH -> {
+        Set<String> names =
+            Set.of(
+                worker.getMachine().getHost().getName(),
+                reserveWorker().getMachine().getHost().getName());
+        network.blockLinks((source, target) -> names.contains(source) && names.contains(target));
+        sleepUpTo(Duration.ofSeconds(20));
+        network.healPartition();
       }
       case TRANSIENT_IO_ERRORS -> {
         reserveNodes(cluster.getWorkers());

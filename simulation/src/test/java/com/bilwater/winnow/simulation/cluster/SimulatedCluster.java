@@ -62,15 +62,17 @@ final class SimulatedCluster {
    * The initial nodes. Workers are dealt to the racks and zones in turn, unless their count is 0.
    *
    * @param environment the workers' S3 variables
+   * @param maxTaskDuration bounds the random virtual time that each task of a round takes
    */
   record Layout(
       int coordinatorCount,
       int workerCount,
       int rackCount,
       int zoneCount,
-      Map<String, String> environment) {
+      Map<String, String> environment,
+      Duration maxTaskDuration) {
     Layout(int workerCount, int rackCount) {
-      this(1, workerCount, rackCount, 0, Map.of());
+      this(1, workerCount, rackCount, 0, Map.of(), Duration.ZERO);
     }
   }
 
@@ -177,7 +179,7 @@ final class SimulatedCluster {
             layout.rackCount() == 0 ? "" : "rack" + index % layout.rackCount(),
             layout.zoneCount() == 0 ? "" : "zone" + index % layout.zoneCount(),
             listCoordinatorAddresses(CoordinatorHost.NODE_PORT),
-            layout.environment()));
+            layout));
     return workers.getLast();
   }
 
@@ -188,6 +190,10 @@ final class SimulatedCluster {
 
   List<WorkerHost> getWorkers() {
     return workers;
+  }
+
+  SimulatedConsensus getConsensus() {
+    return consensus;
   }
 
   ApiClient getClient() {

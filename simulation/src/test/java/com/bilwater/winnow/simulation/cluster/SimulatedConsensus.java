@@ -63,6 +63,16 @@ final class SimulatedConsensus {
     return members[memberIndex];
   }
 
+  int countEntries() {
+    return commands.size();
+  }
+
+  /** Acts as old disks on all members, whose processes must have ended. */
+  void truncateLog(int entryCount) {
+    commands.subList(entryCount, commands.size()).clear();
+    snapshotsByIndex.tailMap(entryCount, false).clear();
+  }
+
   /** Returns the index of the latest leader. */
   int getLeaderIndex() {
     return Math.max(0, Arrays.asList(members).indexOf(leader));

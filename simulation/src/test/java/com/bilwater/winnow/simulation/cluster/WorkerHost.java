@@ -1,5 +1,6 @@
 package com.bilwater.winnow.simulation.cluster;
 
+import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import com.bilwater.winnow.server.worker.WorkerNode;
@@ -9,18 +10,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Supplier;
 
 /** A real {@link WorkerNode} on a simulated machine. */
 final class WorkerHost extends SimulatedNode<WorkerNode> {
   private static final long MEMORY_BYTES = 256 << 20;
+  private static final int STEP_COUNT = 4;
 
   /** What a worker keeps when it moves to another address. Its id is also its machine id. */
   private record Identity(String id, String rack, String zone) {}
 
   private Identity identity;
   private final List<String> coordinatorAddresses;
-  private final Map<String, String> environment;
+  private final SimulatedCluster.Layout layout;
 
   /** Starts the worker on a machine that has the credentials and inputs. */
   WorkerHost(
@@ -28,11 +30,11 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
       String rack,
       String zone,
       List<String> coordinatorAddresses,
-      Map<String, String> environment) {
+      SimulatedCluster.Layout layout) {
     super(machine);
     identity = new Identity(machine.getHost().getName(), rack, zone);
     this.coordinatorAddresses = coordinatorAddresses;
-    this.environment = environment;
+    this.layout = layout;
     startProcess();
   }
 
@@ -60,8 +62,21 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
     return node != null && node.isReady();
   }
 
+  private byte[] delayTask(TaskContext context, Supplier<byte[]> task) {
+    NodeRuntime runtime = NodeRuntime.getCurrent();
+    long stepNanos = runtime.getRandom().nextLong(layout.maxTaskDuration().toNanos()) / STEP_COUNT;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      runtime.parkNanos(stepNanos);
+      context.checkCancellation();
+    }
+    return task.get();
+  }
+
   @Override
   protected WorkerNode startService() throws IOException {
+    if (layout.maxTaskDuration().isPositive()) {
+      ObservedAlgorithm.setObserver(this::delayTask);
+    }
     Path root = NodeRuntime.getCurrent().getFileSystem().getPath("/");
     return WorkerNode.start(
         new WorkerConfiguration(
@@ -81,8 +96,8 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
             1,
             Long.MAX_VALUE,
             List.of(SimulatedCluster.INPUT_DIRECTORY),
-            environment.isEmpty() ? List.of() : List.of(SimulatedCluster.OUTPUT_ROOT),
-            environment,
+            layout.environment().isEmpty() ? List.of() : List.of(SimulatedCluster.OUTPUT_ROOT),
+            layout.environment(),
             false,
             Duration.ofMinutes(10)),
         SimulatedCluster.ALGORITHMS);

@@ -22,6 +22,7 @@ record Workload(
   static final int ROW_COUNT = 1600;
 
   private static final int PART_COUNT = 4;
+  private static final int SMALL_PART_COUNT = 50;
 
   /** Runs each workload on a healthy cluster. */
   static List<Workload> createAll() {
@@ -34,7 +35,13 @@ record Workload(
         create("msf", Map.of("list_components", "true"), namedEdges),
         create("matching", Map.of("list_unmatched", "true"), edges),
         create("kmeans", Map.of("k", "4", "list_assignments", "true"), points),
-        create(RepartitionAlgorithm.TYPE, Map.of(), edges));
+        create(RepartitionAlgorithm.TYPE, Map.of(), edges),
+        // Tasks read such small parts from other workers.
+        create(
+            "matching",
+            Map.of(),
+            ClusterSimulationTest.generateEdges(
+                300, SMALL_PART_COUNT, ROW_COUNT / SMALL_PART_COUNT)));
   }
 
   private static Map<String, String> replaceText(

@@ -1,0 +1,82 @@
+package com.bilwater.winnow.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.RecoveryOutcome;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.simulation.Seeds;
+import com.bilwater.winnow.simulation.SimulatedNode;
+import com.bilwater.winnow.simulation.SimulatedProcess;
+import com.bilwater.winnow.simulation.Simulation;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** All coordinators restart from old disks, which lack a job that the workers have run. */
+class RollbackSimulationTest {
+  private static final Map<String, String> INPUTS =
+      ClusterSimulationTest.generateEdges(100, 2, 200);
+  private static final JobSpec SPEC =
+      JobSpec.builder("msf", SimulatedCluster.INPUT_DIRECTORY).build();
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_RESTART_DELAY_MILLIS = 2000;
+  private static final int REJECTED_SUBMISSION_COUNT = 50;
+
+  @Test
+  void acceptsNoJobUntilAnOperatorAcceptsTheLoss() {
+    Seeds.runSeeds(4, RollbackSimulationTest::runScenario);
+  }
+
+  private static void runScenario(Simulation simulation) throws Exception {
+    RandomGenerator random = simulation.getRandom();
+    NodeRuntime runtime = NodeRuntime.getCurrent();
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            simulation,
+            new SimulatedCluster.Layout(3, random.nextInt(3, 6), 0, 0, Map.of(), Duration.ZERO),
+            _ -> INPUTS);
+    ApiClient api = cluster.getClient();
+    JobStatus keptJob = cluster.runJob("kept", SPEC);
+    String resultPath = "/v1/jobs/" + keptJob.id() + "/result";
+    String expectedText = api.callLeader("GET", resultPath, null).getText();
+    int entryCount = cluster.getConsensus().countEntries();
+    JobStatus lostJob = cluster.runJob("lost", SPEC);
+
+    List<SimulatedNode<?>> restartedNodes =
+        cluster.getNodes().stream()
+            .filter(node -> node instanceof CoordinatorHost || random.nextBoolean())
+            .toList();
+    restartedNodes.forEach(node -> node.getMachine().losePower());
+    cluster.getConsensus().truncateLog(entryCount);
+    SimulatedProcess operator = simulation.addMachine("operator").startProcess();
+    for (SimulatedNode<?> node : restartedNodes) {
+      operator.startAction(
+          () -> {
+            operator.sleep(Duration.ofMillis(random.nextInt(MAX_RESTART_DELAY_MILLIS)));
+            node.startProcess();
+          });
+    }
+    for (int count = 0; count < REJECTED_SUBMISSION_COUNT; count++) {
+      assertThat(
+              api.callCoordinator("POST", "/v1/jobs", new SubmitRequest("new", SPEC, null))
+                  .status())
+          .isEqualTo(HttpURLConnection.HTTP_UNAVAILABLE);
+      runtime.sleep(RETRY_DELAY);
+    }
+
+    api.callLeader("POST", "/v1/cluster/recover", null).parseBody(RecoveryOutcome.class);
+    JobStatus newJob = cluster.runJob("new", SPEC);
+    assertThat(Long.parseLong(newJob.id())).isGreaterThan(Long.parseLong(lostJob.id()));
+    assertThat(ClusterSimulationTest.requireDigest(newJob)).isEqualTo(keptJob.result().digest());
+    assertThat(api.callLeader("GET", resultPath, null).getText()).isEqualTo(expectedText);
+    Operator checker = new Operator(cluster, simulation.getNetwork());
+    checker.awaitPassedCheck();
+    checker.deleteJobs();
+  }
+}
