@@ -4,6 +4,7 @@ import static com.bilwater.winnow.formats.MemoryInput.createEdges;
 import static com.bilwater.winnow.formats.MemoryInput.createPoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,27 @@ class LogFormatTest {
   void refusesAnInvalidLine(String line, String expectedText) {
     createEdges("{\"source\":1,\"target\":2,\"weight\":1}\n".repeat(300) + line + "\n")
         .assertRefused(ErrorCode.INPUT_MALFORMED, "line 301", expectedText);
+  }
+
+  @Test
+  void doesNotIgnoreAMemberThatOnlyLaterLinesHave() {
+    String lines = "{\"src\":1,\"dst\":2}\n".repeat(300) + "{\"src\":3,\"dst\":4,\"rtt\":5}\n";
+    MemoryInput candidates =
+        createPoints("{\"x\":1,\"y\":2}\n".repeat(300) + "{\"x\":3,\"y\":4,\"fixed\":true}\n");
+    InputLayout layout =
+        candidates.inspectSideInput(
+            createPoints("x,y\n0.5,0.5\n"),
+            List.of(SideColumn.createCoordinates(), SideColumn.createText("fixed").toOptional()));
+
+    createEdges(lines).assertRefused(ErrorCode.INPUT_AMBIGUOUS, "line 301", "\"rtt\"");
+    assertThat(
+            createEdges(lines)
+                .setOption("columns", "src,dst,rtt")
+                .skipInvalidRows(_ -> {})
+                .readRows()
+                .getLast())
+        .containsExactly(3L, 4L, 5.0);
+    assertThat(candidates.readRows(layout, 1 << 20).getLast()).containsExactly(3.0, 4.0, "true");
   }
 
   @ParameterizedTest

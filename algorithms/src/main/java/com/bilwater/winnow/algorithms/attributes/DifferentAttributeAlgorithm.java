@@ -76,6 +76,13 @@ public final class DifferentAttributeAlgorithm extends DelegatingAlgorithm {
         : graphAlgorithm.listSideColumns(spec, name);
   }
 
+  @Override
+  public int countValidatingRounds(JobSpec spec) {
+    return Math.max(
+        graphAlgorithm.countValidatingRounds(spec),
+        spec.getSideInputs().containsKey(VERTEX_TABLE) ? 1 : 0);
+  }
+
   private static List<String> listAttributes(JobSpec spec) {
     String value = spec.parameters().get(DIFFERENT);
     return value == null ? List.of() : Stream.of(value.split(",", -1)).map(String::strip).toList();

@@ -40,6 +40,14 @@ public final class PairWeightAlgorithm extends DelegatingAlgorithm {
   }
 
   @Override
+  public int countValidatingRounds(JobSpec spec) {
+    int roundCount = graphAlgorithm.countValidatingRounds(spec);
+    return roundCount > 0 && PairOptions.parseParameters(spec.parameters(), true).needsRound()
+        ? roundCount + 1
+        : roundCount;
+  }
+
+  @Override
   public void validateSpec(JobSpec spec) {
     Parameter.checkDeclarations(this, spec);
     PairOptions.parseParameters(spec.parameters(), true);

@@ -16,8 +16,9 @@ public final class StrictInput {
    */
   public static void requireDeclarations(JobSpec spec, boolean text) {
     List<String> missingOptions = new ArrayList<>();
-    if (spec.inputVersion() == null) {
-      missingOptions.add("--input-version with the token of 'winnow seal'");
+    if (spec.inputVersion() == null && spec.inputOptions().snapshot() == null) {
+      missingOptions.add(
+          "--input-version with the token of 'winnow seal' (or --snapshot for a table)");
     }
     List<String> columns = spec.inputOptions().columns();
     if (columns == null || columns.isEmpty()) {

@@ -56,6 +56,14 @@ public interface Algorithm {
     return declarations;
   }
 
+  /**
+   * Returns the number of first rounds that may find a defect of the input, such as an id that a
+   * side input lacks. Where it can, the engine runs them before it accepts the job.
+   */
+  default int countValidatingRounds(JobSpec spec) {
+    return 0;
+  }
+
   /** Returns whether each vertex occurs at most once in the primary result table. */
   default boolean hasDisjointResultEdges() {
     return false;

@@ -53,6 +53,11 @@ public abstract class DelegatingAlgorithm implements Algorithm {
   }
 
   @Override
+  public int countValidatingRounds(JobSpec spec) {
+    return delegate.countValidatingRounds(spec);
+  }
+
+  @Override
   public boolean hasDisjointResultEdges() {
     return delegate.hasDisjointResultEdges();
   }

@@ -78,7 +78,7 @@ public final class TextInspector {
     InputFormat format = sampleDialect.format();
     if (format == InputFormat.JSON_LINES
         || (requestedFormat == null && JsonLines.isJsonLines(location, sample, request))) {
-      Table table = JsonLines.readTable(text, sample);
+      Table table = JsonLines.readTable(text, sample, request);
       return table.names().isEmpty()
           ? null
           : resolveTable(

@@ -1,8 +1,11 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
@@ -18,6 +21,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Parses a line of JSON Lines. A field is a member of the line's object, or of a nested object
@@ -100,9 +104,11 @@ public final class JsonLines {
 
   /**
    * Returns the sample as a table, whose columns are the fields in the order of their first
-   * occurrence.
+   * occurrence, followed by the names of {@code --columns} and the optional columns of a side input
+   * that only objects after the sample may have.
    */
-  public static HeaderDetector.Table readTable(TextFile text, TextSample sample) {
+  public static HeaderDetector.Table readTable(
+      TextFile text, TextSample sample, InputRequest request) {
     Set<String> names = new LinkedHashSet<>();
     List<Map<String, String>> objects = new ArrayList<>();
     for (TextSample.Line line : sample.lines()) {
@@ -118,6 +124,23 @@ public final class JsonLines {
       }
       names.addAll(values.keySet());
       objects.add(values);
+    }
+    InputRequest.Side side = request.side();
+    for (SideColumn column : side == null ? List.<SideColumn>of() : side.declaration().columns()) {
+      if (column.optional()
+          && names.stream()
+              .noneMatch(name -> column.names().stream().anyMatch(name::equalsIgnoreCase))) {
+        names.add(column.names().getFirst());
+      }
+    }
+    for (String name : request.getRequestedColumns()) {
+      if (!sample.complete()
+          && !NumberParser.isCount(name)
+          && Stream.concat(
+                  names.stream(), PartitionValues.listKeys(text.file().getLocation()).stream())
+              .noneMatch(name::equalsIgnoreCase)) {
+        names.add(name);
+      }
     }
     if (names.size() > InputLimits.MAX_FIELD_COUNT) {
       throw InputErrors.createLimitExceeded(

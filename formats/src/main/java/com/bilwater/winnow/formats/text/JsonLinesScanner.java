@@ -2,6 +2,9 @@ package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.io.IOException;
@@ -14,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the objects of a range of JSON Lines into batches. An absent member is a missing value. */
 final class JsonLinesScanner {
@@ -26,6 +31,9 @@ final class JsonLinesScanner {
   /** The fields that the job stores or tests. */
   private final Map<String, Integer> fieldsByName = new LinkedHashMap<>();
 
+  /** Set if a member that the sample lacks may be a weight or a further coordinate. */
+  private final @Nullable Set<String> expectedNames;
+
   // The fields of the current line. An offset is -1 until its field occurs.
   private final int[] startOffsets;
   private final int[] endOffsets;
@@ -33,8 +41,15 @@ final class JsonLinesScanner {
   private int valueBytes;
 
   JsonLinesScanner(
-      List<String> fieldNames, RowParser parsers, RecordBatch batch, RecordWriter writer) {
-    this.fieldNames = fieldNames;
+      ColumnSelection selection, RowParser parsers, RecordBatch batch, RecordWriter writer) {
+    fieldNames = selection.fieldNames();
+    InputSchema schema = selection.schema();
+    boolean inferenceOpen =
+        selection.evidence().columnsInferred()
+            && schema.side() == null
+            && !schema.geographic()
+            && (!schema.weighted() || schema.getMetricName() != null);
+    expectedNames = inferenceOpen ? Set.copyOf(fieldNames) : null;
     this.parsers = parsers;
     this.batch = batch;
     this.writer = writer;
@@ -61,7 +76,7 @@ final class JsonLinesScanner {
       Arrays.fill(startOffsets, -1);
       Arrays.fill(endOffsets, -1);
       valueBytes = 0;
-      JsonLines.visitFields(line, fieldsByName::containsKey, this::addField);
+      JsonLines.visitFields(line, this::isRequired, this::addField);
       if (filter == null
           || filter.acceptRow(values, field -> startOffsets[field], field -> endOffsets[field])) {
         storeRow();
@@ -90,6 +105,16 @@ final class JsonLinesScanner {
     } catch (CharacterCodingException _) {
       throw new LineException("the line is not valid UTF-8, which JSON requires; convert the file");
     }
+  }
+
+  private boolean isRequired(String path) {
+    if (expectedNames != null && !expectedNames.contains(path)) {
+      throw new LineException(
+          ErrorCode.INPUT_AMBIGUOUS,
+          "the member %s may be a weight or a coordinate, but the first lines lack it; select the columns with --columns"
+              .formatted(InputErrors.quoteText(path)));
+    }
+    return fieldsByName.containsKey(path);
   }
 
   private void addField(String path, String text) {

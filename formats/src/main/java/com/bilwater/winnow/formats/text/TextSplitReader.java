@@ -126,7 +126,7 @@ public final class TextSplitReader {
         new RecordBatch(
             types, Math.clamp(maxRowCount, 1, RecordBatch.getMaxCapacity(types.size())));
     if (layout.dialect().format() == InputFormat.JSON_LINES) {
-      return new JsonLinesScanner(inputSelection.fieldNames(), rowParser, batch, writer)
+      return new JsonLinesScanner(inputSelection, rowParser, batch, writer)
           .scanRecords(lines, endOffset);
     }
     return new RecordScanner(layout.dialect(), rowParser, batch, writer)

@@ -174,6 +174,20 @@ class ResubmissionIT {
   }
 
   @Test
+  void refusesAnIdThatTheVertexTableLacks() throws Exception {
+    Files.writeString(directory.resolve(name + "-edges.csv"), HEADER + "1,2,5\n2,3,5\n");
+    Files.writeString(directory.resolve(name + "-sites.csv"), "id,city\n1,Oslo\n3,Rome\n");
+
+    assertThat(
+            runOnCluster(
+                    3,
+                    "submit matching --input %s-edges.csv --vertex-table %1$s-sites.csv --different city"
+                        .formatted(name))
+                .readStdout())
+        .contains("REFUSED", "it lacks 2");
+  }
+
+  @Test
   void attachesToAJobOfATableUntilTheTableHasAnotherSnapshot() throws Exception {
     Path table = Path.of("../formats/src/test/resources/tables/delta");
     try (Stream<Path> files = Files.walk(table)) {

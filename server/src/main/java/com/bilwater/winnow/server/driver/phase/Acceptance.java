@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class Acceptance implements CommitQueue.Commit {
   /** Covers the page headers and block trailers of a small result. */
   private static final long RESULT_OVERHEAD_BYTES = 64 << 10;
+
+  /** A job is not planned again before its acceptance, so a stalled round must not hold that up. */
+  private static final long MAX_VALIDATION_MILLIS = 10_000;
 
   private static final String SINGLE_ZONE_NOTE =
       "Only one zone could store the input at acceptance. It is copied to a second when one"
@@ -59,6 +63,7 @@ final class Acceptance implements CommitQueue.Commit {
   private final int replicaCount;
   private List<List<ClusterLimits>> checkedTiers = List.of();
   private Planner.@Nullable Choice choice;
+  private BooleanSupplier validating = () -> false;
 
   /**
    * Prepares plans for at most the {@code machineCount} that its blocks were sized for.
@@ -172,16 +177,28 @@ final class Acceptance implements CommitQueue.Commit {
     return getChoice().plan().resultBytes() + RESULT_OVERHEAD_BYTES;
   }
 
-  Phase createComputePhase(Algorithm algorithm) {
+  /**
+   * Creates the phase of the rounds. It starts only after the acceptance if the job {@code
+   * hasUploads}.
+   */
+  Phase createComputePhase(Algorithm algorithm, boolean hasUploads) {
     job.scheduler.adoption.publishPlan(
         LimitsName.class, new LimitsName(), ClusterLimits.class, getChoice().limits());
-    return new ComputePhase(
-        job, algorithm, loadStage, statistics, getChoice().limits(), getChoice());
+    ComputePhase phase =
+        new ComputePhase(job, algorithm, loadStage, statistics, getChoice().limits(), getChoice());
+    int roundCount =
+        hasUploads ? 0 : algorithm.countValidatingRounds(job.context.assignment.spec());
+    long deadlineMillis = job.context.getTimeMillis() + MAX_VALIDATION_MILLIS;
+    validating =
+        () -> phase.isWithinFirstRounds(roundCount) && job.context.getTimeMillis() < deadlineMillis;
+    return phase;
   }
 
   @Override
   public @Nullable Manifest prepareManifest() {
-    if (!job.lineage.ensureReplicated(loadStage) || !ensureThirdReplicas()) {
+    if (!job.lineage.ensureReplicated(loadStage)
+        || !ensureThirdReplicas()
+        || validating.getAsBoolean()) {
       return null;
     }
     for (Task task : loadStage.tasks) {

@@ -54,6 +54,7 @@ final class ComputePhase implements Phase {
   private long writtenRecords;
 
   private boolean thirdReplicaPending;
+  private boolean advanced;
   private int roundCount;
   private Step step;
   private @Nullable RoundExecution round;
@@ -125,6 +126,11 @@ final class ComputePhase implements Phase {
         : cap.enlargeBlocks(Math.max(plannedRecords, writtenRecords + maxRoundRecords));
   }
 
+  /** Returns whether one of the first {@code count} rounds is running or about to start. */
+  boolean isWithinFirstRounds(int count) {
+    return count > 0 && (!advanced || (round != null && roundCount <= count));
+  }
+
   private void requireThirdReplicas() {
     thirdReplicaPending = false;
     loadStage
@@ -171,6 +177,7 @@ final class ComputePhase implements Phase {
 
   @Override
   public Phase advancePhase() {
+    advanced = true;
     job.storage.placement.setCap(chooseCap());
     if (job.replanner.replanIfStalled() || replanIfGrown()) {
       return this;

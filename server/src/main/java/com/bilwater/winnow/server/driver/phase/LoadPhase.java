@@ -197,7 +197,7 @@ public final class LoadPhase implements Phase {
       if (!planned.ensureGranted()) {
         return this;
       }
-      computePhase = acceptance.createComputePhase(algorithm);
+      computePhase = acceptance.createComputePhase(algorithm, !getUploads().isEmpty());
       job.commits.addCommit(acceptance);
     }
     // Uploaded chunks use part of the cap, so the rounds wait until they are gone.
