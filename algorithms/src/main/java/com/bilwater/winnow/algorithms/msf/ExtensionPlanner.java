@@ -27,6 +27,9 @@ final class ExtensionPlanner {
   /** The assumed probability that a graph is connected, and has every id of its range. */
   private static final double CONNECTED_PROBABILITY = 0.5;
 
+  /** What one more scan of a large cluster waits for its slowest machines, however short it is. */
+  private static final double FURTHER_SCAN_NANOS = 2.5e9;
+
   /** The passes of an expected contraction that are evaluated as further extensions. */
   private static final int MAX_EXPECTED_PASS_COUNT = 3;
 
@@ -97,9 +100,10 @@ final class ExtensionPlanner {
     List<Pass> cheapest = passes.subList(0, Math.min(passes.size(), MAX_EXPECTED_PASS_COUNT));
     double cost =
         Stream.concat(cheapest.stream(), extendPasses(cheapest, longer))
-            .mapToDouble(Pass::cost)
-            .min()
-            .orElse(Double.MAX_VALUE);
+                .mapToDouble(Pass::cost)
+                .min()
+                .orElse(Double.MAX_VALUE)
+            + FURTHER_SCAN_NANOS * planner.getLimits().getNetworkModel().getDistantShare();
     return endsIfSpanning ? cost * (1 - CONNECTED_PROBABILITY * StrictMath.exp(-smallCount)) : cost;
   }
 
