@@ -37,8 +37,13 @@ final class RangeDownload implements PartFetch.Source {
   /** One connection may carry only a fraction of a link's rate, and is idle between requests. */
   private static final int MAX_CONCURRENT_REQUESTS = 24;
 
+  /** The least share of one of several readers, each of which has holders of its own. */
+  private static final int MIN_READER_REQUESTS = 8;
+
   /** The parts whose text may exist, starting with the next one to hash. */
   private static final int MAX_FORMATTED_PARTS = 8;
+
+  private static final int MIN_READER_FORMATTED_PARTS = 2;
 
   private static final int MAX_FETCHED_TEXT_PARTS = 12;
   private static final int MAX_UNCONSUMED_PARTS = 4;
@@ -63,6 +68,10 @@ final class RangeDownload implements PartFetch.Source {
   private static final Semaphore FORMAT_PERMITS =
       new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), true);
 
+  /** Several segments are hashed at once, and last long enough for the formatter to be compiled. */
+  private static final Semaphore SEGMENT_FORMAT_PERMITS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8), true);
+
   private final CoordinatorConnection coordinators;
   private final HttpTransport transport;
   private final WorkerRanking ranking;
@@ -77,6 +86,7 @@ final class RangeDownload implements PartFetch.Source {
 
   private final List<Part> parts;
   private final int partBytes;
+  private final Semaphore formatPermits;
 
   RangeDownload(
       CoordinatorConnection coordinators,
@@ -92,6 +102,7 @@ final class RangeDownload implements PartFetch.Source {
     jobPath = ApiPaths.getJobPath(jobId);
     tableQuery = "?table=" + ApiPaths.encodeComponent(table.name());
     this.usesPageStreams = usesPageStreams;
+    formatPermits = table.segmentByteCounts().size() > 2 ? SEGMENT_FORMAT_PERMITS : FORMAT_PERMITS;
     parts = listParts();
     // Rows differ in length, so a buffer has a margin.
     partBytes = Math.toIntExact(table.byteCount() / parts.size() * 9 / 8);
@@ -140,7 +151,9 @@ final class RangeDownload implements PartFetch.Source {
           FileSink.awaitResult(consumptions.removeFirst());
           continue;
         }
-        fetches.stream().limit(MAX_FORMATTED_PARTS).forEach(PartFetch::allowFormatting);
+        fetches.stream()
+            .limit(Math.max(MIN_READER_FORMATTED_PARTS, MAX_FORMATTED_PARTS / readerCount))
+            .forEach(PartFetch::allowFormatting);
         PartFetch.Rows rows = fetches.getFirst().awaitRows();
         fetches.getFirst().close();
         // SHA-256 limits the rate, so this thread does nothing else with the bytes.
@@ -160,7 +173,7 @@ final class RangeDownload implements PartFetch.Source {
     return fetches.size()
             < (usesPageStreams ? MAX_FETCHED_PAGE_PARTS / readerCount : MAX_FETCHED_TEXT_PARTS)
         && fetches.stream().filter(fetch -> !fetch.isReceived()).count()
-            < MAX_CONCURRENT_REQUESTS / readerCount;
+            < Math.max(MIN_READER_REQUESTS, MAX_CONCURRENT_REQUESTS / readerCount);
   }
 
   /**
@@ -212,13 +225,13 @@ final class RangeDownload implements PartFetch.Source {
 
   @Override
   public PartBuffer formatPages(Part part, PartBuffer pages) throws IOException {
-    FORMAT_PERMITS.acquireUninterruptibly();
+    formatPermits.acquireUninterruptibly();
     try {
       PartBuffer text = PartBuffer.acquireBuffer(textBuffers, partBytes);
       PageStream.convertToCsv(pages.openStream(), text, part.firstRow() == 0);
       return text;
     } finally {
-      FORMAT_PERMITS.release();
+      formatPermits.release();
     }
   }
 

@@ -36,9 +36,12 @@ public final class TableDownloader {
 
   private static final long PARQUET_WRITER_BYTES = 3 << 20;
 
-  /** Four threads hash about 5 GB per second, which exceeds a client's link and disk. */
+  /**
+   * Each segment has other holders, whose first responses are slow, so more segments are open than
+   * hashing needs.
+   */
   private static final int MAX_SEGMENT_THREADS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   private record Segment(int index, long offset, long byteCount, boolean last) {}
 
