@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
@@ -55,7 +54,7 @@ public final class TransportBenchmark {
         RpcClient<String> client = RpcClient.create(String.class, credentials, options);
         FileChannel file = createFile(directory.resolve("pages"));
         ExecutorService diskThread = Executors.newSingleThreadExecutor()) {
-      server.start((request, _) -> Reply.of(request), new FileSender(file, diskThread));
+      server.start(request -> request, new FileSender(file, diskThread));
       String address = "127.0.0.1:" + server.getPort();
       for (int mebibytes : new int[] {100, 1000, 2000, 2000}) {
         measureStream(client, address, (int) (((long) mebibytes << 20) / CREDIT_BYTES));

@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
@@ -61,7 +60,7 @@ class TransportSimulationTest {
           .submitTask(
               () -> {
                 RpcServer.bind(ADDRESS, String.class, credentials, OPTIONS)
-                    .start((request, _) -> Reply.of(request), this);
+                    .start(request -> request, this);
                 return true;
               })
           .get();

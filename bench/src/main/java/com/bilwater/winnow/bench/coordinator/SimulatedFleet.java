@@ -21,7 +21,6 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -183,7 +182,7 @@ final class SimulatedFleet implements AutoCloseable {
                   () -> RpcClient.create(Message.class, credentials, options),
                   coordinatorAddresses)));
     }
-    server.start((request, _) -> Reply.of(handleRequest(request)));
+    server.start(request -> handleRequest(request));
     workers.forEach(Worker::startHeartbeats);
   }
 

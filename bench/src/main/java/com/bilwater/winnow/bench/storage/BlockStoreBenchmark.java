@@ -20,7 +20,6 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -114,10 +113,10 @@ public final class BlockStoreBenchmark {
       server = RpcServer.bind("127.0.0.1:0", Message.class, credentials, options);
       client = RpcClient.create(Message.class, credentials, options);
       storage = new StorageService(directory, Long.MAX_VALUE, 1, 0, this, client);
-      server.start((request, _) -> handleRequest(request), storage);
+      server.start(request -> handleRequest(request), storage);
     }
 
-    Reply<Message> handleRequest(Message request) throws IOException {
+    Message handleRequest(Message request) throws IOException {
 
       return storage.handleRequest((BlockMessage) request);
     }

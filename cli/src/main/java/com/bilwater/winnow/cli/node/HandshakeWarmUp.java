@@ -2,7 +2,6 @@ package com.bilwater.winnow.cli.node;
 
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -59,7 +58,7 @@ final class HandshakeWarmUp {
     TransportOptions options = TransportOptions.createDefault(true);
     try (RpcServer<Message> server =
         RpcServer.bind("127.0.0.1:0", Message.class, credentials, options)) {
-      server.start((request, _) -> Reply.of(request));
+      server.start(request -> request);
       String address = "127.0.0.1:" + server.getPort();
       for (int count = 0; count < NODE_HANDSHAKE_COUNT; count += CONCURRENT_HANDSHAKE_COUNT) {
         try (ResourceStack clients = new ResourceStack()) {

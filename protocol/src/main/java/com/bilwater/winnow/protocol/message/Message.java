@@ -33,13 +33,14 @@ public sealed interface Message
   record Ack() implements Message {}
 
   /**
-   * Asks a worker for an {@link Ack} with a body of {@code byteCount} bytes, in units of 64 KiB.
+   * Asks a worker for an {@link Ack} as a call, or for a stream of {@code byteCount} bytes in units
+   * of 64 KiB.
    */
   record Probe(int byteCount) implements Message {}
 
   /**
-   * Asks a worker to send the encoded {@code request} and its body to {@code address}, which the
-   * sender cannot reach, and to return the reply with its body, or {@link Unreachable}.
+   * Asks a worker to send the encoded {@code request} to {@code address}, which the sender cannot
+   * reach, and to return the reply, or {@link Unreachable}.
    */
   record Forward(String address, byte[] request, long timeoutMillis) implements Message {}
 

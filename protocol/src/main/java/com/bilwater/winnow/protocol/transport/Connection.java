@@ -463,7 +463,7 @@ final class Connection {
     if (kind == StreamKind.LARGE_FRAME) {
       table.getLargeFrames().acceptStream(this, stream, request);
     } else {
-      admitRequest(request).handleStream(kind, stream, request);
+      admitRequest(request).handleStream(stream, request);
     }
   }
 

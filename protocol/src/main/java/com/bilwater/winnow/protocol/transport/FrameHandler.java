@@ -23,7 +23,7 @@ public interface FrameHandler<M> {
     return false;
   }
 
-  /** Returns the reply to a call without bodies, which any thread may complete, or null. */
+  /** Returns the reply to a call, which any thread may complete, or null. */
   default @Nullable CompletableFuture<M> startCall(M request) {
     return null;
   }

@@ -4,13 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.codec.MalformedRecordException;
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.message.RequestTypes;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import com.bilwater.winnow.runtime.NodeCounter;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -21,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class MultiplexedClient<M> implements RpcClient<M> {
   /** A stream that expects more uses a bulk connection. */
   private static final long MAX_CONTROL_STREAM_BYTES = 256 << 10;
-
-  private static final Reason ABANDONED =
-      new Reason(ErrorCode.CANCELLED, "The caller has abandoned the call");
 
   private final TransportResources resources = TransportResources.getInstance();
   private final Class<M> messageType;
@@ -107,35 +100,6 @@ final class MultiplexedClient<M> implements RpcClient<M> {
         table.failIfClosed(connection);
         return stream;
       }
-    }
-  }
-
-  @Override
-  public Response<M> exchange(String address, M request, Body body, Duration timeout)
-      throws TransportException {
-    EventLoop.requireBlockingAllowed();
-    long deadlineNanos = resources.runtime.getTimeNanos() + timeout.toNanos();
-    try (body) {
-      byte[] prefixed = BodyStream.prefixMessage(encodeRequest(request), body);
-      for (boolean repeatable = true; ; repeatable = false) {
-        WireStream stream = createStream(address, true, StreamPriority.TASK);
-        boolean reused = stream.isConnectionEstablished();
-        BodyStream bodies = new BodyStream(resources, stream, timeout);
-        stream.open(StreamKind.EXCHANGE, prefixed, bodies);
-        try {
-          M reply = decodeReply(bodies.awaitReply(body, deadlineNanos));
-          return new BodyResponse(address, request, reply, bodies);
-        } catch (IOException | RuntimeException e) {
-          bodies.closeStream(ABANDONED);
-          TransportException failure = stream.getFailure();
-          if (!repeatable || !reused || failure == null || !isRepeatable(failure)) {
-            throw e;
-          }
-        }
-      }
-    } catch (IOException e) {
-      Kind kind = Thread.currentThread().isInterrupted() ? Kind.CANCELLED : Kind.CONNECTION_RESET;
-      throw describeFailure(TransportException.wrapFailure(kind, e), request, address);
     }
   }
 
@@ -271,44 +235,6 @@ final class MultiplexedClient<M> implements RpcClient<M> {
 
     private void failCall(TransportException failure) {
       reply.completeExceptionally(failure.describeCall(requestName, address));
-    }
-  }
-
-  private final class BodyResponse implements Response<M> {
-    private final String address;
-    private final M request;
-    private final M reply;
-    private final BodyStream bodies;
-
-    BodyResponse(String address, M request, M reply, BodyStream bodies) {
-      this.address = address;
-      this.request = request;
-      this.reply = reply;
-      this.bodies = bodies;
-    }
-
-    @Override
-    public M getMessage() {
-      return reply;
-    }
-
-    @Override
-    public long getRemainingBytes() {
-      return bodies.getRemainingBytes();
-    }
-
-    @Override
-    public void readFully(ByteBuffer destination) throws TransportException {
-      try {
-        bodies.readFully(destination);
-      } catch (TransportException e) {
-        throw describeFailure(e, request, address);
-      }
-    }
-
-    @Override
-    public void close() {
-      bodies.closeStream(bodies.getRemainingBytes() > 0 ? ABANDONED : null);
     }
   }
 }

@@ -10,7 +10,7 @@ public interface RequestHandler<M> {
   /**
    * Handles one request on a thread of its own, so it may block for a bounded time without delaying
    * other requests. An exception reaches the caller as {@link
-   * TransportException.Kind#REMOTE_ERROR}. Unread bytes of {@code body} are discarded.
+   * TransportException.Kind#REMOTE_ERROR}.
    */
-  Reply<M> handleRequest(M request, BodyReader body) throws Exception;
+  M handleRequest(M request) throws Exception;
 }

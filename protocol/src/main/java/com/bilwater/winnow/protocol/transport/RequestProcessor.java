@@ -3,12 +3,9 @@ package com.bilwater.winnow.protocol.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.memory.MemoryAccount;
 import com.bilwater.winnow.protocol.message.RequestTypes;
 import com.bilwater.winnow.runtime.NodeCounter;
-import java.nio.ByteBuffer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,29 +21,9 @@ final class RequestProcessor<M> {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestProcessor.class);
   private static final int MAX_ERROR_LENGTH = 2000;
 
-  /** Calls with bodies get more, because disk access blocks a virtual thread's carrier. */
   private static final int MAX_PLATFORM_THREADS = 32;
-
-  private static final int MAX_BODY_PLATFORM_THREADS = 64;
   private static final int MIN_HANDLER_LIMIT = 2048;
 
-  private static final BodyReader NO_BODY =
-      new BodyReader() {
-        @Override
-        public long getRemainingBytes() {
-          return 0;
-        }
-
-        @Override
-        public void readFully(ByteBuffer destination) throws TransportException {
-          if (destination.hasRemaining()) {
-            throw TransportException.createProtocolError(
-                "Expected " + destination.remaining() + " body bytes but the request has none");
-          }
-        }
-      };
-
-  private final TransportResources resources = TransportResources.getInstance();
   private final ElasticExecutor executor = new ElasticExecutor("rpc-server");
   private final Class<M> messageType;
   private final RequestHandler<M> requestHandler;
@@ -80,7 +57,7 @@ final class RequestProcessor<M> {
         return;
       } else if (!messageAccount.tryReserve(byteCount)) {
         NodeCounter.TRANSPORT_DROPPED_MESSAGES.addCount(1);
-      } else if (!tryStartHandler(() -> runMessage(message, byteCount), MAX_PLATFORM_THREADS)) {
+      } else if (!tryStartHandler(() -> runMessage(message, byteCount))) {
         messageAccount.releaseBytes(byteCount);
       }
     } catch (RuntimeException e) {
@@ -90,7 +67,7 @@ final class RequestProcessor<M> {
 
   private void runMessage(M message, int byteCount) {
     try {
-      var _ = runHandler(message);
+      var _ = requestHandler.handleRequest(message);
     } catch (Exception e) {
       var _ = describeFailure(e);
     } finally {
@@ -105,7 +82,7 @@ final class RequestProcessor<M> {
       if (reply != null) {
         var _ = reply.whenComplete((_, _) -> answerCall(connection, id, () -> getResult(reply)));
       } else if (!tryStartHandler(
-          () -> answerCall(connection, id, () -> runHandler(request)), MAX_PLATFORM_THREADS)) {
+          () -> answerCall(connection, id, () -> requestHandler.handleRequest(request)))) {
         connection.dropRequest();
       }
     } catch (RuntimeException e) {
@@ -119,12 +96,6 @@ final class RequestProcessor<M> {
     } catch (CompletionException e) {
       throw e.getCause() instanceof Exception cause ? cause : e;
     }
-  }
-
-  private M runHandler(M request) throws Exception {
-    Reply<M> reply = requestHandler.handleRequest(request, NO_BODY);
-    reply.body().close();
-    return reply.message();
   }
 
   private void answerCall(Connection connection, int id, Callable<M> replySource) {
@@ -142,44 +113,15 @@ final class RequestProcessor<M> {
     }
   }
 
-  void handleStream(StreamKind kind, WireStream stream, byte[] bytes) {
+  void handleStream(WireStream stream, byte[] bytes) {
     stream.accept(
         () -> {
-          if (kind == StreamKind.EXCHANGE) {
-            return startExchange(stream, bytes);
-          }
           EncodedStream<M> encoded = new EncodedStream<>(messageType, stream);
           return encoded.wrapHandler(frameHandler.acceptStream(decodeRequest(bytes), encoded));
         });
   }
 
-  private BodyStream startExchange(WireStream stream, byte[] prefixedRequest) {
-    BodyStream bodies = new BodyStream(resources, stream, options.stallTimeout());
-    M request = decodeRequest(bodies.startInput(prefixedRequest));
-    var _ = tryStartHandler(() -> runExchange(request, bodies), MAX_BODY_PLATFORM_THREADS);
-    return bodies;
-  }
-
-  private void runExchange(M request, BodyStream bodies) {
-    // A failure after the reply message is one of the transfer, not of the request.
-    ErrorCode failureCode = ErrorCode.INTERNAL_ERROR;
-    Reason failure = new Reason(failureCode, "The request handler threw an error");
-    try {
-      Reply<M> reply = requestHandler.handleRequest(request, bodies);
-      try (Body body = reply.body()) {
-        byte[] message = RecordCodec.encode(messageType, reply.message());
-        failureCode = ErrorCode.CLUSTER_UNAVAILABLE;
-        bodies.sendReply(message, body);
-      }
-      failure = null;
-    } catch (Exception e) {
-      failure = new Reason(failureCode, describeFailure(e));
-    } finally {
-      bodies.closeStream(failure);
-    }
-  }
-
-  private boolean tryStartHandler(Runnable action, int maxPlatformThreads) {
+  private boolean tryStartHandler(Runnable action) {
     if (!handlerPermits.tryAcquire()) {
       NodeCounter.TRANSPORT_DROPPED_MESSAGES.addCount(1);
       return false;
@@ -192,7 +134,7 @@ final class RequestProcessor<M> {
             handlerPermits.release();
           }
         },
-        maxPlatformThreads);
+        MAX_PLATFORM_THREADS);
     return true;
   }
 

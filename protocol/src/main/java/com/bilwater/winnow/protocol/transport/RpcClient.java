@@ -22,19 +22,10 @@ public interface RpcClient<M> extends AutoCloseable {
   }
 
   /**
-   * Sends {@code request} followed by {@code body}, and blocks until the reply message arrives.
-   * {@code timeout} bounds that, connection setup included, and then each read of the reply's body.
-   * Interrupting the thread cancels the call.
+   * Blocks until the reply arrives. {@code timeout} includes the connection setup. Interrupting the
+   * thread cancels the call.
    */
-  Response<M> exchange(String address, M request, Body body, Duration timeout)
-      throws TransportException;
-
-  /** Makes a blocking call without bodies. */
-  default M call(String address, M request, Duration timeout) throws TransportException {
-    try (Response<M> response = exchange(address, request, Body.EMPTY, timeout)) {
-      return response.getMessage();
-    }
-  }
+  M call(String address, M request, Duration timeout) throws TransportException;
 
   /**
    * Makes a call without blocking. The future completes on an event loop, so its callbacks must not

@@ -4,8 +4,6 @@ package com.bilwater.winnow.protocol.transport;
 enum StreamKind {
   /** The server's {@link FrameHandler}. */
   APPLICATION,
-  /** A call with bodies; see {@link BodyStream}. */
-  EXCHANGE,
   /** The payload of a message, call or reply that exceeds a frame; see {@link LargeFrames}. */
   LARGE_FRAME
 }

@@ -6,12 +6,11 @@ import java.time.Duration;
  * Limits of one client or server.
  *
  * @param tlsEnabled whether connections use TLS; both ends must agree
- * @param maxMessageBytes the largest encoded message; bodies are streamed and have no limit
+ * @param maxMessageBytes the largest encoded message
  * @param maxIdleConnections a client retires its longest-idle connection above this count
  * @param maxServerConnections a server retires its longest-idle connection to stay within this
  *     count
- * @param stallTimeout how long a node waits for a handshake, the answer to a ping, or a part of a
- *     body
+ * @param stallTimeout how long a node waits for a handshake, or for the answer to a ping
  */
 public record TransportOptions(
     boolean tlsEnabled,

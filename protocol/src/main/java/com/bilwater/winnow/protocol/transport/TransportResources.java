@@ -33,10 +33,6 @@ final class TransportResources {
   final MemoryAccount unwrittenOutput =
       new MemoryAccount("unwritten output", coreCount * ACCOUNT_BYTES_PER_CORE);
 
-  /** The windows of bodies. Without it, a body moves in small pieces. */
-  final MemoryAccount bodyWindows =
-      new MemoryAccount("body windows", coreCount * ACCOUNT_BYTES_PER_CORE);
-
   /** One-way messages that wait for their connection. Without it, they are dropped. */
   final MemoryAccount queuedMessages =
       new MemoryAccount("queued messages", MAX_QUEUED_MESSAGE_BYTES);

@@ -40,8 +40,7 @@ class CredentialRotationTest {
   private String startServer(ClusterCredentials credentials, TransportOptions options)
       throws IOException {
     return TransportFixture.getAddress(
-        fixture.startServer(
-            "127.0.0.1:0", credentials, options, (request, _) -> Reply.of(request)));
+        fixture.startServer("127.0.0.1:0", credentials, options, request -> request));
   }
 
   @ParameterizedTest

@@ -201,7 +201,7 @@ class NodePortSecurityTest {
         "127.0.0.1:0",
         credentials,
         options,
-        (_, _) -> Reply.of("request " + handledRequestCount.incrementAndGet()));
+        _ -> "request " + handledRequestCount.incrementAndGet());
   }
 
   private String callServer(

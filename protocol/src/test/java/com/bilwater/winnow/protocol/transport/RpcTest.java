@@ -5,21 +5,18 @@ import static com.bilwater.winnow.protocol.transport.TransportFixture.assertFail
 import static com.bilwater.winnow.protocol.transport.TransportFixture.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -71,74 +68,31 @@ class RpcTest {
   }
 
   @Test
-  void transfersBodiesInBothDirections() throws IOException {
-    byte[] content = new byte[20_000_003];
-    new Random(1).nextBytes(content);
-    String address = getAddress(startServer(this::echoRequest));
-    assertBody(
-        client.exchange(address, "echo", Body.of(ByteBuffer.wrap(content)), TIMEOUT),
-        ByteBuffer.wrap(content));
-
-    address =
-        getAddress(
-            startServer(
-                (request, _) ->
-                    new Reply<>(request, Body.of(ByteBuffer.wrap(content).position(5)))));
-    assertBody(
-        client.exchange(address, "read", Body.of(ByteBuffer.allocate(50_000)), TIMEOUT),
-        ByteBuffer.wrap(content).position(5));
-    client.exchange(address, "abandoned", Body.EMPTY, TIMEOUT).close();
-    assertThat(client.call(address, "next", TIMEOUT)).isEqualTo("next");
-  }
-
-  @Test
-  void failsReadWhenBodyIsShorterThanItsSize() throws IOException {
-    Body shortBody =
-        new Body() {
-          @Override
-          public long getSizeBytes() {
-            return 2 << 20;
-          }
-
-          @Override
-          public void writeTo(BodyWriter writer) throws IOException {
-            writer.write(ByteBuffer.allocate(1 << 20));
-          }
-        };
-    String address = getAddress(startServer((request, _) -> new Reply<>(request, shortBody)));
-    try (Response<String> response = client.exchange(address, "read", Body.EMPTY, TIMEOUT)) {
-      assertThatThrownBy(() -> response.readFully(ByteBuffer.allocate(2 << 20)))
-          .isInstanceOf(TransportException.class);
-    }
-  }
-
-  @Test
-  void reportsEndOfStreamAgainAfterTruncatedBody() throws Exception {
-    CompletableFuture<Throwable> secondFailure = new CompletableFuture<>();
+  void neverHandlesATruncatedRequest() throws Exception {
+    List<String> handledRequests = new CopyOnWriteArrayList<>();
     RpcServer<String> server =
         startServer(
-            (request, body) -> {
-              assertThatThrownBy(() -> readBody(body)).hasCauseInstanceOf(EOFException.class);
-              secondFailure.complete(catchThrowable(() -> readBody(body)));
-              return Reply.of(request);
+            request -> {
+              handledRequests.add(request);
+              return request;
             });
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (ServerSocket proxy = new ServerSocket(0, 1, loopback);
         Socket target = new Socket(loopback, server.getPort())) {
-      Body body = Body.of(ByteBuffer.allocate(100_000));
-      Thread.startVirtualThread(
-          new FutureTask<>(
-              () -> client.exchange("127.0.0.1:" + proxy.getLocalPort(), "cut", body, TIMEOUT)));
+      var _ = client.callAsync("127.0.0.1:" + proxy.getLocalPort(), "x".repeat(50_000), TIMEOUT);
       try (Socket source = proxy.accept()) {
-        Thread.startVirtualThread(
-            new FutureTask<>(() -> target.getInputStream().transferTo(source.getOutputStream())));
+        FutureTask<Long> replies =
+            new FutureTask<>(() -> target.getInputStream().transferTo(source.getOutputStream()));
+        Thread.startVirtualThread(replies);
         for (int byteCount = 0; byteCount < 5000; byteCount++) {
           target.getOutputStream().write(source.getInputStream().read());
         }
         target.shutdownOutput();
-        assertThat(secondFailure.get()).hasCauseInstanceOf(EOFException.class);
+        assertThat(replies.get()).as("the server closes the connection").isPositive();
       }
     }
+    assertThat(client.call(getAddress(server), "next", TIMEOUT)).isEqualTo("next");
+    assertThat(handledRequests).containsExactly("next");
   }
 
   @Test
@@ -234,26 +188,13 @@ class RpcTest {
     return fixture.startServer("127.0.0.1:0", credentials, options, handler);
   }
 
-  private Reply<String> echoRequest(String request, BodyReader body) throws Exception {
+  private String echoRequest(String request) throws Exception {
     if (request.equals("block")) {
       blockedRequests.release();
       release.await();
     } else if (request.equals("fail")) {
       throw new IOException("requested failure");
     }
-    return new Reply<>(request, Body.of(readBody(body)));
-  }
-
-  private static ByteBuffer readBody(BodyReader body) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocateDirect((int) body.getRemainingBytes());
-    body.readFully(buffer);
-    return buffer.flip();
-  }
-
-  private static void assertBody(Response<String> response, ByteBuffer expected)
-      throws IOException {
-    try (response) {
-      assertThat(readBody(response).mismatch(expected)).isEqualTo(-1);
-    }
+    return request;
   }
 }

@@ -215,9 +215,9 @@ class StreamTest {
 
     Node() throws IOException {
       server.start(
-          (request, _) -> {
+          request -> {
             messages.add(request);
-            return Reply.of(request);
+            return request;
           },
           this);
     }

@@ -8,7 +8,6 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.Addresses;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -169,8 +168,8 @@ public final class CoordinatorNode implements AutoCloseable {
     workerClient.setFollowerSource(peers::listPeerAddresses);
     new CoordinatorApi(endpoint, service, peers, log, credentials)
         .addRoutes(workerClient, entryParser);
-    raftServer.start((request, _) -> Reply.of(handlePeerRequest(request)));
-    nodeServer.start((request, _) -> Reply.of(handleWorkerRequest(request)));
+    raftServer.start(request -> handlePeerRequest(request));
+    nodeServer.start(request -> handleWorkerRequest(request));
     endpoint.start();
     LOG.info(
         "Coordinator {} of {} listens on {} (Raft), {} (workers) and {}",

@@ -1,9 +1,7 @@
 package com.bilwater.winnow.server.coordinator;
 
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.runtime.NodeRuntime;
@@ -196,12 +194,5 @@ final class RoutingWorkerClient extends DelegatingRpcClient<Message> {
       }
       throw e;
     }
-  }
-
-  /** Calls with bodies take the direct route. */
-  @Override
-  public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
-      throws TransportException {
-    return client.exchange(address, request, body, timeout);
   }
 }

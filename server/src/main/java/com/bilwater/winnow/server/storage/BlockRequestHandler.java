@@ -24,7 +24,6 @@ import com.bilwater.winnow.protocol.message.Message.Ack;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.WriteGrant;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.replication.BlockCopier;
@@ -93,14 +92,13 @@ final class BlockRequestHandler {
     this.buffers = buffers;
   }
 
-  Reply<Message> handleRequest(BlockMessage request) throws IOException {
+  Message handleRequest(BlockMessage request) throws IOException {
     try {
-      return Reply.of(dispatchRequest(request));
+      return dispatchRequest(request);
     } catch (MissingBlockException e) {
-      return Reply.of(
-          new Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, String.valueOf(e.getMessage()))));
+      return new Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, String.valueOf(e.getMessage())));
     } catch (WinnowException e) {
-      return Reply.of(new Failure(e.getReason()));
+      return new Failure(e.getReason());
     }
   }
 

@@ -12,7 +12,6 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.server.storage.read.ReadSession;
@@ -124,8 +123,7 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
     scanner = new FileScanner(store, verifier, syncer);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
     replicationEnvironment =
-        new RpcReplicationEnvironment(
-            rpcClient, environment, request -> handleRequest(request).message());
+        new RpcReplicationEnvironment(rpcClient, environment, request -> handleRequest(request));
     replicator = new OutputReplicator(replicationEnvironment);
     requestHandler =
         new BlockRequestHandler(
@@ -133,14 +131,14 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
   }
 
   /** Serves a request. A rejection is a {@link Failure} reply. */
-  public Reply<Message> handleRequest(BlockMessage request) throws IOException {
+  public Message handleRequest(BlockMessage request) throws IOException {
     return requestHandler.handleRequest(request);
   }
 
   /** Serves a writer's request for a replica. */
-  public Reply<Message> storeOutput(TaskMessage.StoreOutput store) throws IOException {
+  public Message storeOutput(TaskMessage.StoreOutput store) throws IOException {
     return replicator.declinesCopy(store)
-        ? Reply.of(new TaskMessage.CopyDeclined())
+        ? new TaskMessage.CopyDeclined()
         : handleRequest(store.request());
   }
 

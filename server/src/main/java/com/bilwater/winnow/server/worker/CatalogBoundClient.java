@@ -1,10 +1,8 @@
 package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.protocol.transport.StreamPriority;
@@ -20,12 +18,6 @@ final class CatalogBoundClient extends DelegatingRpcClient<Message> {
   CatalogBoundClient(RpcClient<Message> client, LongSupplier catalogId) {
     super(client);
     this.catalogId = catalogId;
-  }
-
-  @Override
-  public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
-      throws TransportException {
-    return client.exchange(address, wrapRequest(request), body, timeout);
   }
 
   @Override

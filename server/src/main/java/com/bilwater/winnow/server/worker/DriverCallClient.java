@@ -2,9 +2,7 @@ package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.server.worker.relay.RelayTree;
@@ -45,11 +43,5 @@ final class DriverCallClient extends DelegatingRpcClient<Message> {
       throw new TransportException(
           TransportException.Kind.CANCELLED, "The call to " + address + " was interrupted");
     }
-  }
-
-  @Override
-  public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
-      throws TransportException {
-    return client.exchange(address, request, body, timeout);
   }
 }

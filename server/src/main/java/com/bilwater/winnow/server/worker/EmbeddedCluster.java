@@ -19,7 +19,6 @@ import com.bilwater.winnow.protocol.message.ProbePlan;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -84,9 +83,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     try {
       RpcServer<Message> server =
           cluster.resources.add(RpcServer.bind(HOST + ":0", Message.class, credentials, options));
-      server.start(
-          (request, _) ->
-              Reply.of(cluster.handleRequest(Message.ForCatalog.unwrapRequest(request))));
+      server.start(request -> cluster.handleRequest(Message.ForCatalog.unwrapRequest(request)));
       for (int index = 0; index < WORKER_COUNT; index++) {
         String id = "embedded-" + index;
         WorkerConfiguration configuration =

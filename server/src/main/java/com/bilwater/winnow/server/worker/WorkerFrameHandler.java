@@ -16,6 +16,7 @@ import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.driverhost.DriverHost;
 import com.bilwater.winnow.server.worker.health.FrameForwarder;
+import com.bilwater.winnow.server.worker.health.TransferProbe;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.task.PartStreamHandler;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,7 @@ final class WorkerFrameHandler implements FrameHandler<Message> {
   public StreamHandler<Message> acceptStream(Message request, MessageStream<Message> stream) {
     return switch (request) {
       case Message.Forward _ -> forwarder.acceptStream(request, stream);
+      case Message.Probe probe -> TransferProbe.acceptStream(probe, stream);
       case BlockMessage.OpenWrite open when open.workerIncarnation() != workerInfo.incarnation() ->
           throw new WinnowException(
               ErrorCode.INPUT_FRACTION_EXCEEDED,

@@ -17,8 +17,6 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.Addresses;
-import com.bilwater.winnow.protocol.transport.BodyReader;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -428,15 +426,15 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
-  private Reply<Message> handleRequest(Message request, BodyReader body) throws Exception {
+  private Message handleRequest(Message request) throws Exception {
     try {
       return switch (request) {
         case Message.ForCatalog(long catalogId, byte[] encodedRequest) ->
-            handleCatalogRequest(catalogId, Message.decodeMessage(encodedRequest), body);
+            handleCatalogRequest(catalogId, Message.decodeMessage(encodedRequest));
         case Message.ForProcess(long incarnation, byte[] encodedRequest) ->
             incarnation == workerInfo.incarnation()
-                ? handleRequest(Message.decodeMessage(encodedRequest), body)
-                : Reply.of(new Message.Unreachable(false));
+                ? handleRequest(Message.decodeMessage(encodedRequest))
+                : new Message.Unreachable(false);
 
         case BlockMessage message -> {
           // The ids of a rejected worker's blocks may name other contents in the caller's catalog.
@@ -446,36 +444,33 @@ public final class WorkerNode implements AutoCloseable {
           membership.awaitRegistration();
           yield storage.handleRequest(message);
         }
-        case AdoptionMessage.TakeOver takeOver -> handleTakeOver(takeOver, body);
+        case AdoptionMessage.TakeOver takeOver -> handleTakeOver(takeOver);
         case AdoptionMessage.GetOutputRecords query ->
-            Reply.of(tasks.getOutputRecords().getOutputRecords(query));
-        case MigrationMessage.FindChecksums search -> Reply.of(checksums.handleRequest(search));
+            tasks.getOutputRecords().getOutputRecords(query);
+        case MigrationMessage.FindChecksums search -> checksums.handleRequest(search);
         case TaskMessage.StoreOutput store -> {
           workerInfo.requireIncarnation(store.workerIncarnation());
           membership.awaitRegistration();
           yield storage.storeOutput(store);
         }
 
-        case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
+        case TaskMessage.CheckMarker check -> markerChecker.checkMarker(check);
         case TaskMessage.CleanUpExport cleanup -> {
           new ExportCleanup(
                   cleanup.lease().export(), location -> outputStore.openObject(location, () -> {}))
               .endUploads(cleanup.lease().uploadsByLocation());
-          yield Reply.of(new Message.Ack());
+          yield new Message.Ack();
         }
-        case TaskMessage.DigestInput digest -> Reply.of(executor.digestInput(digest));
+        case TaskMessage.DigestInput digest -> executor.digestInput(digest);
         case TaskMessage.ListParts listing -> {
           workerInfo.requireIncarnation(listing.workerIncarnation());
-          yield Reply.of(partLister.listParts(listing));
+          yield partLister.listParts(listing);
         }
 
-        case Message.Forward forward -> health.forwardRequest(forward, body);
-        case Message.Probe probe -> HealthAgent.answerProbe(probe);
         case DriverMessage.StartDriver start ->
-            Reply.of(
-                start.catalogId() == catalogPosition.getCatalogId()
-                    ? startDriver(start)
-                    : new Message.Unreachable(false));
+            start.catalogId() == catalogPosition.getCatalogId()
+                ? startDriver(start)
+                : new Message.Unreachable(false);
         default ->
             throw new WinnowException(
                 ErrorCode.INVALID_PARAMETER,
@@ -483,18 +478,17 @@ public final class WorkerNode implements AutoCloseable {
                     .formatted(workerInfo.address(), request.getClass().getSimpleName()));
       };
     } catch (WinnowException e) {
-      return Reply.of(new Message.Failure(e.getReason()));
+      return new Message.Failure(e.getReason());
     }
   }
 
-  private Reply<Message> handleTakeOver(AdoptionMessage.TakeOver request, BodyReader body)
-      throws Exception {
+  private Message handleTakeOver(AdoptionMessage.TakeOver request) throws Exception {
     JobLease lease = request.lease();
     List<AdoptionMessage.RunningAttempt> attempts = tasks.transferAttempts(request);
     storage.transferWriters(lease, attempts);
-    Reply<Message> listing = handleRequest(new BlockMessage.ListBlocks(lease), body);
-    return listing.message() instanceof BlockMessage.BlockList blocks
-        ? Reply.of(tasks.getOutputRecords().createInventory(lease.jobId(), blocks, attempts))
+    Message listing = handleRequest(new BlockMessage.ListBlocks(lease));
+    return listing instanceof BlockMessage.BlockList blocks
+        ? tasks.getOutputRecords().createInventory(lease.jobId(), blocks, attempts)
         : listing;
   }
 
@@ -509,13 +503,12 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   /** Fails a request of another catalog in a way that no caller takes for an answer about a job. */
-  private Reply<Message> handleCatalogRequest(long catalogId, Message request, BodyReader body)
-      throws Exception {
+  private Message handleCatalogRequest(long catalogId, Message request) throws Exception {
     if (catalogId == catalogPosition.getCatalogId()) {
-      return handleRequest(request, body);
+      return handleRequest(request);
     }
     if (request instanceof Message.ForProcess) {
-      return Reply.of(new Message.Unreachable(false));
+      return new Message.Unreachable(false);
     }
     throw new IOException(
         "Worker %s has catalog %x, but the request is for catalog %x"

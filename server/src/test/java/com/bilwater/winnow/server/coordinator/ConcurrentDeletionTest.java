@@ -9,7 +9,6 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import java.nio.file.Path;
@@ -29,7 +28,7 @@ class ConcurrentDeletionTest {
                 Message.class,
                 cluster.credentials,
                 TransportOptions.createDefault(false))) {
-      worker.start((request, _) -> Reply.of(deleteJobDuringListing(cluster, request)));
+      worker.start(request -> deleteJobDuringListing(cluster, request));
       var registration =
           CoordinatorFixtures.createRegistration("a", 1, "127.0.0.1:" + worker.getPort());
       cluster.sendAcknowledged(registration);

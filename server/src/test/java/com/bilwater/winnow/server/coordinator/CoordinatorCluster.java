@@ -10,7 +10,6 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -74,7 +73,7 @@ public final class CoordinatorCluster implements AutoCloseable {
     nodeClient = resources.add(RpcClient.create(Message.class, credentials, options));
     RpcServer<Message> worker =
         resources.add(RpcServer.bind("127.0.0.1:0", Message.class, credentials, options));
-    worker.start((_, _) -> Reply.of(new Message.Ack()));
+    worker.start(_ -> new Message.Ack());
     workerAddress = "127.0.0.1:" + worker.getPort();
     List<ServerSocket> reservations = new ArrayList<>();
     for (int index = 0; index < coordinatorCount; index++) {

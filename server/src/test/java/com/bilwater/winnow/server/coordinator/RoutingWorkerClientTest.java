@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -102,17 +100,16 @@ class RoutingWorkerClientTest {
       return reply;
     }
 
+    @Override
+    public Message call(String address, Message request, Duration timeout) {
+      throw new UnsupportedOperationException("The leader's calls do not block");
+    }
+
     private static Message extendTimeout(Message request) {
       return request instanceof Message.Forward forward
           ? new Message.Forward(
               forward.address(), forward.request(), CoordinatorCluster.TIMEOUT.toMillis())
           : request;
-    }
-
-    @Override
-    public Response<Message> exchange(
-        String address, Message request, Body body, Duration timeout) {
-      throw new UnsupportedOperationException("The leader's calls have no body");
     }
   }
 }

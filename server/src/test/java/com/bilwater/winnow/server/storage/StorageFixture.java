@@ -29,7 +29,6 @@ import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
@@ -88,10 +87,10 @@ public abstract class StorageFixture {
   void startDriver() throws IOException {
     driver = bindServer();
     driver.start(
-        (request, _) -> {
+        request -> {
           grantRequests.add((DriverMessage.RequestGrant) request);
           Message reply = driverReplies.poll();
-          return Reply.of(reply != null ? reply : issueGrant());
+          return reply != null ? reply : issueGrant();
         });
   }
 

@@ -13,7 +13,6 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.DelegatingStreamHandler;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
@@ -66,7 +65,7 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
 
   /** Replaces or delays the replies of this node. */
   public interface ReplyFilter {
-    Reply<Message> filterReply(Message request, Reply<Message> reply) throws IOException;
+    Message filterReply(Message request, Message reply) throws IOException;
   }
 
   TestNode(Path directory, RpcServer<Message> server, RpcClient<Message> client)
@@ -76,7 +75,7 @@ public final class TestNode implements StorageEnvironment, AutoCloseable {
     this.client = client;
     storage = new StorageService(directory, Long.MAX_VALUE, 1, 0, this, client);
     server.start(
-        (request, _) -> {
+        request -> {
           requests.add(request);
           receivedRequests.release();
           if (paused) {

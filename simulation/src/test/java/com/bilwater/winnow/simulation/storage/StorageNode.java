@@ -51,7 +51,7 @@ final class StorageNode extends SimulatedNode<StorageService> {
                 new Environment(),
                 RpcClient.create(Message.class, credentials, OPTIONS));
         RpcServer.bind(getAddress(), Message.class, credentials, OPTIONS)
-            .start((request, _) -> service.handleRequest((BlockMessage) request), service);
+            .start(request -> service.handleRequest((BlockMessage) request), service);
         getMachine().getDisk().setSyncIgnored(defect == StorageScenario.Defect.IGNORED_FSYNC);
         return service;
       } catch (IOException _) {

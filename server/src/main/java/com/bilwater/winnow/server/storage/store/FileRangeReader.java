@@ -1,13 +1,12 @@
 package com.bilwater.winnow.server.storage.store;
 
 import com.bilwater.winnow.core.io.DiskPermit;
-import com.bilwater.winnow.protocol.transport.BodyReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
-/** Reads a range of a block file sequentially, through the same interface as a message body. */
-public final class FileRangeReader implements BodyReader {
+/** Reads a range of a block file sequentially. */
+public final class FileRangeReader {
   private final FileChannel file;
   private final long endOffset;
   private long offset;
@@ -18,12 +17,11 @@ public final class FileRangeReader implements BodyReader {
     endOffset = offset + byteCount;
   }
 
-  @Override
   public long getRemainingBytes() {
     return endOffset - offset;
   }
 
-  @Override
+  /** Fills {@code destination} up to its limit. */
   public void readFully(ByteBuffer destination) throws IOException {
     while (destination.hasRemaining()) {
       int byteCount;

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.storage.store;
 
 import com.bilwater.winnow.core.page.PageFormat;
-import com.bilwater.winnow.protocol.transport.BodyReader;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 
@@ -24,7 +23,7 @@ public final class PageStreams {
   public static void transferPages(
       BlockKey key,
       long firstRecord,
-      BodyReader source,
+      FileRangeReader source,
       MemorySegment buffer,
       PageConsumer consumer)
       throws IOException {

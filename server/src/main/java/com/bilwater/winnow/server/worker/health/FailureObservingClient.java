@@ -3,11 +3,9 @@ package com.bilwater.winnow.server.worker.health;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
 import com.bilwater.winnow.protocol.transport.DelegatingStreamHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.protocol.transport.StreamPriority;
@@ -25,17 +23,6 @@ final class FailureObservingClient extends DelegatingRpcClient<Message> {
     super(client);
     this.onFailure = onFailure;
     client.addDisconnectListener(onFailure);
-  }
-
-  @Override
-  public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
-      throws TransportException {
-    try {
-      return client.exchange(address, request, body, timeout);
-    } catch (TransportException e) {
-      observeFailure(address, e);
-      throw e;
-    }
   }
 
   @Override

@@ -4,22 +4,14 @@ import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ProbePlan;
-import com.bilwater.winnow.protocol.transport.Body;
-import com.bilwater.winnow.protocol.transport.BodyReader;
-import com.bilwater.winnow.protocol.transport.ElasticExecutor;
-import com.bilwater.winnow.protocol.transport.Reply;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
-import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.node.MonotonicClock;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,10 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class HealthAgent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HealthAgent.class);
   private static final long FILE_SCAN_PAUSE_MILLIS = 10_000;
-  private static final int CHUNK_BYTES = 64 << 10;
-  private static final int MAX_PROBE_THREADS = 8;
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(CHUNK_BYTES);
-  private static final ByteBuffer DISCARDED_BYTES = ByteBuffer.allocateDirect(CHUNK_BYTES);
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final RpcClient<Message> client;
@@ -42,7 +30,6 @@ public final class HealthAgent implements AutoCloseable {
   private final StallDetector stallDetector;
   private final LoadMeter loadMeter = new LoadMeter();
   private final PeerProber peerProber = new PeerProber(new ProbeEnvironment());
-  private final ElasticExecutor probeThreads = new ElasticExecutor("peer-probe");
   private final ScheduledExecutorService timer = runtime.startEventLoop("probe-timer");
   private final ScheduledExecutorService fileScanThread = runtime.startEventLoop("file-scan");
   private final RelayingClient relayingClient;
@@ -102,20 +89,6 @@ public final class HealthAgent implements AutoCloseable {
    */
   public RpcClient<Message> getClient() {
     return relayingClient;
-  }
-
-  /** Passes on the request of a peer whose own path is broken, and returns the reply. */
-  public Reply<Message> forwardRequest(Message.Forward forward, BodyReader body)
-      throws TransportException {
-    return relayingClient.forwardRequest(forward, body);
-  }
-
-  /** Returns the reply to a peer's probe. */
-  public static Reply<Message> answerProbe(Message.Probe probe) {
-    int chunkCount = Math.clamp(probe.byteCount(), 0, ProbePlan.LARGE_TRANSFER_BYTES) / CHUNK_BYTES;
-    return new Reply<>(
-        new Message.Ack(),
-        Body.of(Collections.nCopies(chunkCount, ZEROS).toArray(ByteBuffer[]::new)));
   }
 
   /** Returns the report for the next heartbeat. Only the heartbeat thread calls it. */
@@ -206,31 +179,14 @@ public final class HealthAgent implements AutoCloseable {
                 .whenCompleteAsync((_, failure) -> onOutcome.accept(failure == null), timer);
         return;
       }
-      probeThreads.executeAction(
-          () -> onOutcome.accept(receiveBytes(address, byteCount, timeoutMillis)),
-          MAX_PROBE_THREADS);
+      CompletableFuture<Boolean> outcome = TransferProbe.fetchBytes(client, address, byteCount);
+      scheduleAction(timeoutMillis, () -> outcome.complete(false));
+      var _ = outcome.thenAcceptAsync(onOutcome, timer);
     }
 
     @Override
     public void requestHeartbeat() {
       heartbeatRequest.run();
-    }
-
-    private boolean receiveBytes(String address, int byteCount, long timeoutMillis) {
-      long deadlineMillis = getTimeMillis() + timeoutMillis;
-      try (Response<Message> response =
-          client.exchange(
-              address,
-              new Message.Probe(byteCount),
-              Body.EMPTY,
-              Duration.ofMillis(timeoutMillis))) {
-        while (response.getRemainingBytes() > 0 && getTimeMillis() < deadlineMillis) {
-          response.readFully(DISCARDED_BYTES.duplicate());
-        }
-        return response.getRemainingBytes() == 0;
-      } catch (IOException e) {
-        return false;
-      }
     }
   }
 }

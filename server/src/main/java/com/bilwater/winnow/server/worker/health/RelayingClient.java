@@ -1,33 +1,22 @@
 package com.bilwater.winnow.server.worker.health;
 
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.transport.Body;
-import com.bilwater.winnow.protocol.transport.BodyReader;
-import com.bilwater.winnow.protocol.transport.BodyWriter;
 import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Reply;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.protocol.transport.TransportException;
-import com.bilwater.winnow.server.node.CallFailures;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the requests for a peer behind a broken path through a third worker, and forwards calls
- * with bodies for others; {@link FrameForwarder} forwards the rest. Callers see no difference. See
- * journal/broken-paths.md.
+ * Sends the requests for a peer behind a broken path to the {@link FrameForwarder} of a third
+ * worker. Callers see no difference. See journal/broken-paths.md.
  */
 final class RelayingClient extends DelegatingRpcClient<Message> {
-  private static final int BUFFER_BYTES = 64 << 10;
-
   private volatile Map<String, String> relaysByAddress = Map.of();
 
   RelayingClient(RpcClient<Message> client) {
@@ -45,30 +34,6 @@ final class RelayingClient extends DelegatingRpcClient<Message> {
 
   boolean hasRelay(String address) {
     return relaysByAddress.containsKey(address);
-  }
-
-  @Override
-  public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
-      throws TransportException {
-    String relay = relaysByAddress.get(address);
-    if (relay == null) {
-      try {
-        return client.exchange(address, request, body, timeout);
-      } catch (TransportException e) {
-        // The transport has closed the body, so only the caller can send one again.
-        if (body.getSizeBytes() > 0 || !isRerouted(address, e)) {
-          throw e;
-        }
-        return exchange(address, request, Body.EMPTY, timeout);
-      }
-    }
-    Response<Message> response =
-        client.exchange(relay, createForward(address, request, timeout), body, timeout);
-    if (response.getMessage() instanceof Message.Unreachable failure) {
-      response.close();
-      throw createException(address, relay, failure);
-    }
-    return response;
   }
 
   @Override
@@ -175,53 +140,6 @@ final class RelayingClient extends DelegatingRpcClient<Message> {
             ? TransportException.Kind.TIMEOUT
             : TransportException.Kind.CONNECTION_RESET,
         "The relay %s cannot reach %s".formatted(relay, address));
-  }
-
-  /** Serves {@code forward} on the relay, always over the direct path. */
-  Reply<Message> forwardRequest(Message.Forward forward, BodyReader body)
-      throws TransportException {
-    try {
-      Response<Message> response =
-          client.exchange(
-              forward.address(),
-              Message.decodeMessage(forward.request()),
-              new StreamedBody(body, body.getRemainingBytes(), () -> {}),
-              Duration.ofMillis(forward.timeoutMillis()));
-      return new Reply<>(
-          response.getMessage(),
-          new StreamedBody(response, response.getRemainingBytes(), response::close));
-    } catch (TransportException e) {
-      if (CallFailures.convertFailure(e) instanceof Message.Unreachable unreachable) {
-        return Reply.of(unreachable);
-      }
-      throw e;
-    }
-  }
-
-  /** A body that is passed on while it arrives, and so can be written only once. */
-  private record StreamedBody(BodyReader source, long sizeBytes, Runnable onClose) implements Body {
-    @Override
-    public long getSizeBytes() {
-      return sizeBytes;
-    }
-
-    @Override
-    public void writeTo(BodyWriter writer) throws IOException {
-      if (source.getRemainingBytes() != sizeBytes) {
-        throw new IOException("A forwarded body of " + sizeBytes + " bytes cannot be sent again");
-      }
-      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, sizeBytes));
-      while (source.getRemainingBytes() > 0) {
-        source.readFully(
-            buffer.clear().limit((int) Math.min(BUFFER_BYTES, source.getRemainingBytes())));
-        writer.write(buffer.flip());
-      }
-    }
-
-    @Override
-    public void close() {
-      onClose.run();
-    }
   }
 
   @Override

@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.Body;
-import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RequestHandler;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
@@ -23,7 +20,6 @@ import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.ResourceStack;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -68,7 +64,7 @@ class RelayingClientTest {
     FrameForwarder forwarder = new FrameForwarder(relay);
     RpcServer<Message> relayServer =
         startServer(
-            (request, body) -> relay.forwardRequest((Message.Forward) request, body),
+            this::echoRequest,
             new FrameHandler<>() {
               @Override
               public Message unwrapRequest(Message request) {
@@ -102,19 +98,14 @@ class RelayingClientTest {
   }
 
   @Test
-  void passesBothBodiesThroughTheRelay() throws IOException {
+  void passesALargeRequestAndReplyThroughTheRelay() throws IOException {
     byte[] bytes = new byte[300_001];
     new Random(1).nextBytes(bytes);
     client.setRelays(Map.of(targetAddress, relayAddress));
 
-    try (Response<Message> response =
-        client.exchange(
-            targetAddress, new Message.Probe(7), Body.of(ByteBuffer.wrap(bytes)), TIMEOUT)) {
-      ByteBuffer received = ByteBuffer.allocate((int) response.getRemainingBytes());
-      response.readFully(received);
-      assertThat(response.getMessage()).isEqualTo(new Message.Probe(7));
-      assertThat(received.array()).isEqualTo(bytes);
-    }
+    assertThat(client.call(targetAddress, new BlockMessage.RawBlock(bytes), TIMEOUT))
+        .isInstanceOfSatisfying(
+            BlockMessage.RawBlock.class, reply -> assertThat(reply.bytes()).isEqualTo(bytes));
     assertThat(forwardCount).hasValue(1);
 
     client.setRelays(Map.of());
@@ -129,13 +120,7 @@ class RelayingClientTest {
     List<Callable<Message>> calls =
         List.of(
             () -> client.call(targetAddress, request, TIMEOUT),
-            () -> client.callAsync(targetAddress, request, TIMEOUT).get(),
-            () -> {
-              try (Response<Message> response =
-                  client.exchange(targetAddress, request, Body.EMPTY, TIMEOUT)) {
-                return response.getMessage();
-              }
-            });
+            () -> client.callAsync(targetAddress, request, TIMEOUT).get());
     List<FutureTask<Message>> replies = calls.stream().map(FutureTask::new).toList();
     replies.forEach(Thread::startVirtualThread);
     droppedRequests.acquire(calls.size());
@@ -249,14 +234,12 @@ class RelayingClientTest {
     }
   }
 
-  private Reply<Message> echoRequest(Message request, BodyReader body) throws Exception {
+  private Message echoRequest(Message request) throws Exception {
     if (directPathBroken) {
       droppedRequests.release();
       testEnded.await();
     }
-    ByteBuffer bytes = ByteBuffer.allocate((int) body.getRemainingBytes());
-    body.readFully(bytes);
-    return new Reply<>(request, Body.of(bytes.flip()));
+    return request;
   }
 
   private RelayingClient createClient() {

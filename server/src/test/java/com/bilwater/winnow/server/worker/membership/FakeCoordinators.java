@@ -3,8 +3,6 @@ package com.bilwater.winnow.server.worker.membership;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.transport.Body;
-import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import java.time.Duration;
@@ -75,12 +73,6 @@ final class FakeCoordinators {
       return address.equals(leaderAddress)
           ? leaderHandler.apply(request)
           : new MembershipMessage.NotLeader(leaderAddress);
-    }
-
-    @Override
-    public Response<Message> exchange(
-        String address, Message request, Body body, Duration timeout) {
-      throw new UnsupportedOperationException("Coordinator requests have no body");
     }
 
     @Override

@@ -19,7 +19,6 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
-import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.StreamHandler;
@@ -84,7 +83,7 @@ class RemotePartSourceTest {
         resources.add(RpcServer.bind("127.0.0.1:0", Message.class, credentials, options));
     PartStreamHandler parts = new PartStreamHandler(new MemoryStore(contentOffset), calls);
     server.start(
-        (_, _) -> Reply.of(new Message.Ack()),
+        _ -> new Message.Ack(),
         new FrameHandler<>() {
           @Override
           public StreamHandler<Message> acceptStream(
