@@ -162,6 +162,11 @@ public record Timeouts(
         + Math.max(LATENESS_MARGIN_MILLIS, extendForOverload(0) / 2);
   }
 
+  /** Returns the silence after which a host of drivers is probed, even in an overloaded fleet. */
+  public long getHostLatenessMillis() {
+    return getMaxHeartbeatGapMillis(true) + LATENESS_MARGIN_MILLIS;
+  }
+
   /**
    * Returns the silence after which a worker's process counts as paused, which excuses its probes.
    */

@@ -233,7 +233,7 @@ public final class FailureDetector {
       long silenceMillis = nowMillis - liveness.heartbeatMillis;
       if (silenceMillis > getTimeoutMillis(liveness)) {
         declareDown(worker, liveness, "no heartbeat for " + silenceMillis + " ms");
-      } else if (isLate(liveness)
+      } else if (needsProbe(liveness)
           && !liveness.probing
           && nowMillis >= liveness.nextProbeMillis
           && (probeCount < MAX_CONCURRENT_PROBES || isDriverHost.test(worker.getProcess()))) {
@@ -277,6 +277,13 @@ public final class FailureDetector {
             .getDownMillis(heard, checkMillis - lastJoinMillis <= workerTimeoutMillis.getAsLong());
   }
 
+  /** Overload explains no refused connection, so it does not delay the probe of a driver's host. */
+  private boolean needsProbe(Liveness liveness) {
+    return isLate(liveness)
+        || (liveness.isDriverHost()
+            && checkMillis - liveness.heartbeatMillis > getTimeouts().getHostLatenessMillis());
+  }
+
   private void probeWorker(WorkerEntry worker, Liveness liveness) {
     liveness.probing = true;
     liveness.nextProbeMillis = checkMillis + Timeouts.PROBE_MILLIS;
@@ -289,7 +296,7 @@ public final class FailureDetector {
           liveness.probing = false;
           probeCount--;
           liveness.unresponsive = reply instanceof Message.Unreachable && isLate(liveness);
-          if (liveness.unresponsive && reply.equals(new Message.Unreachable(false))) {
+          if (needsProbe(liveness) && reply.equals(new Message.Unreachable(false))) {
             declareDown(worker, liveness, "its port refused a connection");
           }
         });

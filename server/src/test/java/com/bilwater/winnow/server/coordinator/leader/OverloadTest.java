@@ -43,6 +43,15 @@ class OverloadTest {
   }
 
   @Test
+  void replacesADriverOnAKilledHostAtOnceWhileTheFleetIsOverloaded() {
+    pauseWorkers(cluster.workers.values(), 700);
+    host.state = ProcessState.KILLED;
+    cluster.advanceTime(700);
+
+    assertThat(cluster.getLease(jobId).epoch()).isEqualTo(2);
+  }
+
+  @Test
   void returnsToTheShortTimeoutAfterAnOverload() {
     pauseWorkers(cluster.workers.values(), 700);
     cluster.advanceTime(10_000);
