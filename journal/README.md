@@ -92,6 +92,8 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [msf-parallel-merges](msf-parallel-merges.md) | Merges and the filter scan on all cores |
 | [msf-billions](msf-billions.md) | More than 2^31 slots in 32-bit values, and digests in segments |
 | [msf-range-tasks](msf-range-tasks.md) | Profiles of the range tasks and the filter scan on real machines |
+| [msf-growing-prefixes](msf-growing-prefixes.md) | Extending the prefix from sorted runs, and ending once the forest spans |
+| [msf-ascending-joins](msf-ascending-joins.md) | Join runs sorted by vertex, and the floor of the highest range |
 
 ## Matchings
 

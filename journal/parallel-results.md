@@ -78,3 +78,9 @@ the last flush takes the same path. The endpoint now closes the response body it
 On 16 real machines the largest job started loading after 1.5 s when it was submitted first, and after 3.6-4.8 s otherwise: 40 concurrent TLS
 handshakes saturated a leader of one core. `batch` now submits the first job alone and the others four at a time. One long poll for a whole
 batch would save the handshakes too, and was not built.
+
+## Segments on 160 machines
+
+With four segments and 24 open requests, the production forest's download took 5.5 s, and no holder sent more than 37 MB/s. The client's counters were lost. Locally a warm client needs about 7.5 CPU-s for 100M rows,
+and direct writes of 2 GiB take 1.5 to 1.7 s, or 1.1 to 1.6 s into a file of the final length, so neither explains it. My guess is the latency of holders that each serve about 25 ranges with cold code.
+The client now opens up to 8 segments and 64 requests. On 4 shared cores and loopback that takes a tenth more CPU time and gains nothing. The kernel here has no `netem`, so I could not add a round trip.

@@ -188,7 +188,11 @@ final class CostModel {
                 : 0;
         double rangeNanos =
             Math.max(minNanos, taskNanos * ranges.estimateTimeFraction(count))
-                * (1 + SLOWEST_RANGE_DELAY * network.getDistantShare() * StrictMath.log(count));
+                * (1
+                    + SLOWEST_RANGE_DELAY
+                        * getSpeedVariation()
+                        * network.getDistantShare()
+                        * StrictMath.log(count));
         double splitCost =
             estimateStage(pass, stage.operation(), groups, count, rangeNanos, records)
                 + (count - 1) * (RANGE_NANOS + servingNanos);
@@ -210,8 +214,16 @@ final class CostModel {
    * Returns how long a stage waits for its slowest machine, if each task takes {@code taskNanos}.
    */
   private double estimateStragglerDelay(double taskNanos) {
-    return Math.min(MAX_STRAGGLER_DELAY, StrictMath.log(limits.machineCount()))
+    return getSpeedVariation()
+        * Math.min(MAX_STRAGGLER_DELAY, StrictMath.log(limits.machineCount()))
         * Math.max(0, taskNanos - MIN_MOVED_TASK_NANOS);
+  }
+
+  /**
+   * Returns 0 for workers of one core, which share machines, and so gain nothing from more tasks.
+   */
+  private double getSpeedVariation() {
+    return limits.getWorkerSlotCount() > 1 ? 1 : 0;
   }
 
   private double estimateRemoteWrites(double outputRecords, double taskCount) {

@@ -52,6 +52,8 @@ final class PassPlanner {
   /** Each range that reads join runs needs its own from every task. */
   private static final int MAX_JOINING_RANGE_COUNT = 16;
 
+  private static final long MIN_JOINING_RANGE_RECORDS = 1_000_000;
+
   /** With several tasks per worker, fast workers take over those of slow or lost ones. */
   private static final List<Integer> SCANNING_WAVE_COUNTS = List.of(1, 3, 6);
 
@@ -252,9 +254,10 @@ final class PassPlanner {
             (double) singleGroup.domain().maxVertexCount(),
             (double) taskCount,
             true);
-    for (int rangeCount = 2;
-        taskCount > 1 && rangeCount <= MAX_JOINING_RANGE_COUNT;
-        rangeCount *= 2) {
+    long maxRangeCount =
+        Math.clamp(
+            select.prefixEdgeCount() / MIN_JOINING_RANGE_RECORDS, 2, MAX_JOINING_RANGE_COUNT);
+    for (int rangeCount = 2; taskCount > 1 && rangeCount <= maxRangeCount; rangeCount *= 2) {
       Operation.Select variant =
           select.withJoinRuns(
               Arrays.stream(ranges.estimateEnds(rangeCount), 0, rangeCount - 1)

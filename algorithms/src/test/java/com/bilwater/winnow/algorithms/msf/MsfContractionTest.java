@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.msf;
 
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYTES;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.createMulticoreLimits;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,10 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Algorithm;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,6 +131,51 @@ class MsfContractionTest {
             outcome ->
                 assertThat(outcome.rounds().getFirst().shuffleRecords())
                     .isBetween(3L * vertexCount, 6L * vertexCount));
+  }
+
+  /**
+   * The shares of ascending weights differ, so most of their join runs pass every range's start.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "UNIFORM, DENSE, 1",
+    "FEW_VALUES, DENSE, 3",
+    "ASCENDING, NEGATIVE_EVEN, 3",
+    "UNIFORM, RANDOM, 1",
+    "ABSENT, HIGH_BITS, 3"
+  })
+  void joinsTheLongestJoinRunsThatPrecedeEachRange(Weights weights, Ids ids, int coreCount) {
+    JobInput input = GraphShape.RANDOM.createGraph(400_000, 25_000, weights, ids, 9);
+    ClusterLimits limits = createMulticoreLimits(2, coreCount, WORKER_TASK_BYTES, 1);
+    Algorithm algorithm = new MsfAlgorithm(MsfContractionTest::planSeveralJoinRuns);
+
+    ExpectedForest.computeForest(input)
+        .assertMatches(
+            InProcessEngine.runJob(algorithm, createSpec("msf", 1, Map.of()), input, limits, 1));
+  }
+
+  private static MsfPlan planSeveralJoinRuns(MsfPlanner planner) {
+    MsfPlan plan =
+        Collections.max(
+            planner.listPrefixPlans(),
+            Comparator.comparingLong(candidate -> getSelect(candidate).countJoinRunEdges()));
+    Pass prefix = Objects.requireNonNull(plan.prefix());
+    List<Stage> stages = new ArrayList<>(prefix.stages());
+    Stage map = stages.getFirst();
+    long share = getSelect(plan).prefixEdgeCount() / map.taskCount();
+    Operation.Select select =
+        getSelect(plan)
+            .withJoinRuns(LongStream.range(1, 7).mapToObj(index -> index * share / 7).toList());
+    stages.set(0, Stage.createSelect(select, map.groups(), prefix.recordCount(), map.taskCount()));
+    return new MsfPlan(
+        new Pass(prefix.scope(), null, prefix.recordCount(), stages, prefix.maxPageRows(), 5, 0, 0),
+        plan.wholeGraph(),
+        plan.limits(),
+        plan.loadLimit());
+  }
+
+  private static Operation.Select getSelect(MsfPlan plan) {
+    return (Operation.Select) Objects.requireNonNull(plan.prefix()).stages().getFirst().operation();
   }
 
   @Test
