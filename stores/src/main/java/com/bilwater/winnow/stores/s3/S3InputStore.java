@@ -52,13 +52,18 @@ public final class S3InputStore implements InputStore, MetadataStore {
   public List<InputFile> listFiles(String location, long maxListingBytes) {
     S3Location name = parseAllowedLocation(location);
     S3Client client = createClient(name);
-    Optional<InputFile> object =
+    Optional<S3Listing> page =
         name.key().isEmpty() || location.endsWith("/")
             ? Optional.empty()
-            : ignoreDenial(() -> findObject(client, location)).map(ListedObject::file);
+            : ignoreDenial(() -> findFirstPage(client, location, 2, ""));
+    Optional<InputFile> object =
+        page.map(listing -> listing.objects().getFirst().file())
+            .filter(file -> file.location().equals(location));
     // An empty object may be the marker of a directory with the same name.
     boolean nonEmptyObject = object.isPresent() && object.get().sizeBytes() > 0;
-    if (nonEmptyObject && ignoreDenial(() -> findFirstObject(client, location + "/")).isEmpty()) {
+    boolean onlyKey = page.isPresent() && page.get().isLast() && page.get().objects().size() == 1;
+    if (nonEmptyObject
+        && (onlyKey || ignoreDenial(() -> findFirstObject(client, location + "/")).isEmpty())) {
       new TableFormats(location, new Tree(client, location, location)).checkFile(location);
       return List.of(object.get());
     }
