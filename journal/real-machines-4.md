@@ -67,3 +67,5 @@ so each wrote its load through that link, at 30 to 60 MB/s. Its tasks took 10 to
 Such a worker now stores its own load, unless its disk is at fault. Writers also pause their copies during every scan of the input, whose slowest task took three to seven times the median.
 
 The 30 s after the load were: first scan 1.6 to 3.5, prefix merge 12 to 14, two extensions 7.5, digest 1.2 and download 5.5. The successor driver started 2.5 s after the kill, and adopted the running merges.
+
+4. The fifth again. Direct I/O, the packed sort and the forest's extension rounds were developed on one disk with a warm cache. What do they gain on these disks?
