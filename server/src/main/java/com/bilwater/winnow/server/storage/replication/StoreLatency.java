@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.storage.replication;
 
-
 /** The mean latency of copies and fsyncs, against which a slow one is judged. */
 public final class StoreLatency {
 
