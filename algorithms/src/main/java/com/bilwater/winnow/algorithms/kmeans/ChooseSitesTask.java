@@ -21,10 +21,10 @@ record ChooseSitesTask(
   /**
    * The task's summary.
    *
-   * @param changed whether the sites differ from those that were open during the survey
+   * @param needsSurvey see {@link SiteSearch#chooseSites}
    * @param addedCount the sites that the previous result lacks
    */
-  record Summary(boolean changed, int addedCount) {}
+  record Summary(boolean needsSurvey, int addedCount) {}
 
   @Override
   public byte[] runTask(TaskContext context) {
@@ -35,9 +35,9 @@ record ChooseSitesTask(
     long demandBytes = memory.getAllocatedBytes();
     demand.addCells(pool, range.mergeTotals(context));
     memory.releaseTo(demandBytes);
-    boolean changed = new SiteSearch(context, pool, demand).chooseSites();
+    boolean needsSurvey = new SiteSearch(context, pool, demand).chooseSites();
     memory.releaseTo(poolBytes);
     return RecordCodec.encode(
-        Summary.class, new Summary(changed, SiteOutput.writeSites(context, pool)));
+        Summary.class, new Summary(needsSurvey, SiteOutput.writeSites(context, pool)));
   }
 }

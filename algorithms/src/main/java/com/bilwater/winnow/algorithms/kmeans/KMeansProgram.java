@@ -270,9 +270,9 @@ final class KMeansProgram implements JobProgram {
     }
     centers = reduceOutput.runs();
     if (round.phase() == Phase.SURVEY) {
-      boolean changed = getSurveys().recordOutput(reduceOutput);
+      boolean needsSurvey = getSurveys().recordOutput(reduceOutput);
       centers = getSurveys().getCenters();
-      roundIndex = changed ? roundIndex : rounds.size() - 2;
+      roundIndex = needsSurvey ? roundIndex : rounds.size() - 2;
     }
     if (round.phase() == Phase.SEED) {
       candidateCount = (int) Runs.countRecords(centers);

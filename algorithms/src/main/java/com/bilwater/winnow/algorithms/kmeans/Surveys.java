@@ -63,13 +63,13 @@ final class Surveys {
     return new ChooseSitesTask(spec, broadcast, range, (int) Math.min(rowCount, range.end()));
   }
 
-  /** Keeps the output of a survey, and returns whether it has opened or closed a site. */
+  /** Keeps the output of a survey, and returns whether another one is useful. */
   boolean recordOutput(StageOutput reduceOutput) {
     output = Runs.groupByPartition(reduceOutput.runs());
     ChooseSitesTask.Summary summary =
         RecordCodec.decode(ChooseSitesTask.Summary.class, reduceOutput.summaries().getFirst());
     addedCount = summary.addedCount();
-    return summary.changed();
+    return summary.needsSurvey();
   }
 
   List<Run> getCenters() {

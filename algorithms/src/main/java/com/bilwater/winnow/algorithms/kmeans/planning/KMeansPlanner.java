@@ -118,7 +118,7 @@ public final class KMeansPlanner {
         bounds.set(index, combineBounds(bounds.get(index), alternatives.get(index)));
       }
     }
-    // The last round replaces any survey after the first if the sites no longer change.
+    // The last round replaces any survey after the first that is not needed.
     for (int index = bounds.size() - schedule.surveyCount(); index < bounds.size(); index++) {
       bounds.set(index, bounds.get(index).includeBound(bounds.getLast()));
     }

@@ -43,6 +43,13 @@ public final class SubsetTree {
         + 2 * TaskMemory.alignSize((pointCount + 2L) * Double.BYTES);
   }
 
+  /**
+   * Returns the point at a {@code position} of an order of all points that keeps near ones close.
+   */
+  public int getIndex(int position) {
+    return tree.getIndex(position);
+  }
+
   public boolean containsPoint(int index) {
     return pointReaches.get(index) != ABSENT;
   }

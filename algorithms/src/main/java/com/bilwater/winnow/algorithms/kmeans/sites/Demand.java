@@ -33,10 +33,12 @@ public final class Demand {
     int cellsPerSite = pool.getSpec().getCellsPerSite();
     PointSet sites = pool.getPoints();
     double[] point = new double[points.getDimensionCount()];
-    for (int cell = 0; cell < sites.getCount() * cellsPerSite; cell++) {
+    for (int position = 0; position < sites.getCount() * cellsPerSite; position++) {
+      // In this order, the points of an open site share cache lines.
+      int site = pool.getOpenSites().getIndex(position / cellsPerSite);
+      int cell = site * cellsPerSite + position % cellsPerSite;
       double weight = totals.getWeight(cell);
       if (weight > 0) {
-        int site = cell / cellsPerSite;
         for (int dimension = 0; dimension < point.length; dimension++) {
           point[dimension] = sites.getCoordinate(site, dimension) + totals.getMean(cell, dimension);
         }

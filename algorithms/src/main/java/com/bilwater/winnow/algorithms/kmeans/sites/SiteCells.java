@@ -33,7 +33,8 @@ public final class SiteCells {
           SubsetTree.Search search = pool.getOpenSites().createSearch(cellsPerSite);
           double[] point = new double[sites.getDimensionCount()];
           int end = Math.min(sites.getCount(), (chunk + 1) * CHUNK_SITE_COUNT);
-          for (int site = chunk * CHUNK_SITE_COUNT; site < end; site++) {
+          for (int position = chunk * CHUNK_SITE_COUNT; position < end; position++) {
+            int site = pool.getOpenSites().getIndex(position);
             context.checkCancellation();
             search.findNearest(sites.getPoint(site, point), site);
             for (int rank = 0; rank < cellsPerSite; rank++) {

@@ -20,6 +20,12 @@ public final class SiteSearch {
   /** The search ends after a sweep that gains less than this share of the cost. */
   private static final double MIN_SWEEP_GAIN = 2e-3;
 
+  /** That sweep must also remove less than this share of the weight from the overflow. */
+  private static final double MIN_SWEEP_RELIEF = 2e-4;
+
+  /** A true load is rarely above this multiple of its estimate. */
+  private static final double MAX_LOAD_ERROR = 1.2;
+
   /** A smaller share of a site's mean cost may be a rounding error. */
   private static final double MIN_SWAP_GAIN = 1e-6;
 
@@ -46,7 +52,6 @@ public final class SiteSearch {
   private final KeyedIndexes proposals;
   private final double[] position;
   private int heapSize;
-  private int swapCount;
 
   public SiteSearch(TaskContext context, SitePool pool, Demand demand) {
     this.context = context;
@@ -70,25 +75,43 @@ public final class SiteSearch {
         + 24 * TaskMemory.ALIGNMENT_BYTES;
   }
 
-  /** Runs the search, and returns whether it opened or closed a site. */
+  /**
+   * Runs the search, and returns whether the sites are worth another survey. Loads are estimates
+   * near the sites that opened or closed, which matters only for those near their capacity.
+   */
   public boolean chooseSites() {
     boolean hasSurplus = pool.getOpenCount() > pool.getSpec().centerCount();
+    double surveyedOverflow = evaluator.computeOverflowShare();
     closeSurplus(site -> !pool.isPreferred(site));
     closeSurplus(site -> !pool.isFixed(site));
     for (int sweep = 0; sweep < MAX_SWEEP_COUNT; sweep++) {
-      double cost = 0;
-      for (int site = 0; site < siteCount; site++) {
-        cost += assignment.getCost(site);
-      }
-      if (runSweep(MIN_SWAP_GAIN * cost / pool.getOpenCount()) <= MIN_SWEEP_GAIN * cost) {
+      double cost = computeCost();
+      double overflow = evaluator.computeOverflowShare();
+      runSweep(MIN_SWAP_GAIN * cost / pool.getOpenCount());
+      if (computeCost() >= (1 - MIN_SWEEP_GAIN) * cost
+          && evaluator.computeOverflowShare() >= overflow - MIN_SWEEP_RELIEF) {
         break;
       }
     }
     if (pool.getSpec().candidates() == null) {
       centerNewSites();
       restoreEqualSites();
+      return false;
     }
-    return hasSurplus || swapCount > 0;
+    return hasSurplus
+        ? pool.countSites(
+                site -> pool.computeOverflow(site, MAX_LOAD_ERROR * assignment.getLoad(site)) > 0)
+            > 0
+        : surveyedOverflow - evaluator.computeOverflowShare()
+            > SwapEvaluator.TOLERATED_OVERFLOW_SHARE;
+  }
+
+  private double computeCost() {
+    double cost = 0;
+    for (int site = 0; site < siteCount; site++) {
+      cost += assignment.getCost(site);
+    }
+    return cost;
   }
 
   private void closeSurplus(IntPredicate closable) {
@@ -136,26 +159,22 @@ public final class SiteSearch {
     return NONE;
   }
 
-  /** Tries to open the most promising closed sites, and returns the decrease of the objective. */
-  private double runSweep(double minGain) {
+  /** Tries to open the most promising closed sites. */
+  private void runSweep(double minGain) {
     evaluator.updateMinRelief();
     fillHeap(site -> !pool.isFixed(site));
     rankProposals();
     long visitLimit =
         evaluator.getVisitCount()
             + Math.max(MIN_VISIT_COUNT, VISITS_PER_POINT * demand.getPoints().getCount());
-    double gain = 0;
     int cheapestSite = findCheapestClosing();
     for (int rank = 0; rank < siteCount && evaluator.getVisitCount() < visitLimit; rank++) {
       context.checkCancellation();
       int site = proposals.getIndex(rank);
-      double swapGain = pool.isOpen(site) ? 0 : trySwap(site, cheapestSite, minGain);
-      if (swapGain > 0) {
-        gain += swapGain;
+      if (!pool.isOpen(site) && trySwap(site, cheapestSite, minGain)) {
         cheapestSite = findCheapestClosing();
       }
     }
-    return gain;
   }
 
   /**
@@ -204,9 +223,9 @@ public final class SiteSearch {
 
   /**
    * Opens {@code site} instead of one that would lose rows to it, or of {@code cheapestSite}, if
-   * that gains more than {@code minGain}. Returns the gain, or 0.
+   * that gains more than {@code minGain}. Returns whether it did.
    */
-  private double trySwap(int site, int cheapestSite, double minGain) {
+  private boolean trySwap(int site, int cheapestSite, double minGain) {
     SiteSums rivals = evaluator.evaluateOpening(site);
     if (cheapestSite != NONE) {
       rivals.addTerm(cheapestSite, 0);
@@ -222,12 +241,11 @@ public final class SiteSearch {
       }
     }
     if (closedSite == NONE) {
-      return 0;
+      return false;
     }
     assignment.openSite(site);
     assignment.closeSite(closedSite);
-    swapCount++;
-    return bestGain;
+    return true;
   }
 
   /** Without candidates a new site may be anywhere, so it moves to the centroid of its rows. */

@@ -17,7 +17,7 @@ final class SwapEvaluator {
   private static final double MIN_RELIEF_SHARE = 0.1;
 
   /** It is not replaced for that reason at all while at most this share of the weight overflows. */
-  private static final double TOLERATED_OVERFLOW_SHARE = 0.0025;
+  static final double TOLERATED_OVERFLOW_SHARE = 0.0025;
 
   private final SitePool pool;
   private final PointSet points;
@@ -57,15 +57,20 @@ final class SwapEvaluator {
     totalWeight = weight;
   }
 
-  /** Decides from the present loads how much less overflow justifies replacing a previous site. */
-  void updateMinRelief() {
+  /** Returns the share of the weight that is above the capacities. */
+  double computeOverflowShare() {
     double overflow = 0;
     for (int site = 0; site < pool.getPoints().getCount(); site++) {
       overflow += pool.computeOverflow(site, assignment.getLoad(site));
     }
+    return overflow / totalWeight;
+  }
+
+  /** Decides from the present loads how much less overflow justifies replacing a previous site. */
+  void updateMinRelief() {
     SiteSpec spec = pool.getSpec();
     minRelief =
-        overflow <= TOLERATED_OVERFLOW_SHARE * totalWeight
+        computeOverflowShare() <= TOLERATED_OVERFLOW_SHARE
             ? Double.POSITIVE_INFINITY
             : MIN_RELIEF_SHARE * spec.changeThreshold() * totalWeight / spec.centerCount();
   }
