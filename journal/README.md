@@ -121,6 +121,8 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [kmeans-search](kmeans-search.md) | Exact nearest-center search |
 | [kmeans-fleet](kmeans-fleet.md) | Seeding output and shuffles that grew with the task count |
 | [kmeans-threads](kmeans-threads.md) | One multithreaded task per worker |
+| [kmeans-sites](kmeans-sites.md) | Choosing k candidates within their capacities |
+| [previous-results](previous-results.md) | Stable forests, matchings and centers |
 | [kmeans-scans](kmeans-scans.md) | Cheaper scans, and the comparison with native code |
 
 ## Drivers and scheduling

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The distinct links of a previous result, in the order of its file, each with the least weight
@@ -26,6 +27,10 @@ final class LinkTable {
   /** The position of a link plus 1 in the low bits and its hash in the others, or 0 if free. */
   private final MemorySegment slots;
 
+  /** A Bloom filter of 8 bits per link, each in one word. It passes about 4% of the other edges. */
+  private final MemorySegment filter;
+
+  private final long filterWordCount;
   private final long slotCount;
   private final int positionMask;
 
@@ -34,12 +39,32 @@ final class LinkTable {
     this.links = links;
     this.hashKey = hashKey;
     slotCount = 2 * capacity + 1;
-    slots = memory.allocateBytes("link index", getIndexBytes(capacity)).fill((byte) 0);
+    slots = memory.allocateBytes("link index", slotCount * Integer.BYTES).fill((byte) 0);
+    filterWordCount = countFilterWords(capacity);
+    filter = memory.allocateBytes("link filter", filterWordCount * Long.BYTES).fill((byte) 0);
     positionMask = (int) (2 * Long.highestOneBit(capacity + 1) - 1);
   }
 
   static long getIndexBytes(long capacity) {
-    return TaskMemory.alignSize((2 * capacity + 1) * Integer.BYTES);
+    return TaskMemory.alignSize((2 * capacity + 1) * Integer.BYTES)
+        + TaskMemory.alignSize(countFilterWords(capacity) * Long.BYTES);
+  }
+
+  private static long countFilterWords(long capacity) {
+    return capacity / Long.BYTES + 1;
+  }
+
+  private long getFilterIndex(long hash) {
+    return Math.unsignedMultiplyHigh(hash, filterWordCount);
+  }
+
+  private long getFilterWord(long hash) {
+    return filter.getAtIndex(ValueLayout.JAVA_LONG, getFilterIndex(hash));
+  }
+
+  /** A shift uses only the low 6 bits of its distance. */
+  private static long getFilterBits(long hash) {
+    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12));
   }
 
   /** Adds the links of {@code reader}, which has two id columns. */
@@ -48,13 +73,19 @@ final class LinkTable {
     EdgeBatch edges = edgeReader.getEdges();
     Access access = new Access(links);
     while (edgeReader.readEdges(reader)) {
+      access.computeHashes(edges);
+      access.prefetchHomes(edges.getSize(), index -> index);
       for (int index = 0; index < edges.getSize(); index++) {
-        long hash = hashLink(edges, index);
+        long hash = access.hashes[index];
         long slot = access.findSlot(edges, index, hash);
         if (getEntry(slot) == 0) {
           access.link.setSingleEdge(
               new Edge(ABSENT_KEY, edges.getLowerIds()[index], edges.getHigherIds()[index]));
           links.appendEdges(access.link, 0);
+          filter.setAtIndex(
+              ValueLayout.JAVA_LONG,
+              getFilterIndex(hash),
+              getFilterWord(hash) | getFilterBits(hash));
           slots.setAtIndex(
               ValueLayout.JAVA_INT, slot, ((int) hash & ~positionMask) | (int) links.getSize());
         }
@@ -83,21 +114,18 @@ final class LinkTable {
     private final long[] hashes = new long[EdgeBatch.MAX_CAPACITY];
     private final int[] candidates = new int[EdgeBatch.MAX_CAPACITY];
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchHomes}. */
+    private long prefetchedBits;
+
     private Access(EdgeBuffer view) {
       this.view = view;
     }
 
     /** Applies those of {@code edges} that are links. */
     void offerEdges(EdgeBatch edges) {
-      for (int index = 0; index < edges.getSize(); index++) {
-        hashes[index] = hashLink(edges, index);
-      }
-      // This loop has no branch, so its cache misses overlap.
-      int count = 0;
-      for (int index = 0; index < edges.getSize(); index++) {
-        candidates[count] = index;
-        count += getEntry(Math.unsignedMultiplyHigh(hashes[index], slotCount)) == 0 ? 0 : 1;
-      }
+      computeHashes(edges);
+      int count = selectCandidates(edges.getSize());
+      prefetchHomes(count, candidate -> candidates[candidate]);
       for (int candidate = 0; candidate < count; candidate++) {
         int index = candidates[candidate];
         long position = getPosition(getEntry(findSlot(edges, index, hashes[index])));
@@ -105,6 +133,33 @@ final class LinkTable {
           lowerKey(position, edges.getKeys()[index]);
         }
       }
+    }
+
+    private void computeHashes(EdgeBatch edges) {
+      for (int index = 0; index < edges.getSize(); index++) {
+        hashes[index] = hashLink(edges, index);
+      }
+    }
+
+    /** This loop has no branch, so its cache misses overlap. */
+    private int selectCandidates(int edgeCount) {
+      int count = 0;
+      for (int index = 0; index < edgeCount; index++) {
+        long missingBits = getFilterBits(hashes[index]) & ~getFilterWord(hashes[index]);
+        candidates[count] = index;
+        count += (int) (((missingBits - 1) & ~missingBits) >>> 63);
+      }
+      return count;
+    }
+
+    /** Loads the first slot and the filter word of some hashes, with overlapping cache misses. */
+    private void prefetchHomes(int count, IntUnaryOperator indexes) {
+      long bits = prefetchedBits;
+      for (int position = 0; position < count; position++) {
+        long hash = hashes[indexes.applyAsInt(position)];
+        bits ^= getEntry(Math.unsignedMultiplyHigh(hash, slotCount)) ^ getFilterWord(hash);
+      }
+      prefetchedBits = bits;
     }
 
     void lowerKey(long position, long key) {

@@ -29,13 +29,12 @@ record SurveyTask(
   private CellTotals sumRows(
       TaskContext split, SitePool pool, SiteCells cells, CenterIndex.Search search) {
     CellTotals totals = new CellTotals(split.getMemory(), format, 0, spec.getCellCount());
-    int[] rowCells = new int[scan.buffers().batchRows()];
+    SiteCells.Search cellSearch = cells.createSearch(scan.buffers().batchRows());
     try (PointReader reader = PointReader.openInputs(split, spec.space(), scan.buffers(), null)) {
       PointBatch batch = reader.getBatch();
       while (reader.readBatch()) {
         search.findNearest(batch);
-        cells.findCells(batch, rowCells);
-        totals.addBatch(batch, pool.getPoints(), rowCells);
+        totals.addBatch(batch, pool.getPoints(), cellSearch.findCells(batch));
       }
     }
     return totals;

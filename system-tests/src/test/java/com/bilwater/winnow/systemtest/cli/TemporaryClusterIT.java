@@ -34,6 +34,27 @@ class TemporaryClusterIT {
   }
 
   @Test
+  void runsTheCommandsOfTheTutorial() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    String prefix = "    bin/winnow ";
+    List<String> commands =
+        Files.readAllLines(CommandRunner.REPOSITORY.resolve("docs/tutorial.md")).stream()
+            .filter(line -> line.startsWith(prefix))
+            .map(line -> line.substring(prefix.length()))
+            .toList();
+    assertThat(commands).hasSize(4);
+    for (String command : commands) {
+      runner.runWinnow(0, command);
+    }
+
+    Path results = directory.resolve("examples/tutorial/second");
+    assertThat(results.resolve("caches.csv")).content().contains(",pop-00\n", ",pop-01\n");
+    for (String name : List.of("backbone", "backups", "caches")) {
+      assertThat(Files.readAllLines(results.resolve(name + ".changes.csv"))).hasSizeBetween(2, 10);
+    }
+  }
+
+  @Test
   void refusesANegativeLatencyAfterTheSample() throws Exception {
     Path parts = Files.createDirectory(directory.resolve("pings"));
     Files.writeString(parts.resolve("0.csv"), "source,target,rtt\n" + "1,2,5\n".repeat(1000));

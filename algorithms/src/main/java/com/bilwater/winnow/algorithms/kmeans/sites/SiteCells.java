@@ -6,6 +6,7 @@ import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
 import com.bilwater.winnow.algorithms.kmeans.search.SubsetTree;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
+import java.util.Arrays;
 
 /**
  * Divides the rows nearest to each site into cells, by the nearest of a few other open sites.
@@ -19,7 +20,7 @@ public final class SiteCells {
   private final PointSet sites;
   private final int cellsPerSite;
 
-  /** For each cell, the open site that defines it, or {@link SitePool#NONE}. */
+  /** For each cell, the open site that defines it. The last one repeats if there are too few. */
   private final IntArray neighbors;
 
   public SiteCells(TaskContext context, SitePool pool) {
@@ -37,8 +38,10 @@ public final class SiteCells {
             int site = pool.getOpenSites().getIndex(position);
             context.checkCancellation();
             search.findNearest(sites.getPoint(site, point), site);
+            int neighbor = site;
             for (int rank = 0; rank < cellsPerSite; rank++) {
-              neighbors.set((long) site * cellsPerSite + rank, search.getIndex(rank));
+              neighbor = search.getIndex(rank) == SitePool.NONE ? neighbor : search.getIndex(rank);
+              neighbors.set((long) site * cellsPerSite + rank, neighbor);
             }
           }
         });
@@ -48,22 +51,70 @@ public final class SiteCells {
     return TaskMemory.alignSize((long) spec.getCellCount() * Integer.BYTES);
   }
 
-  /** Writes the cell of each row of a searched {@code batch} to {@code cells}. */
-  public void findCells(PointBatch batch, int[] cells) {
-    double[] point = new double[sites.getDimensionCount()];
-    for (int row = 0; row < batch.rowCount; row++) {
-      batch.getPoint(row, point);
-      int firstCell = batch.nearestCenters[row] * cellsPerSite;
-      int nearestCell = firstCell;
-      double smallest = Double.POSITIVE_INFINITY;
-      for (int cell = firstCell;
-          cell < firstCell + cellsPerSite && neighbors.get(cell) != SitePool.NONE;
-          cell++) {
-        double distance = sites.computeSquaredDistance(neighbors.get(cell), point);
-        nearestCell = distance < smallest ? cell : nearestCell;
-        smallest = Math.min(smallest, distance);
+  /** Returns a search for one thread, and for batches of up to {@code batchRows}. */
+  public Search createSearch(int batchRows) {
+    return new Search(batchRows);
+  }
+
+  /**
+   * Finds the cells of rows. Its loops over the rows are vectorized, or overlap their cache misses.
+   */
+  public final class Search {
+    private final int[] cells;
+    private final int[] rowNeighbors;
+    private final double[] coordinates;
+    private final double[] distances;
+    private final double[] smallest;
+
+    private Search(int batchRows) {
+      cells = new int[batchRows];
+      rowNeighbors = new int[batchRows];
+      coordinates = new double[batchRows];
+      distances = new double[batchRows];
+      smallest = new double[batchRows];
+    }
+
+    /** Returns the cell of each row of a searched {@code batch}, until the next call. */
+    public int[] findCells(PointBatch batch) {
+      Arrays.fill(smallest, Double.POSITIVE_INFINITY);
+      Arrays.fill(cells, 0);
+      for (int rank = 0; rank < cellsPerSite && cellsPerSite > 1; rank++) {
+        gatherNeighbors(batch.nearestCenters, batch.rowCount, rank);
+        Arrays.fill(distances, 0);
+        for (int dimension = 0; dimension < batch.coordinates.length; dimension++) {
+          sites.gatherCoordinates(rowNeighbors, batch.rowCount, dimension, coordinates);
+          addSquares(batch.coordinates[dimension], batch.rowCount);
+        }
+        keepNearerRanks(batch.rowCount, rank);
       }
-      cells[row] = nearestCell;
+      for (int row = 0; row < batch.rowCount; row++) {
+        cells[row] += batch.nearestCenters[row] * cellsPerSite;
+      }
+      return cells;
+    }
+
+    private void gatherNeighbors(int[] nearestSites, int rowCount, int rank) {
+      for (int row = 0; row < rowCount; row++) {
+        rowNeighbors[row] = neighbors.get((long) nearestSites[row] * cellsPerSite + rank);
+      }
+    }
+
+    private void addSquares(double[] column, int rowCount) {
+      for (int row = 0; row < rowCount; row++) {
+        double difference = column[row] - coordinates[row];
+        distances[row] = Math.fma(difference, difference, distances[row]);
+      }
+    }
+
+    /** The sign of the difference replaces a branch that could not be predicted. */
+    private void keepNearerRanks(int rowCount, int rank) {
+      for (int row = 0; row < rowCount; row++) {
+        int mask = (int) (Double.doubleToRawLongBits(distances[row] - smallest[row]) >> 63);
+        cells[row] ^= (cells[row] ^ rank) & mask;
+      }
+      for (int row = 0; row < rowCount; row++) {
+        smallest[row] = Math.min(smallest[row], distances[row]);
+      }
     }
   }
 }
