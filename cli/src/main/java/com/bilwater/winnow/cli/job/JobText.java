@@ -109,30 +109,34 @@ public final class JobText {
           .forEach(table -> appendLine(text, "  Object    " + table.location()));
     }
     if (!job.rounds().isEmpty()) {
-      TextTable table =
-          new TextTable(
-              "ROUND",
-              ">INPUT",
-              ">OUTPUT",
-              ">TASKS",
-              ">MAX TASK INPUT",
-              ">SHUFFLE",
-              ">BROADCAST",
-              ">TIME");
-      for (RoundReport round : job.rounds()) {
-        table.addRow(
-            round.name(),
-            round.inputRecords(),
-            round.outputRecords(),
-            round.taskCount(),
-            round.maxTaskRecords(),
-            Units.formatSize(round.shuffleBytes()),
-            Units.formatSize(round.broadcastBytes()),
-            Units.formatSeconds(round.seconds()));
-      }
-      text.append('\n').append(table.toString().indent(2));
+      text.append('\n').append(formatRoundTable(job).indent(2));
     }
     return text.toString();
+  }
+
+  private static String formatRoundTable(JobStatus job) {
+    TextTable table =
+        new TextTable(
+            "ROUND",
+            ">INPUT",
+            ">OUTPUT",
+            ">TASKS",
+            ">MAX TASK INPUT",
+            ">SHUFFLE",
+            ">BROADCAST",
+            ">TIME");
+    for (RoundReport round : job.rounds()) {
+      table.addRow(
+          round.name(),
+          round.inputRecords(),
+          round.outputRecords(),
+          round.taskCount(),
+          round.maxTaskRecords(),
+          Units.formatSize(round.shuffleBytes()),
+          Units.formatSize(round.broadcastBytes()),
+          Units.formatSeconds(round.seconds()));
+    }
+    return table.toString();
   }
 
   public static String formatJobTable(List<JobStatus> jobs) {
