@@ -99,39 +99,11 @@ final class CostModel {
   Pass evaluatePass(Pass pass) {
     int rangeCount = 1;
     Stage map = pass.stages().getFirst();
-    double records = (double) map.outputRecords();
-    int joinRunCount = 0;
-    if (map.operation() instanceof Operation.Select select) {
-      // Join runs replace repeated reads of the sorted run, for which the ranges are charged.
-      records -= (double) (map.taskCount() * select.countJoinRunEdges());
-      joinRunCount = select.joinRunSizes().size();
-    }
+    int joinRunCount =
+        map.operation() instanceof Operation.Select select ? select.joinRunSizes().size() : 0;
+    double records = estimateMapOutput(pass);
     double runCount = (double) map.runCount();
-    double taskCount = (double) map.taskCount();
-    double readFraction = pass.extension() == null ? 1 : pass.extension().inputFraction();
-    double taskRecords = readFraction * (double) map.taskRecords();
-    if (pass.extension() != null && pass.scope() instanceof Scope.Contraction contraction) {
-      double labelFraction =
-          (double) contraction.getMaxLabel() / (double) contraction.domain().maxVertexCount();
-      records =
-          Math.clamp(
-              KEPT_LIGHT_EDGES_PER_LABEL * labelFraction * taskRecords * taskCount, 1, records);
-    }
-    double remoteRecords =
-        readFraction * pass.recordCount() * Math.max(0, 1 - taskCount / limits.workerCount());
-    double mapTransferNanos =
-        (2 * remoteRecords + records) * edgeTransferNanos
-            + estimateHandshakes(Math.max(0, limits.workerCount() - taskCount), taskCount)
-            + estimateRemoteWrites(records, taskCount);
-    double mapNanos =
-        estimateTask(pass.scope(), map.operation(), map.groups(), taskRecords)
-            + mapTransferNanos / taskCount;
-    double cost =
-        estimateBroadcast(pass.scope(), taskCount)
-            + estimateStage(pass, map.operation(), map.groups(), taskCount, mapNanos, taskRecords);
-    if (pass.scope() instanceof Scope.Contraction) {
-      cost += estimateStragglerDelay(mapNanos / map.operation().threadCount());
-    }
+    double cost = estimateMapStage(pass, records);
     if (pass.scope() instanceof Scope.Prefix prefix) {
       records = Math.min(records, (double) prefix.edgeCount());
     }
@@ -147,7 +119,7 @@ final class CostModel {
           Math.max(
               records / stage.taskRecords() / partitionCount,
               runCount / stage.operation().getMaxRunCount() / groups.getPartitionCount());
-      taskCount = partitionCount * Math.ceil(splitCount);
+      double taskCount = partitionCount * Math.ceil(splitCount);
       double outputRecords =
           Math.min(records, taskCount * groups.getPartitionDomain().maxVertexCount());
       int pageRows = pass.getOutputPageRows(index - 1);
@@ -208,6 +180,45 @@ final class CostModel {
     return pass.withRangeCount(rangeCount)
         .withCost(
             cost + pass.getRoundCount() * (network.estimateRoundNanos() + ROUND_MARGIN_NANOS));
+  }
+
+  private static double estimateMapOutput(Pass pass) {
+    Stage map = pass.stages().getFirst();
+    if (map.operation() instanceof Operation.Select select) {
+      // Join runs replace repeated reads of the sorted run, for which the ranges are charged.
+      return (double) (map.outputRecords() - map.taskCount() * select.countJoinRunEdges());
+    }
+    if (pass.extension() != null && pass.scope() instanceof Scope.Contraction contraction) {
+      double labelFraction =
+          (double) contraction.getMaxLabel() / (double) contraction.domain().maxVertexCount();
+      double readRecords = pass.extension().inputFraction() * (double) pass.recordCount();
+      return Math.clamp(
+          KEPT_LIGHT_EDGES_PER_LABEL * labelFraction * readRecords,
+          1,
+          (double) map.outputRecords());
+    }
+    return (double) map.outputRecords();
+  }
+
+  private double estimateMapStage(Pass pass, double outputRecords) {
+    Stage map = pass.stages().getFirst();
+    double taskCount = (double) map.taskCount();
+    double readFraction = pass.extension() == null ? 1 : pass.extension().inputFraction();
+    double taskRecords = readFraction * (double) map.taskRecords();
+    double remoteRecords =
+        readFraction * pass.recordCount() * Math.max(0, 1 - taskCount / limits.workerCount());
+    double transferNanos =
+        (2 * remoteRecords + outputRecords) * edgeTransferNanos
+            + estimateHandshakes(Math.max(0, limits.workerCount() - taskCount), taskCount)
+            + estimateRemoteWrites(outputRecords, taskCount);
+    double taskNanos =
+        estimateTask(pass.scope(), map.operation(), map.groups(), taskRecords)
+            + transferNanos / taskCount;
+    return estimateBroadcast(pass.scope(), taskCount)
+        + estimateStage(pass, map.operation(), map.groups(), taskCount, taskNanos, taskRecords)
+        + (pass.scope() instanceof Scope.Contraction
+            ? estimateStragglerDelay(taskNanos / map.operation().threadCount())
+            : 0);
   }
 
   /**

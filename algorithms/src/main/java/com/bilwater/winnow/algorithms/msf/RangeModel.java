@@ -10,10 +10,10 @@ package com.bilwater.winnow.algorithms.msf;
  */
 record RangeModel(double recordCount, double vertexCount, double runCount, boolean readsJoinRuns) {
   /** The time to receive and join an edge of a join run, relative to one of a sorted run. */
-  static final double JOIN_RUN_FRACTION = 0.75;
+  static final double JOIN_RUN_FRACTION = 0.65;
 
   // The times per edge, relative to that of merging and writing a link.
-  private static final double MERGE_TIME = 0.45;
+  private static final double MERGE_TIME = 0.75;
   private static final double LINK_JOIN_TIME = 0.37;
   private static final double JOIN_TIME = 0.17;
 

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.msf;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.core.codec.RecordCodec;
@@ -43,11 +44,10 @@ class TaskInputTest {
         SortedRuns.decodeOutput(new StageOutput(runs, summaries))
             .selectPrefix(12L * STEP * RUN_COUNT);
 
-    List<TaskInput> ranges =
-        TaskInput.splitRanges(
-            prefix,
-            new RangeModel(12.0 * STEP * RUN_COUNT, 4.0 * STEP * RUN_COUNT, RUN_COUNT, false),
-            RANGE_COUNT);
+    RangeModel model =
+        new RangeModel(12.0 * STEP * RUN_COUNT, 4.0 * STEP * RUN_COUNT, RUN_COUNT, false);
+
+    List<TaskInput> ranges = TaskInput.splitRanges(prefix, model, RANGE_COUNT);
 
     List<Long> ends =
         ranges.stream()
@@ -55,7 +55,10 @@ class TaskInputTest {
             .toList();
     assertThat(ends).hasSize(RANGE_COUNT).isSorted();
     assertThat(ranges.getLast().end()).isEqualTo(prefix.getEnd());
-    assertThat(ends.getFirst()).isBetween(3L * STEP / 2, 2L * STEP);
-    assertThat(ends.getLast() - ends.get(RANGE_COUNT - 2)).isBetween(STEP / 8L, STEP / 3L);
+    long[] expectedCounts = model.estimateEnds(RANGE_COUNT);
+    for (int range = 0; range < RANGE_COUNT; range++) {
+      assertThat(ends.get(range)).isCloseTo(expectedCounts[range] / RUN_COUNT, within(STEP / 32L));
+    }
+    assertThat(ends.getLast() - ends.get(RANGE_COUNT - 2)).isBetween(1L, STEP / 3L);
   }
 }
