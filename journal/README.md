@@ -20,10 +20,11 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [stage-messages](stage-messages.md) | One-way stages and reports, who repeats a lost one, and a night's messages by type |
 | [engine-recovery](engine-recovery.md) | Task keys, adoption, resumed readers and priority |
 | [adoption](adoption.md) | How a successor finds and trusts its predecessor's work, and what that saves |
+| [fault-time](fault-time.md) | The waits after a fault, continuous failures, and the timeline of a production night with three faults |
 | [atomic-batches](atomic-batches.md) | One request, log record and poll per batch; the clients' version check |
 | [load-stages](load-stages.md) | Counting, small parts and task sizes before the first round, with the round trips of a small job |
 | [work-stealing](work-stealing.md) | Queues per holder, tasks per core, and new plans for added workers |
-| [engine-replicas](engine-replicas.md) | Loss probabilities of replica placements |
+| [engine-replicas](engine-replicas.md) | Loss probabilities of replica placements, and the costs of parity stripes |
 | [engine-interfaces](engine-interfaces.md) | The signatures and messages that the parts share, and the files of each part |
 
 ## Measurements
@@ -48,6 +49,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [fault-harness](fault-harness.md) | The design of fault injection on real processes, and its findings |
 | [simulation](simulation.md) | The seeded simulation of the control plane, and its findings |
 | [node-runtime](node-runtime.md) | The runtime interface, and real nodes under seeds with power losses |
+| [seeded-operations](seeded-operations.md) | Coordinators, HTTP and S3 under seeds, their coverage, and reverted fixes |
 | [verification](verification.md) | Checking results of any size without the algorithms' code |
 | [package-layout](package-layout.md) | The packages, their order, and what moving them cost |
 | [code-review](code-review.md) | A model's independent review of the server and client code |

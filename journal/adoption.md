@@ -81,6 +81,5 @@ A healthy job sends no further message, and adoption needed no change to the bou
 
 ## Not built
 
-- A successor repeats the listing, the comparison of copies, the inspection, the size sample and the hashing of a result's prefix. The counts above omit those.
-- It must list again, so a `worker://` part whose only copy is on the failed host keeps the job waiting for that host, even if the part was loaded.
+- A successor repeats the listing, the comparison of copies and the hashing of a result's prefix. The counts above omit those. It [does not wait](fault-time.md) for the failed host's listing.
 - Only the records of the host's own machine are copied. If its rack fails with it, the other finished tasks of that rack run again, although their blocks have replicas elsewhere.

@@ -73,9 +73,17 @@ The same limit means that a large input takes minutes to get its third replica. 
 **What failed.** A first pass for result blocks with one replica doubled the steps of a large repair, until only started blocks counted against a step.
 Two tests of placement failed although their distributions over seeds had not moved: each compared one seed with a threshold inside that spread.
 
-## Not built
+## Stripes
 
-Stripes survive two failures from the moment of acceptance for a quarter of the third replica's bytes. But they leave no second complete copy for an idle machine to scan, and they survive a zone only if the writer's zone has at most one
-of the five stripes, which in cells of six takes three zones. They need write streams, and the night's makespan with faults should then choose the default.
+`bench/alternatives/parity-stripes/StripeCost.java` moves 48 blocks of 8 MiB through loopback TCP, AES-GCM, CRC32C and fsync, with real encoding and decoding.
+The times are CPU nanoseconds per byte of input, as the median and range of 5 passes on a loaded host. They omit the writer's own copy.
 
-`WorkerEligibility` owns the rules for relays and for whose replicas count. Tasks are still admitted by `WorkerState`, which adds a driver's own observations, and driver hosts by `DriverPlacement`.
+| Scheme | Write | Bytes sent | Fsyncs per block | Scan without the writer | Replacing the writer | 20 of 2,000 lost |
+|---|---|---|---|---|---|---|
+| 2 copies | 1.9 (1.8-2.0) | 1 | 1 | 0.17, local | 3.2 (2.5-3.5) | 25% |
+| 1 copy and 4 + 1 stripes | 2.7 (2.6-3.0) | 1.25 | 5 | 1.4 (1.1-1.5), 75% remote | 2.7 (2.5-4.3) | 0.57% |
+| 3 copies | 4.1 (3.9-4.2) | 2 | 2 | 0.17, local | 3.2 (2.5-3.5) | 0.17% |
+
+Stripes are not in the product. As the default they would add 40% to the cost of replication, which is already 40% of the production night's CPU time. They would also make the scans of every slow or lost machine remote.
+As an option they save a third of the cost of `input-replicas` 3, for three times its risk and a second block format. They survive a zone only if the writer's zone has at most one of the five stripes, which in cells of six takes three zones.
+The night itself was not run with stripes.
