@@ -1,5 +1,7 @@
 package com.bilwater.winnow.simulation.cluster;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.mocks3.MockS3Server;
@@ -29,7 +31,7 @@ class OperationsSimulationTest {
   private static final List<Duration> MAX_FAULT_DURATIONS =
       List.of(Duration.ofMillis(200), Duration.ofSeconds(2), Duration.ofSeconds(15));
   private static final List<Duration> MAX_TASK_DURATIONS =
-      List.of(Duration.ZERO, Duration.ofMillis(100), Duration.ofMillis(700));
+      List.of(Duration.ZERO, Duration.ofMillis(100), Duration.ofMillis(700), Duration.ofSeconds(5));
   private static final List<MockS3Server.Fault> S3_FAULTS =
       List.of(
           MockS3Server.Fault.CLOSED_CONNECTION,
@@ -127,6 +129,7 @@ class OperationsSimulationTest {
             .startProcess()
             .submitTask(() -> new MockS3Server(InetSocketAddress.createUnresolved("s3", 0)))
             .get();
+    Duration maxPartDelay = Duration.ofMillis(random.nextInt(3) == 0 ? 25_000 : 1);
     store.setFaultSelector(
         request -> {
           if (request.getRequestURI().getPath().contains(JobClient.DENIED_KEY_SUFFIX)
@@ -134,10 +137,22 @@ class OperationsSimulationTest {
               && random.nextBoolean()) {
             return MockS3Server.Fault.ACCESS_DENIED;
           }
+          if (!MockS3Server.getParameter(request, "partNumber").isEmpty()) {
+            delayRequest(maxPartDelay);
+          }
           return random.nextInt(10) == 0
               ? S3_FAULTS.get(random.nextInt(S3_FAULTS.size()))
               : MockS3Server.Fault.NONE;
         });
     return store;
+  }
+
+  private static void delayRequest(Duration maxDelay) {
+    NodeRuntime runtime = NodeRuntime.getCurrent();
+    try {
+      runtime.sleep(Duration.ofNanos(runtime.getRandom().nextLong(maxDelay.toNanos())));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

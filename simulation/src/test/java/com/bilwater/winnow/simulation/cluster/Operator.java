@@ -47,12 +47,20 @@ final class Operator {
     SWAPPED_MACHINES,
     CLUSTER_POWER_LOSS,
     TRANSIENT_IO_ERRORS,
-    BROKEN_PATH
+    BROKEN_PATH,
+    ROLLING_REINSTALL,
+    ROLLING_CORRUPTION,
+    FAILED_SYNCS_AFTER_RESTART
   }
 
   @FunctionalInterface
   private interface Condition {
     boolean isMet() throws Exception;
+  }
+
+  @FunctionalInterface
+  private interface Damage {
+    void applyTo(WorkerHost worker) throws Exception;
   }
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
@@ -88,12 +96,10 @@ final class Operator {
         sleepUpTo(Duration.ofSeconds(2));
         replaceData(worker, files);
       }
-      case CORRUPT_BLOCKS -> {
-        for (String location : readBlocks(worker).keySet()) {
-          disk.corruptFile(location);
-        }
-        readBlocks(worker).values().forEach(bytes -> corruptContents.add(ByteBuffer.wrap(bytes)));
-      }
+      case CORRUPT_BLOCKS -> corruptBlocks(worker);
+      case ROLLING_REINSTALL -> damageEachWorker(next -> replaceData(next, Map.of()));
+      case ROLLING_CORRUPTION -> damageEachWorker(this::corruptBlocks);
+      case FAILED_SYNCS_AFTER_RESTART -> failSyncsAfterRestart();
       case DELETED_BLOCKS -> {
         for (String location : readBlocks(worker).keySet()) {
           disk.deleteFiles(location);
@@ -128,9 +134,42 @@ final class Operator {
         failDisks(cluster.getWorkers(), 0.25, Duration.ofSeconds(6));
       }
     }
+    releaseNodes();
+    awaitPassedCheck();
+  }
+
+  private void releaseNodes() {
     reservedNodes.forEach(SimulatedNode::releaseNode);
     reservedNodes.clear();
-    awaitPassedCheck();
+  }
+
+  private void damageEachWorker(Damage damage) throws Exception {
+    for (WorkerHost worker : List.copyOf(cluster.getWorkers())) {
+      reserveNodes(List.of(worker));
+      damage.applyTo(worker);
+      releaseNodes();
+      awaitPassedCheck();
+    }
+  }
+
+  private void corruptBlocks(WorkerHost worker) throws IOException {
+    for (String location : readBlocks(worker).keySet()) {
+      worker.getMachine().getDisk().corruptFile(location);
+    }
+    readBlocks(worker).values().forEach(bytes -> corruptContents.add(ByteBuffer.wrap(bytes)));
+  }
+
+  private void failSyncsAfterRestart() throws Exception {
+    List<WorkerHost> workers = cluster.getWorkers();
+    reserveNodes(workers);
+    workers.forEach(worker -> worker.getProcess().kill());
+    workers.forEach(WorkerHost::startProcess);
+    for (WorkerHost worker : workers) {
+      waitUntil(worker.getId() + " starts", () -> worker.findService() != null);
+      worker.getMachine().getDisk().setFailureProbability(SimulatedDisk.Operation.SYNC, 0.7);
+    }
+    sleepUpTo(Duration.ofSeconds(10));
+    setFailureProbability(workers, 0);
   }
 
   private WorkerHost reserveWorker() throws Exception {
