@@ -1,5 +1,7 @@
 package com.bilwater.winnow.simulation.cluster;
 
+import com.bilwater.winnow.server.policy.Timeouts;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.job.JobSpec;
@@ -45,8 +47,10 @@ class RollbackSimulationTest {
     JobStatus keptJob = cluster.runJob("kept", SPEC);
     String resultPath = "/v1/jobs/" + keptJob.id() + "/result";
     String expectedText = api.callLeader("GET", resultPath, null).getText();
-    int entryCount = cluster.getConsensus().countEntries();
+    // The old disks may have the submission, but not the end of the job.
+    int entryCount = cluster.getConsensus().countEntries() + random.nextInt(2);
     JobStatus lostJob = cluster.runJob("lost", SPEC);
+    runtime.sleep(Duration.ofMillis(2 * Timeouts.IDLE_REPORT_MILLIS));
 
     List<SimulatedNode<?>> restartedNodes =
         cluster.getNodes().stream()
