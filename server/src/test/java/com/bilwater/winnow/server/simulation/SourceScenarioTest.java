@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -64,6 +65,29 @@ class SourceScenarioTest {
         .filteredOn(event -> event.type().equals("WORKERS_SKIPPED"))
         .singleElement()
         .satisfies(event -> assertThat(event.message()).contains(addresses.get(2)));
+  }
+
+  /** A repeated submission compares the recorded listing with all files of that worker. */
+  @Test
+  void recordsTheUncomparedCopiesOfAWorker() {
+    SimulatedInput input = createParts();
+    input.minRecords = ROW_COUNT;
+    SimulatedWorker holder = cluster.getWorker(addresses.get(2));
+    input.setHolders(addresses.subList(1, 3));
+    input.setHolders(0, List.of(holder.address));
+    cluster.attemptDelayMillis =
+        attempt ->
+            attempt.work() instanceof TaskWork.ChecksumSplits checksum
+                    && checksum.splits().getFirst().source().file().version().equals(holder.address)
+                ? 60_000
+                : 0;
+    submitJob(input);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(getJob().events()).anyMatch(event -> event.type().equals("WORKERS_SKIPPED"));
+    List<SourceIdentity.Listing> listings = getJob().submission().origin().mainSource().listings();
+    assertThat(listings.getLast().digest().fileCount())
+        .isEqualTo(listings.getFirst().digest().fileCount() + 1);
   }
 
   @Test

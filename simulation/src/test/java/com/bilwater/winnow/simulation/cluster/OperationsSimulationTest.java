@@ -1,10 +1,9 @@
 package com.bilwater.winnow.simulation.cluster;
 
-import com.bilwater.winnow.runtime.NodeRuntime;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.mocks3.MockS3Server;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.simulation.FaultSchedule;
 import com.bilwater.winnow.simulation.Seeds;
 import com.bilwater.winnow.simulation.SimulatedProcess;

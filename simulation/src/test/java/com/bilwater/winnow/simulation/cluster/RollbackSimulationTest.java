@@ -1,7 +1,5 @@
 package com.bilwater.winnow.simulation.cluster;
 
-import com.bilwater.winnow.server.policy.Timeouts;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.job.JobSpec;
@@ -9,6 +7,7 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.simulation.Seeds;
 import com.bilwater.winnow.simulation.SimulatedNode;
 import com.bilwater.winnow.simulation.SimulatedProcess;

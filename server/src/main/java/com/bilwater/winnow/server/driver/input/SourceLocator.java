@@ -14,6 +14,7 @@ import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.ListingDigest;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
@@ -57,6 +58,7 @@ public final class SourceLocator {
   private @Nullable SourceSet sources;
   private @Nullable WorkerState clientFileWorker;
   private List<WorkerState> skippedWorkers = List.of();
+  private @Nullable SourceIdentity workerPartIdentity;
   private String sha256 = "";
   private boolean provenComplete = true;
 
@@ -211,6 +213,11 @@ public final class SourceLocator {
     return access;
   }
 
+  /** Returns null unless the finished listing is that of parts on the workers' disks. */
+  @Nullable SourceIdentity findWorkerPartIdentity() {
+    return workerPartIdentity;
+  }
+
   /** Returns the workers whose parts the finished listing may lack. */
   List<WorkerState> getSkippedWorkers() {
     return skippedWorkers;
@@ -320,6 +327,7 @@ public final class SourceLocator {
       SourceSet parts = workerListing.findSources();
       if (parts != null) {
         skippedWorkers = workerListing.getSkippedWorkers();
+        workerPartIdentity = workerListing.getIdentity();
         provenComplete = workerListing.isProvenComplete();
         sha256 = workerListing.getSha256();
       }

@@ -8,7 +8,9 @@ import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.ListingDigest;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -75,6 +77,7 @@ final class WorkerPartListing {
   private final Map<String, RecordedLists.WorkerList> recordedLists = new TreeMap<>();
   private long recordedListingBytes;
   private @Nullable CopyComparison comparison;
+  private @Nullable SourceIdentity identity;
   private long stepStartMillis;
 
   /** Twice the time that half of the workers needed for the current step, once they have. */
@@ -211,12 +214,40 @@ final class WorkerPartListing {
     }
     InputPattern.checkMergedFiles(
         location.substring(WorkerPartMode.SCHEME.length()), sources.getFiles(), sources.distinct());
+    // The comparison may remove copies, which a repeated submission will still find.
+    identity = identifyParts(sources.parts());
     if (mode != WorkerPartMode.COPIES) {
       comparison = new CopyComparison(scheduler, stage, sources);
       stepStartMillis = context.getTimeMillis();
       stepTimeoutMillis = Long.MAX_VALUE;
     }
     return true;
+  }
+
+  private SourceIdentity identifyParts(List<SourcePart> parts) {
+    Map<String, FileSetDigest> digestsByWorkerId = new TreeMap<>();
+    int minCopyCount = Integer.MAX_VALUE;
+    for (SourcePart part : parts) {
+      minCopyCount = Math.min(minCopyCount, part.holders().size());
+      for (WorkerState holder : part.holders()) {
+        digestsByWorkerId.merge(
+            holder.getInfo().id(),
+            FileSetDigest.ofFile(part.getFile(holder)),
+            FileSetDigest::addFiles);
+      }
+    }
+    Set<String> skippedIds =
+        skippedWorkers.stream()
+            .map(worker -> worker.getInfo().id())
+            .filter(workerId -> !digestsByWorkerId.containsKey(workerId))
+            .collect(Collectors.toCollection(TreeSet::new));
+    return new SourceIdentity(
+        digestsByWorkerId.entrySet().stream()
+            .map(entry -> new SourceIdentity.Listing(entry.getKey(), entry.getValue()))
+            .toList(),
+        false,
+        minCopyCount,
+        skippedIds);
   }
 
   /** Refuses an input that may lack parts, unless its record count can still prove it complete. */
@@ -374,6 +405,10 @@ final class WorkerPartListing {
 
   private Set<String> getSkippedIds() {
     return new TreeSet<>(skippedWorkers.stream().map(worker -> worker.getInfo().id()).toList());
+  }
+
+  @Nullable SourceIdentity getIdentity() {
+    return identity;
   }
 
   List<WorkerState> getSkippedWorkers() {
