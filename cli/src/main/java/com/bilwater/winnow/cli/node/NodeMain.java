@@ -4,6 +4,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.options.Algorithms;
 import com.bilwater.winnow.cli.options.BatchManifest;
+import com.bilwater.winnow.core.memory.JvmImagePages;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
 import com.bilwater.winnow.server.coordinator.CoordinatorNode;
@@ -59,6 +60,9 @@ public final class NodeMain {
         WorkerWarmUp.compileHotPaths(configuration, algorithms);
       }
       WorkerNode node = WorkerNode.start(configuration, algorithms);
+      if (configuration.createMemoryBudget().reserveScarce()) {
+        JvmImagePages.releasePages();
+      }
       Runtime.getRuntime().addShutdownHook(new Thread(node::announceShutdown, "shutdown"));
       node.awaitTermination();
     } else {
