@@ -41,6 +41,7 @@ public final class MockS3Server implements AutoCloseable {
 
   private final NavigableMap<String, S3Object> objects = new ConcurrentSkipListMap<>();
   private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
+  private final Set<String> immutablePrefixes = ConcurrentHashMap.newKeySet();
   private final AtomicInteger createdUploadCount = new AtomicInteger();
   private final List<Supplier<Response>> delayedRequests = new ArrayList<>();
   private final HttpServer server;
@@ -160,6 +161,11 @@ public final class MockS3Server implements AutoCloseable {
   /** Returns how many parts the unfinished uploads have. */
   public synchronized int countOpenParts() {
     return uploads.values().stream().mapToInt(upload -> upload.parts().size()).sum();
+  }
+
+  /** Allows reads without {@code If-Match} under {@code prefix}; all other reads require it. */
+  public void addImmutablePrefix(String prefix) {
+    immutablePrefixes.add(prefix);
   }
 
   /** Sets whether writes and deletions ignore {@code If-Match} and {@code If-None-Match}. */
@@ -429,6 +435,8 @@ public final class MockS3Server implements AutoCloseable {
     S3Object object = objects.get(key);
     if (object == null
         || (fault != Fault.IGNORED_PRECONDITION
+            && (exchange.getRequestHeaders().containsKey("If-Match")
+                || immutablePrefixes.stream().noneMatch(key::startsWith))
             && !object.entityTag().equals(exchange.getRequestHeaders().getFirst("If-Match")))) {
       exchange.sendResponseHeaders(object == null ? 404 : 412, -1);
       return;

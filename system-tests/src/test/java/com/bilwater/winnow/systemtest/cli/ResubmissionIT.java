@@ -189,6 +189,7 @@ class ResubmissionIT {
 
   @Test
   void attachesToAJobOfATableUntilTheTableHasAnotherSnapshot() throws Exception {
+    server.addImmutablePrefix(name + "/day=");
     Path table = Path.of("../formats/src/test/resources/tables/delta");
     try (Stream<Path> files = Files.walk(table)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
