@@ -49,8 +49,8 @@ final class PassPlanner {
 
   private static final int MAX_SELECTING_WAVES = 8;
 
-  /** Each range that reads join runs needs its own from every task. */
-  private static final int MAX_JOINING_RANGE_COUNT = 16;
+  /** Each range needs a join run from every task, and more would saturate a slow sender's link. */
+  private static final int MAX_JOINING_RANGE_COUNT = 8;
 
   private static final long MIN_JOINING_RANGE_RECORDS = 1_000_000;
 
