@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,18 +129,25 @@ record GlobState(Set<Segment> segments) {
   }
 
   boolean selectsFile(String name) {
-    return findMatchingPatterns(name).findAny().isPresent();
+    return hasMatchingPattern(name, true);
   }
 
   /** Returns whether a pattern that does not end in {@code *} selects the file. */
   boolean selectsFileByEnding(String name) {
-    return findMatchingPatterns(name).anyMatch(pattern -> !pattern.matchesAnyEnding());
+    return hasMatchingPattern(name, false);
   }
 
-  private Stream<NamePattern> findMatchingPatterns(String name) {
-    return segments.stream()
-        .filter(segment -> segment.matchesFiles)
-        .flatMap(segment -> Stream.ofNullable(segment.pattern))
-        .filter(pattern -> pattern.matchesName(name));
+  /** Uses no stream, because a client runs this for each part before the JIT has compiled it. */
+  private boolean hasMatchingPattern(String name, boolean anyEndingAllowed) {
+    for (Segment segment : segments) {
+      NamePattern pattern = segment.pattern;
+      if (segment.matchesFiles
+          && pattern != null
+          && (anyEndingAllowed || !pattern.matchesAnyEnding())
+          && pattern.matchesName(name)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

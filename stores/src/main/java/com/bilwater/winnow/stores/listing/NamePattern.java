@@ -106,6 +106,9 @@ final class NamePattern {
     int retryOffset = 0;
     for (int offset = 0; offset < name.length(); ) {
       if (isAnySequence(element)) {
+        if (element == elements.size() - 1) {
+          return true;
+        }
         retryElement = ++element;
         retryOffset = offset;
       } else if (element < elements.size()
