@@ -19,6 +19,7 @@ final class CompilerOptions {
       List.of(
           "com.bilwater.winnow.server.*",
           "com.bilwater.winnow.protocol.*",
+          "com.bilwater.winnow.runtime.*",
           "com.bilwater.winnow.core.codec.*",
           "java.util.concurrent.*",
           "java.util.stream.*",
