@@ -156,6 +156,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [block-storage](block-storage.md) | Block files, replication and fsync |
 | [loading](loading.md) | Deferring the copies of a large input until cores are idle |
 | [page-cache](page-cache.md) | The kernel's page cache cost during loading |
+| [direct-io](direct-io.md) | Bypassing that cache for sources and copies |
 | [storage-round-trips](storage-round-trips.md) | Round trips under a small input fraction |
 | [read-streams](read-streams.md) | Credits for reads, the round trips of a job, and readers that wait for a rerun |
 | [stopped-worker-cap](stopped-worker-cap.md) | The input-fraction cap of a machine with a stopped worker |

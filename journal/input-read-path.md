@@ -47,3 +47,23 @@ These are the same measure for other generated files, in three alternating runs:
 
 The first three files take 12, 7 and 12 ns as CSV, and 25, 26 and 28 ns with zstd, of which most is in libzstd. So Parquet still costs 1.5 to 4 times as much to decode as CSV, in half the bytes.
 The next largest cost is the dictionary lookup, at 3 ns per value with dictionaries of 800 KB. Narrowing their entries to 4 bytes was not tried.
+
+## Steps of one word
+
+In a Snappy column of ids or short decimals, 98% of the steps have a literal of at most 6 bytes and a copy of at most 8. The loop took about 80 instructions per step, and two dependent loads to find the next one.
+`decodeWords` takes the copy's tag from the word that has the literal, and has no inner loops. It takes 62 instructions. Text leaves it after a few steps, so the decoder then keeps to the general loop.
+
+Reading 16M production edges took 28.4 and 27.6 ns per row before, and 21.9 and 22.8 after, in alternating runs. As CSV they take about 12. What remains is the decoder with 11 ns, and dictionary lookups with 2 to 5.
+Edges with 6-digit ids take 20 ns with Snappy and 33 with zstd, of which over three quarters are in libzstd. Debian's and conda-forge's builds of it are within 16% of the bundled one.
+
+## Longer reads
+
+A worker with a large heap has read buffers of up to 4 MiB, and reads a column chunk up to its end at once. CPU ns per edge of the input threads and of the tasks' kernel time, in profiles of a Snappy forest:
+
+| Buffer | Input threads | Tasks in the kernel |
+|---|---|---|
+| 512 KiB | 5.8, 6.8 | 7.5, 9.6 |
+| 2 MiB | 4.3, 5.4 | 7.0, 7.0 |
+| 8 MiB | 3.7, 3.5 | 6.0, 6.1 |
+
+Cached text gained nothing from longer reads: the kernel's copy rose from 1.2 to 1.6 ns per edge, which cancels the saved switches. direct-io.md covers text that is not cached.

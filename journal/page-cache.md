@@ -30,3 +30,5 @@ block-storage.md, whose local tests could not show the gain because that machine
 ## Gain
 
 A fifth of the production night on 32 machines, one run each with a cold cache: 57.8 s at 6820fc9, and 46.5 s at 996eaa2, which adds only this change.
+
+Large workers later replaced most of these evictions with direct I/O; see direct-io.md.

@@ -56,3 +56,20 @@ Every night also takes 240 listings, six per job, so at scale 0.3 there is one r
 
 Parquet is level with CSV here although it [costs more to decode](input-read-path.md), because decoding is only 3 to 7% of the workers' CPU time at these scales. A larger night may not be level.
 The warm-up still has no Parquet job, since small workers peak at 240 of 256 MiB.
+
+## Larger nights
+
+The same benchmark ran at commit e5cba917, with the faster Snappy loop of input-read-path.md. The first night of each series was verified, and all later digests were equal. Load averages were 50 to 150.
+
+| Scale | Input | Seconds | Workers' CPU-s |
+|---|---|---|---|
+| 0.25 | CSV | 13.0, 10.8, 9.96, 9.47, 7.68 | 29.3, 25.3, 24.0, 22.3, 18.1 |
+| 0.25 | Snappy | 12.5, 11.1, 10.2, 9.21, 9.21 | 30.1, 26.4, 24.1, 22.0, 21.8 |
+| 0.25 | zstd | 10.5, 10.2, 10.6, 8.75, 11.4 | 25.8, 24.7, 25.2, 21.5, 27.3 |
+| 0.5 | Snappy | 17.1, 14.7, 16.2, 15.3 | 41.3, 37.5, 41.3, 38.2 |
+| 0.5 | Snappy from MinIO | 16.2, 19.6, 18.4, 20.8 | 39.0, 46.7, 43.2, 49.0 |
+
+The night from MinIO took 553 reads and 200 listings, which is one request per 4.3 MiB. A job now takes five listings, because the lookup of its object also shows whether another key has that prefix.
+A night that is mostly one forest would not be level: per edge, Snappy costs about 10 ns more than CSV and zstd about 20, of 70 to 100.
+
+The threads that fetch take 0.8 ns per byte, half of it in the kernel. I suspected that each stored buffer woke all waiting requests, and woke only the reader instead. They took 10.7 ns per edge either way, so that was dropped.

@@ -71,3 +71,29 @@ When all blocks of an accepted job were deleted and its workers killed, the succ
 
 The last page of a run is short, and has the widest deltas. With runs of 262,144 rows, a filter scan once spun for nine minutes in `ChunkReader`. From the code, `ReadWindow` granted a gap by the estimated
 bytes per record even if the required page was larger, and the reader asked again. `ReadWindowTest` shows that defect; I did not inspect the stuck process beyond its stack.
+
+## One word per row
+
+The sort was the largest term of a load, and half of it waited for memory. A production edge needs 54 bits for its ids and 19 for the significand of its weight, of which the bucket implies 9.
+So `PackedRunSorter` keeps a row in one word, and sorts it in two radix passes without a comparison. It takes its layout from the first rows. Heavier rows, such as timeouts, go to the general sorter,
+and so do all rows after one with a wide id or a long decimal. The output is the same in every case, so digests are unchanged.
+
+These are the thread's CPU ns per production edge in the sort, as the best of 6 passes with a large worker's options. The variants alternated, but the machine's speed varied by 1.5x, so each figure has the parser's time of the same pass beside it.
+
+| Change | Rows per run | Before | After |
+|---|---|---|---|
+| One word per row | 2,097,152 | 12.4 (12.0) | 8.2 (11.2) |
+| | 262,144 | 11.0 (11.2) | 5.9 (11.5) |
+| Chunks of 512 rows instead of 128, with fewer buckets | 2,097,152 | 11.9 (18.2), 10.4 (16.2) | 7.9 (13.3), 8.5 (14.8) |
+| | 262,144 | 8.3 (12.5), 11.6 (18.2) | 11.7 (17.1), 7.9 (13.0) |
+
+Together that is about 40% less. The longer chunks gain a tenth in long runs, and nothing in short ones, where the second pass gets more counters. On separate machines the sorter's loops take 2.3 of a machine's 36 CPU-s.
+
+| Attempt | Result |
+|---|---|
+| Reading or overwriting each new chunk before the scatter | No difference |
+| Loading a word of every other cache line of a bucket before its copy | No difference |
+| One loop that assigns and scatters the rows | 1 ns slower |
+| 512 buckets instead of 2,048, with equal chunks | No difference, so the cost is the start of each chunk and not the number of streams |
+| Sorting each page by source as well | Not built. It would save about 0.3 bytes for another 3 ns (derived) |
+| Sorting row indexes for 63-bit ids, and gathering the ids afterwards | Not built. It might save 8 of their 190 ns (a guess) |
