@@ -70,3 +70,15 @@ The times of the rounds are from the earlier series.
   I estimate a floor of 0.5 s for six scans. With about 0.3 s until the first round starts, that is nearly the native time. The native solver samples from memory and scans once.
 - **32 dimensions.** The rounds take 0.04, 0.06, 0.24, 0.05, 0.07 and 0.16 s. Loading and `measure`, which any schedule needs, take 0.41 s. Half of `weigh` is
   reclustering. The native solver's cost is 1.6% higher there, and 3.6% in 2 dimensions.
+
+## The target of 0.75 for release 4.0.0
+
+The night's k-means jobs took 0.97 to 1.06 of the CPU time of release 3.0.0. One pass of `bench/tasks` on a busy machine gave these seconds for their 150M rows:
+
+| Decoding, six scans | `seed 1` | `seed 2` and `seed 3` | `weigh` | Reclustering | `lloyd` | `measure` |
+|---|---|---|---|---|---|---|
+| 2.9 | 0.3 | 3.0 | 4.3 | 1.0 | 2.1 | 4.8 |
+
+The profile is flat. The largest symbols are the search among four packed centers, at 7 to 8% of the two jobs with k = 5,000, and the single-precision kernel, at 12% of the others.
+Sums in registers would save about 40% of that kernel and need the incubating Vector API, for about 2% of all. Stored samples would save most of three scans, but change every result.
+Neither was built, and the target is missed.

@@ -16,7 +16,7 @@ from .download import resolve_target, sync_directory
 from .model import Job, WinnowError
 from .selection import InputMatcher, list_aliases
 
-EXTRA_TABLE_NAMES = ["components", "unmatched", "assignments"]
+EXTRA_TABLE_NAMES = ["components", "unmatched", "assignments", "changes"]
 # A file lock does not exclude the threads of its own process.
 _RENAME_LOCK = threading.Lock()
 

@@ -139,6 +139,13 @@ class MainTest {
     assertThat(runCommand(3, plan + refusedCount)).contains("MEMORY_LIMIT_EXCEEDED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"msf --vertices 9, --previous", "kmeans --k 2, --candidates"})
+  void planRefusesASideInputOfUnknownSize(String job, String option) {
+    String plan = "plan %s --records 100 --workers 4 --memory 256m %s side.csv";
+    assertThat(runCommand(2, plan.formatted(job, option))).contains("a job with " + option);
+  }
+
   @Test
   void planNamesTheInputFractionThatAnUploadNeeds() {
     String plan =

@@ -32,9 +32,10 @@ public final class ChangeOptions {
   public static final List<Parameter> PARAMETERS =
       List.of(
           Parameter.createTable(
-              PREVIOUS,
-              "Change this earlier result as little as is useful, and list the changes in"
-                  + " NAME.changes.csv."),
+                  PREVIOUS,
+                  "Change this earlier result as little as is useful, and list the changes in"
+                      + " NAME.changes.csv.")
+              .withResultTable(TABLE_NAME),
           THRESHOLD);
 
   private ChangeOptions() {}
@@ -58,13 +59,6 @@ public final class ChangeOptions {
     ParameterChecks.requireValid(
         value == null || hasPrevious(spec), THRESHOLD.name(), value, "omitted without --previous");
     return threshold;
-  }
-
-  /** Returns {@code tableNames}, and the table of changes if the job has one. */
-  public static List<String> appendTable(JobSpec spec, List<String> tableNames) {
-    return hasPrevious(spec)
-        ? Stream.concat(tableNames.stream(), Stream.of(TABLE_NAME)).toList()
-        : tableNames;
   }
 
   /** Returns the result fields of a table of changes. */

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
-import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.algorithms.kmeans.planning.KMeansParameters;
 import com.bilwater.winnow.algorithms.kmeans.planning.KMeansPlanner;
 import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
@@ -56,11 +55,6 @@ public final class KMeansAlgorithm implements Algorithm {
   @Override
   public List<SideColumn> listSideColumns(JobSpec spec, String name) {
     return SiteParameters.listSideColumns(name);
-  }
-
-  @Override
-  public List<String> listExtraTables(JobSpec spec) {
-    return ChangeOptions.appendTable(spec, Algorithm.super.listExtraTables(spec));
   }
 
   @Override

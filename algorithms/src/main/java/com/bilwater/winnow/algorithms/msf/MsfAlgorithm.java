@@ -97,11 +97,6 @@ public final class MsfAlgorithm implements Algorithm {
   }
 
   @Override
-  public List<String> listExtraTables(JobSpec spec) {
-    return ChangeOptions.appendTable(spec, Algorithm.super.listExtraTables(spec));
-  }
-
-  @Override
   public void validateSpec(JobSpec spec) {
     Parameter.checkDeclarations(this, spec);
     ChangeOptions.parseThreshold(spec);

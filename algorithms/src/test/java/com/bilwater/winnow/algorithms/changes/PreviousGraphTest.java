@@ -18,6 +18,7 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.LoadedInput;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
+import com.bilwater.winnow.algorithms.testing.ReplanningAlgorithm;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -44,6 +45,7 @@ import java.util.function.IntBinaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -276,6 +278,45 @@ class PreviousGraphTest {
     instance.assertChanges(outcome);
     ClusterLimits small = createLimits(workerCount, 8 << 20, fraction);
     assertEquals(outcome.tables(), instance.runJob(spec, input, small).tables());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"msf, 1", "matching, 1", "matching, 2"})
+  void replanKeepsTheResult(String type, int keptRoundCount) {
+    Instance instance = Instance.create(IdKind.DENSE, type, type.equals("msf") ? 5000 : 100_000);
+    JobSpec spec = instance.createSpec(Map.of());
+    LoadedInput input = instance.loadInput(spec, true);
+
+    assertEquals(
+        instance.runJob(spec, input, LARGE).tables(),
+        ReplanningAlgorithm.runJob(
+                instance.getAlgorithm(),
+                spec,
+                input,
+                LARGE,
+                createLimits(3, 8 << 20, 1),
+                keptRoundCount)
+            .orElseThrow()
+            .tables());
+  }
+
+  @Test
+  void rankWindowsKeepThePairsThatTheWeightOrderHasNotReached() {
+    // The light edges are among the vertices below 500, and no other edge touches those.
+    SplittableRandom random = new SplittableRandom(1);
+    List<Row> rows = new ArrayList<>();
+    for (int row = 0; row < 300_000; row++) {
+      int base = row < 100_000 ? 0 : 500;
+      int source = base + random.nextInt(base == 0 ? 500 : 2500);
+      rows.add(new Row(source, base + random.nextInt(base == 0 ? 500 : 2500), row));
+    }
+    Instance instance = new Instance(IdKind.DENSE, "matching", rows, List.of(rows.getLast()));
+    JobSpec spec = instance.createSpec(Map.of()).withMaxRounds(3);
+    JobOutcome outcome = instance.runJob(spec, instance.loadInput(spec, true), LARGE);
+
+    assertEquals("false", outcome.metrics().labels().get("exact_weight_order"));
+    assertEquals(0, outcome.getCount("removed_count"));
+    instance.assertChanges(outcome);
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import com.bilwater.winnow.cli.options.JobArguments;
 import com.bilwater.winnow.cli.options.JobOptions;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -123,6 +124,13 @@ public final class PlanCommand implements Callable<Integer> {
     requireRange("--dimensions", dimensionCount, 1, InputLimits.MAX_DIMENSION_COUNT);
     Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(type);
     JobSpec spec = job.createSpec(type, "input", Path.of(""));
+    for (String name : spec.sideInputs().keySet()) {
+      if (!name.equals(JobSpec.DEFAULT_SIDE_INPUT)) {
+        throw new UsageException(
+            "plan reads no file, so it cannot bound a job with %s; remove the option"
+                .formatted(SideDeclaration.formatOption(name)));
+      }
+    }
     InputStatistics statistics =
         algorithm.getInputShape() == InputShape.EDGES
             ? describeGraph(spec.inputOptions())

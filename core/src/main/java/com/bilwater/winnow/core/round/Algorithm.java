@@ -32,8 +32,7 @@ public interface Algorithm {
   /** Returns the names of the tables that a valid job has besides the primary one. */
   default List<String> listExtraTables(JobSpec spec) {
     return getParameters().stream()
-        .filter(
-            parameter -> parameter.tableName() != null && parameter.parseFlag(spec.parameters()))
+        .filter(parameter -> parameter.tableName() != null && parameter.isEnabled(spec))
         .map(parameter -> Objects.requireNonNull(parameter.tableName()))
         .toList();
   }

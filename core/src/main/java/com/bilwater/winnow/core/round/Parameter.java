@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the key in {@link JobSpec#parameters} or {@link JobSpec#getSideInputs}, in snake case
  * @param valueLabel stands for the value in help text; empty for a flag
  * @param description the help text
- * @param tableName the result table that this flag adds, if any
+ * @param tableName the result table that this flag or side input adds, if any
  */
 public record Parameter(
     String name, Type type, String valueLabel, String description, @Nullable String tableName) {
@@ -49,6 +49,18 @@ public record Parameter(
   /** Returns the flag {@code list_TABLE}, which adds a result table. */
   public static Parameter createTableFlag(String tableName, String description) {
     return new Parameter("list_" + tableName, Type.FLAG, "", description, tableName);
+  }
+
+  /** Returns this side input as one that adds the result table {@code resultTableName}. */
+  public Parameter withResultTable(String resultTableName) {
+    return new Parameter(name, type, valueLabel, description, resultTableName);
+  }
+
+  /** Returns whether a valid job has this side input, or has set this flag. */
+  boolean isEnabled(JobSpec spec) {
+    return type == Type.TABLE
+        ? spec.getSideInputs().containsKey(name)
+        : parseFlag(spec.parameters());
   }
 
   /** Returns the value of this flag, false if it is absent, or refuses the value. */
