@@ -53,6 +53,16 @@ class LoadStagesTest extends ScriptedScenario {
   }
 
   @Test
+  void loadTasksRunWhereTheirPartsWereCounted() {
+    runJob(Location.WORKERS, 1_000_000, 1000);
+
+    assertThat(findWorkers(TaskWork.CountRecords.class))
+        .filteredOn(findWorkers(TaskWork.LoadInput.class).toList()::contains)
+        .as("of 25 count tasks, those whose connections a load task uses again")
+        .hasSizeGreaterThan(20);
+  }
+
+  @Test
   void loadTasksStoreMostRecordsOnTheirOwnMachines() {
     runJob(Location.SHARED, 1_000_000, 1);
 

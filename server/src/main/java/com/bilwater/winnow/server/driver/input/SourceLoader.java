@@ -26,13 +26,10 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,17 +60,7 @@ public final class SourceLoader {
 
   private static final int MAX_TASKS_PER_SLOT = 8;
   private static final int HEAP_BYTES_PER_TASK = 3000;
-  private static final long COUNTED_VALUES = 3 << 18;
-  private static final long COUNTED_BYTES = 512 << 10;
-
-  /**
-   * The cap per core that holds the output of its two attempts on four machines, and leaves room
-   * for buffers.
-   */
-  private static final long INITIAL_CAP_RECORDS_PER_SLOT = 80_000_000;
-
   private static final long MIN_LONG_LOAD_BYTES_PER_SLOT = 512 << 20;
-  private static final int MAX_COUNT_TASKS = 128;
   private static final double MIN_COUNTED_SHARE = 0.8;
 
   /**
@@ -89,8 +76,6 @@ public final class SourceLoader {
 
   /** For an input without a sample. An upload is one of these copies. */
   private static final int DISK_BYTES_PER_SOURCE_BYTE = 3;
-
-  private record CountTask(SourceTask task, long byteCount, long maxRecords) {}
 
   record LoadWork(LoadPlan plan, OutputKind kind, SketchOptions sketch, int firstTaskIndex) {}
 
@@ -116,7 +101,7 @@ public final class SourceLoader {
   private List<List<SourceSet.FileRange>> groups = List.of();
   private @Nullable TaskKey inspectionKey;
   private @Nullable SourceTask sampleTask;
-  private final List<CountTask> countTasks = new ArrayList<>();
+  private final RecordCounter counter = new RecordCounter();
   private final List<Task> loadTasks = new ArrayList<>();
 
   /** Set once a reader has found another change time than the listing. */
@@ -287,7 +272,8 @@ public final class SourceLoader {
       return false;
     }
     stage.tasks.forEach(scheduler::withdrawTask);
-    applyCounts();
+    countedRecords = plan != null ? plan.countedRecords() : counter.countRecords(inspectedCount);
+    rowBytes = counter.computeRowBytes(inspectedCount);
     return true;
   }
 
@@ -463,7 +449,7 @@ public final class SourceLoader {
       planSplits(found);
     }
     stage = new Stage("counting records", Stage.Output.NONE);
-    countTasks.clear();
+    counter.clearTasks();
     if (requiresSample()) {
       SourcePart part = getSources().getLargestPart();
       sampleTask =
@@ -471,7 +457,7 @@ public final class SourceLoader {
               stage,
               describeSource(
                   List.of(new SourceSet.FileRange(part, 0, part.file().sizeBytes())),
-                  COUNTED_BYTES),
+                  RecordCounter.COUNTED_BYTES),
               worker -> new TaskWork.SampleFile(found, SourceSet.locateFile(part, worker, null)),
               null);
       if (inspectionKey != null) {
@@ -482,79 +468,9 @@ public final class SourceLoader {
     }
     double fraction = getCappingFraction();
     if (plan == null && CountPolicy.needsCountStage(getSources(), fraction, inspectedCount)) {
-      addCountTasks(
-          found, fraction, Math.min(maxSlotCount, workers.getClusterLimits().slotCount()));
+      counter.addTasks(this, found, groups, fraction, workers);
     }
     scheduler.submitStage(stage);
-  }
-
-  /**
-   * Every core counts the start of a long load. Its first tasks then have room on their own
-   * machines, and need not ask the driver for each block. See journal/loading.md.
-   */
-  private void addCountTasks(TaskWork.Inspection found, double fraction, int slotCount) {
-    boolean longLoad = isLongLoad();
-    long maxRecords =
-        longLoad
-            ? (long) (INITIAL_CAP_RECORDS_PER_SLOT / (fraction * workers.getUpMachineCount()))
-            : COUNTED_VALUES / getSchema().columns().size();
-    List<List<SourceSet.FileRange>> countedGroups =
-        longLoad
-            ? selectGroupsOfAllHolders(slotCount)
-            : groups.stream()
-                .limit((long) Math.min(MAX_COUNT_TASKS, Math.ceil(8 / fraction)))
-                .toList();
-    long shareBytes = getMaxLocalTaskBytes();
-    for (List<SourceSet.FileRange> group : countedGroups) {
-      long byteCount = SourceSet.countBytes(group);
-      boolean whole = CountPolicy.isCountedWhole(getSources(), byteCount, shareBytes);
-      long groupRecords = whole ? Long.MAX_VALUE : maxRecords;
-      SourceTask task =
-          new SourceTask(
-              stage,
-              describeSource(group, longLoad || whole ? Long.MAX_VALUE : COUNTED_BYTES),
-              worker ->
-                  new TaskWork.CountRecords(
-                      found, SourceSet.locateSplits(group, worker, getUpload()), groupRecords),
-              null);
-      stage.tasks.add(task);
-      countTasks.add(new CountTask(task, byteCount, groupRecords));
-    }
-  }
-
-  /** Takes the lower bound of the record count, and the size of rows, from the finished counts. */
-  private void applyCounts() {
-    long stageRecords = 0;
-    long wholeBytes = inspectedCount.byteCount();
-    long wholeRecords = inspectedCount.recordCount();
-    for (CountTask count : countTasks) {
-      if (count.task().isFinished()) {
-        long recordCount = count.task().decodeSummary(TaskWork.RecordCount.class).recordCount();
-        stageRecords += recordCount;
-        if (recordCount < count.maxRecords()) {
-          wholeBytes += count.byteCount();
-          wholeRecords += recordCount;
-        }
-      }
-    }
-    countedRecords =
-        plan != null ? plan.countedRecords() : Math.max(stageRecords, inspectedCount.recordCount());
-    rowBytes = wholeRecords == 0 ? 0 : (double) wholeBytes / (double) wholeRecords;
-  }
-
-  /** Returns about {@code groupCount} groups, equally many for each set of holders. */
-  private List<List<SourceSet.FileRange>> selectGroupsOfAllHolders(int groupCount) {
-    Collection<List<List<SourceSet.FileRange>>> groupsByHolders =
-        groups.stream()
-            .collect(
-                Collectors.groupingBy(
-                    group -> group.getFirst().part().holders(),
-                    LinkedHashMap::new,
-                    Collectors.toList()))
-            .values();
-    return groupsByHolders.stream()
-        .flatMap(held -> held.stream().limit(Math.ceilDiv(groupCount, groupsByHolders.size())))
-        .toList();
   }
 
   /**
@@ -562,7 +478,7 @@ public final class SourceLoader {
    * trips per block. Where machines are plentiful, it therefore reads no more than it can store,
    * whatever the job's width is. That does not help the holder of a large worker part.
    */
-  private long getMaxLocalTaskBytes() {
+  long getMaxLocalTaskBytes() {
     SourcePart largestPart = getSources().getLargestPart();
     if (workers.getUpMachineCount() <= NetworkModel.CONNECTED_PEER_COUNT
         || (!largestPart.holders().isEmpty()
@@ -646,6 +562,9 @@ public final class SourceLoader {
                 observations = observations.mergeWith(summary.observations());
               });
       task.setWorkKey(workKey);
+      if (workers.getUpMachineCount() > NetworkModel.CONNECTED_PEER_COUNT) {
+        counter.findTask(group).ifPresent(task::followTask);
+      }
       if (rowBytes > 0) {
         task.setRowBytes(rowBytes);
       }
@@ -751,7 +670,7 @@ public final class SourceLoader {
     return mainLoader == null ? OutputKind.ROUND_RECORDS : OutputKind.ROUND_STATE;
   }
 
-  private SourceTask.Source describeSource(List<SourceSet.FileRange> ranges, long maxByteCount) {
+  SourceTask.Source describeSource(List<SourceSet.FileRange> ranges, long maxByteCount) {
     return SourceTask.Source.describeRanges(ranges, maxByteCount, getUpload(), locator.getAccess());
   }
 }

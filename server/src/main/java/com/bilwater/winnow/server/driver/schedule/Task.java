@@ -68,6 +68,12 @@ public abstract class Task {
 
   @Nullable TaskOutput output;
   @Nullable WorkerState outputWorker;
+
+  /**
+   * A worker that has read the same source, and so has it cached or is connected to its holders.
+   */
+  @Nullable WorkerState sourceReader;
+
   @Nullable Reason failure;
 
   /** The last failure, if the input did not respond and no attempt has made progress since. */
@@ -343,5 +349,12 @@ public abstract class Task {
    */
   long estimateHolderCostMillis(long transferMillis) {
     return getRequiredWorkers().isEmpty() ? 0 : transferMillis;
+  }
+
+  /**
+   * Prefers the worker on which {@code earlierTask} has read the same source, if it has finished.
+   */
+  public void followTask(Task earlierTask) {
+    sourceReader = earlierTask.outputWorker;
   }
 }

@@ -378,13 +378,17 @@ final class WorkerSelector {
   private void addPreferredWorkers(Task task, List<WorkerState> freeWorkers) {
 
     Map<WorkerState, Long> localBytes = getLocalBytes(task);
-    Stream.concat(
-            localBytes.keySet().stream(),
-            Stream.ofNullable(connectedWorkers.get(new TaskPosition(task))))
+    Stream.concat(localBytes.keySet().stream(), Stream.ofNullable(findConnectedWorker(task)))
         .filter(
             worker ->
                 canLaunch(task, worker) && !isAvoided(worker, localBytes.getOrDefault(worker, 0L)))
         .forEach(freeWorkers::add);
+  }
+
+  private @Nullable WorkerState findConnectedWorker(Task task) {
+    return task.sourceReader != null
+        ? task.sourceReader
+        : connectedWorkers.get(new TaskPosition(task));
   }
 
   private List<WorkerState> scanWorkers(Task task, boolean allowSuspect) {
@@ -490,7 +494,8 @@ final class WorkerSelector {
     boolean wideFanIn =
         localBytes.size() >= MIN_FAN_IN
             && workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT;
-    WorkerState connected = wideFanIn ? connectedWorkers.get(new TaskPosition(task)) : null;
+    WorkerState connected =
+        wideFanIn || task.sourceReader != null ? findConnectedWorker(task) : null;
     double emptyBonus = prefersEmptyMachine(task) ? EMPTY_BONUS : 0;
     // The job waits for a result's digest as for a critical task.
     boolean longDigest = !task.stage.writesBlocks && task.getWorkBytes() >= MIN_LONG_DIGEST_BYTES;

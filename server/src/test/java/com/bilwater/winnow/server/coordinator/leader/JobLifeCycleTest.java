@@ -46,6 +46,20 @@ class JobLifeCycleTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
 
   @Test
+  void viewCountsSubmittedJobsBeforeTheNextCheck() {
+    for (int expectedCount = 1; expectedCount <= 3; expectedCount++) {
+      cluster.submitJob("");
+      var reply =
+          (MembershipMessage.HeartbeatReply)
+              cluster.sendRequest(
+                  CoordinatorFixtures.createHeartbeat(
+                      cluster.workers.get("a").info, 0L, List.of()));
+
+      assertEquals(expectedCount, reply.view().activeJobCount());
+    }
+  }
+
+  @Test
   void rejectsAnOfferThatExceedsTheHeapOfAWorker() {
     LeaderHarness cluster = new LeaderHarness("a", "b");
     var spec =
