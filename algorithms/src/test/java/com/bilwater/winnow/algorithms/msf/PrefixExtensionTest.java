@@ -22,6 +22,7 @@ import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -190,6 +191,57 @@ class PrefixExtensionTest {
     assertThat(outcome.rounds())
         .filteredOn(round -> round.name().equals(EXTENSION_ROUND))
         .hasSize(keptRoundCount - 1);
+  }
+
+  @Test
+  void mergesAnExtensionInTwoLevelsOrAbandonsItWhenTheLimitsChange() {
+    JobInput input = createGraph(1_000_000, 3, 6);
+    ExpectedForest expected = ExpectedForest.computeForest(input);
+    ClusterLimits limits = createLimits(1000, 16 << 20, 0.02);
+    Algorithm algorithm =
+        new MsfAlgorithm(
+            PrefixExtensionTest::chooseLongFallback, PrefixExtensionTest::chooseTwoLevels);
+
+    List<String> rounds = runJob(algorithm, input, limits, Map.of(), expected);
+
+    assertThat(rounds).containsSequence(EXTENSION_ROUND, "merge prefix");
+    expected.assertMatches(
+        ReplanningAlgorithm.runJob(
+                algorithm,
+                createSpec("msf", 1, Map.of()),
+                LoadedInput.sortByWeight(input, 1 << 14),
+                limits,
+                limits.withTaskMemory(8 << 20),
+                rounds.indexOf(EXTENSION_ROUND) + 1)
+            .orElseThrow());
+  }
+
+  /** A later pass has no more rounds than the fallback. */
+  private static MsfPlan chooseLongFallback(MsfPlanner planner) {
+    MsfPlan plan = planner.listPrefixPlans().getFirst();
+    Pass fallback =
+        planner.listSinglePassPlans().stream()
+            .map(MsfPlan::wholeGraph)
+            .filter(pass -> pass.getRoundCount() == 2)
+            .findFirst()
+            .orElseThrow();
+    return new MsfPlan(
+        plan.prefix(), fallback.withCost(Double.MAX_VALUE), plan.limits(), plan.loadLimit(), 2);
+  }
+
+  /** Gives the longest extension the stages of a last pass of two rounds. */
+  private static Pass chooseTwoLevels(List<Pass> passes) {
+    return passes.stream()
+        .map(Pass::extension)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(PrefixExtension::maxKey))
+        .flatMap(
+            extension ->
+                passes.stream()
+                    .filter(pass -> pass.getRoundCount() == 2)
+                    .findFirst()
+                    .map(pass -> pass.withExtension(extension)))
+        .orElse(passes.getFirst());
   }
 
   @Test
