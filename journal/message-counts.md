@@ -67,6 +67,8 @@ One run each, on 7 cores that other work shared, with the logging patch. All dig
 | Messages of the first night | 301,000 | 80,700 | |
 | Messages, `worker://` parts | not measured | 98,700 | 100,000 |
 
+A later run without the patch sent 100,300, 61,600, 59,600 and 58,200 messages in four nights, in 263, 119, 91 and 93 CPU-s. Its first night replaced 19 drivers.
+
 For `worker://` parts, a patch gave each worker one file of the shared directory. That night took 159 CPU-s, and sent 3.9 GB.
 400 workers, whose messages pass through relays, returned the same digests with 159,000 messages and 216 CPU-s. They overloaded the cores, so 22 of 120 drivers were replaced.
 The simulated night on 1,000 workers fell from 172,000 to 105,500 messages.
