@@ -40,7 +40,7 @@ Seconds of computing, from single runs on four workers of 1 GiB that shared 3 co
 | 5M | 1.2 | 4.9 | 21 (three workers, with a profiler) |
 | 50M, capacity 20,000 | 2.8, 3.2 | 15.6; 0.09% overflow | 78; 0.03% |
 
-The 50M runs precede the batched search for a row's cell. With 200,000 facilities, half of the time is list scans of the grid, which packs at most 32,768 centers and reads the
+The 50M runs precede the batched search for a row's cell. With it, 20,000 facilities took 11.8, 10.3 and 9.2 s, alternating with 3.3, 3.2 and 2.6 s for k-means. With 200,000 facilities, half of the time is list scans of the grid, which packs at most 32,768 centers and reads the
 candidates in file order. Sorting them by position is the next step. The swap search takes 2 to 10 s on one core.
 
 ## Wrong guesses

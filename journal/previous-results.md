@@ -35,17 +35,23 @@ The third row is the weak case: each of about 3,000 vanished pairs frees two ver
 
 ## Time
 
-Seconds of all rounds, from single runs on four workers of 1 GiB that shared 3 cores of a machine with a load of up to 230.
+Seconds of all rounds, on four workers of 1 GiB that shared 3 cores of a machine with a load of 70 to 230. The usual size has single runs of the first version. Ten times that size has three alternating runs,
+whose digests equal those that `verify` accepted.
 
-| Input | Fresh | `--previous` | Ten times the size: fresh | `--previous` |
-|---|---|---|---|---|
-| Forest, 12M edges, 100,000 vertices | 0.2 | 0.9 | 1.3 | 5.2 |
-| Matching, 12M edges, 500,000 vertices | 0.3 | 0.7 | 3.1 | 10.1 |
-| k-means, 5M viewers | 1.2 | 1.7 | 3.2 | 7.9 |
+| Input | Fresh | `--previous` | Ten times: fresh | First version | Now |
+|---|---|---|---|---|---|
+| Forest, 12M edges, 100,000 vertices | 0.2 | 0.9 | 2.0, 1.6, 1.6 | 5.2 | 4.8, 4.3, 4.7 |
+| Matching, 12M edges, 500,000 vertices | 0.3 | 0.7 | 2.7, 2.6, 2.7 | 10.1 | 6.3, 5.2, 6.1 |
+| k-means, 5M viewers | 1.2 | 1.7 | 3.3, 3.2, 2.6 | 7.9 | 6.3, 6.2, 5.4 |
 
-These runs precede the Bloom filter before the table of links, its prefetching, and the batched search for a row's cell.
+The first version lacked a Bloom filter before the table of links, its prefetching, and the batched search for a row's cell. The load varied too much to separate their gains.
+Every map task builds the whole table on one thread, which took about 40% of the forest's round before the prefetching. That will dominate at 125M links, which were not run.
+
+On workers of 256 MiB, a forest of 3M links and a matching on 4M sites ran with a peak of 222 MiB. A forest of 4M links is refused; it needs 98 MiB of task memory.
 
 ## Faults
 
 A batch of seven jobs had candidates, previous centers, both, and previous links and pairs with integer ids and with names. Its tables were byte-identical on 4 healthy workers, on 4 of which three were
 killed and restarted in turn (19 reruns, 11 adopted tasks), and on 64 at an input fraction of 0.2 with five kills (256 reruns). `verify-batch` accepted them.
+
+Another 68 random jobs had ties, negative and huge weights, four kinds of ids, 1 to 40 dimensions, thresholds from 0 to 1, and previous results of another k or type. `verify-batch` accepted all.
