@@ -21,7 +21,6 @@ import com.bilwater.winnow.generator.GraphSpec.Topology;
 import com.bilwater.winnow.generator.GraphSpec.Weights;
 import com.bilwater.winnow.generator.PartSelection;
 import com.bilwater.winnow.mocks3.MockS3Server;
-import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
@@ -46,6 +45,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -56,6 +57,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Loads from S3 while the server drops connections and the workers that read from it fail. */
 @EnabledOnOs(OS.LINUX)
 class S3LoadingIT {
+  private static final Pattern WORKER_START =
+      Pattern.compile("Worker (worker-\\d+) listens on \\S+ and (\\S+),");
   private static final int PART_COUNT = 4;
   private static final int HEADER_BYTES = 16 << 10;
 
@@ -95,12 +98,14 @@ class S3LoadingIT {
 
       Map<String, Long> earlierLoadCounts = new HashMap<>();
       Map<String, HttpRequest> metricsRequests = new HashMap<>();
-      for (ClusterStatus.Node node : client.getClusterStatus().nodes()) {
-        if (cluster.findWorker(node.id()).isPresent()) {
-          metricsRequests.put(node.id(), createMetricsRequest(node, cluster));
-          earlierLoadCounts.put(node.id(), countStartedLoads(metricsRequests.get(node.id())));
-        }
+      Matcher start =
+          WORKER_START.matcher(Files.readString(directory.resolve("cluster/cluster.log")));
+      while (start.find()) {
+        HttpRequest request = createMetricsRequest(start.group(2), cluster);
+        metricsRequests.put(start.group(1), request);
+        earlierLoadCounts.put(start.group(1), countStartedLoads(request));
       }
+      assertThat(metricsRequests).hasSameSizeAs(cluster.getWorkers());
       Predicate<String> loading =
           id -> countStartedLoads(metricsRequests.get(id)) > earlierLoadCounts.get(id);
       server.setFaultSelector(exchange -> injectFault(exchange, cluster, loading));
@@ -249,10 +254,8 @@ class S3LoadingIT {
     return requestCount++ % 3 == 0 ? MockS3Server.Fault.TRUNCATED_BODY : MockS3Server.Fault.NONE;
   }
 
-  private static HttpRequest createMetricsRequest(ClusterStatus.Node node, FaultCluster cluster) {
-    URI nodeAddress = URI.create("//" + node.address());
-    String url = "http://%s:%d/metrics".formatted(nodeAddress.getHost(), nodeAddress.getPort() - 1);
-    return HttpRequest.newBuilder(URI.create(url))
+  private static HttpRequest createMetricsRequest(String workerUrl, FaultCluster cluster) {
+    return HttpRequest.newBuilder(URI.create(workerUrl + "/metrics"))
         .header("Authorization", "Bearer " + cluster.getAccess().credentials().getToken())
         .build();
   }
