@@ -67,6 +67,8 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [input-detection](input-detection.md) | Detecting delimiters, headers and comments without dropping a record |
 | [column-roles](column-roles.md) | Assigning a role to a column only on positive evidence |
 | [tables-and-sentinels](tables-and-sentinels.md) | Obsolete files of tables, Spark vectors, negative latencies and unordered keys |
+| [table-snapshots](table-snapshots.md) | Delta and Iceberg metadata on a worker; where `--where` is evaluated |
+| [side-inputs](side-inputs.md) | Several named side inputs, declared by an algorithm |
 | [reader-comparison](reader-comparison.md) | Sample files read by release 2.0.0 and by the stricter readers |
 | [invalid-rows](invalid-rows.md) | Skipping invalid rows in one filter after the readers |
 | [csv-scanner](csv-scanner.md) | The speed of the CSV scanner, with exact rounding |
@@ -104,6 +106,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [matching-rounds](matching-rounds.md) | Windows, scans and the serial greedy task |
 | [matching-weight-windows](matching-weight-windows.md) | Exact greedy matching by weight, within the rounds of the random order |
 | [pair-weights](pair-weights.md) | One round that combines the probes of each pair |
+| [different-attributes](different-attributes.md) | Excluding edges by a vertex table, without a further round |
 | [matching-maximize-pairs](matching-maximize-pairs.md) | One more round for fewer unmatched vertices |
 
 ## String vertex ids

@@ -41,4 +41,7 @@ Four workers of 256 MiB and one core, on a busy machine. Seconds of `winnow run`
 
 The medians differ by at most 4%, against a target of 30%. The new build also has other changes of the engine, so these ratios are not the algorithm's alone.
 
+At 120M edges of Parquet and 2M sites, on three cores, the median of four alternating runs was 7.4 s against 10.7 s for 3.0.0, of which computing took 2.3 and 2.8 s.
+`verify` confirmed the exact result, which took 3 rounds. Within the new build, computing took 2.1 and 2.6 s by weight, and 1.4 and 1.3 s with `--edge-order random`.
+
 Wrong guess: that cliques with equal weights would be exact within six rounds. Ties are ordered by id, so a window takes all edges of a few vertices, and the test needed more rounds.

@@ -25,4 +25,5 @@ Sixteen workers of 256 MiB on a busy machine; seconds of `winnow run`. `verify` 
 | 6M rows, of which 5.4M are one pair; forest, `median` | | 1.68 |
 | The ping file; `--direction-weight max` | Weight 4,290.688 | Weight 4,425.947 |
 
-Ten times the usual size, and a run under faults, are not measured yet.
+On four such workers and three cores, a forest of 120M rows with 10 probes per pair and 2M sites took 12.2, 11.7 and 13.1 s by default, and 13.1, 13.6 and 15.6 s with `median`.
+[Named side inputs](side-inputs.md#identical-results) has the runs under faults.
