@@ -67,3 +67,15 @@ A worker with a large heap has read buffers of up to 4 MiB, and reads a column c
 | 8 MiB | 3.7, 3.5 | 6.0, 6.1 |
 
 Cached text gained nothing from longer reads: the kernel's copy rose from 1.2 to 1.6 ns per edge, which cancels the saved switches. direct-io.md covers text that is not cached.
+
+## Text in Snappy Parquet
+
+The new loop made host names slower, although they do not use it. With only text in its profile, C2 turned the general loop's two inner loops into counted ones, whose range checks it prepares with about 60 instructions.
+They now end on `!=`, which prevents that. Byte arrays are also copied through a `ByteBuffer`, because the workers do not inline `MemorySegment.copy`. Ns per row of 4M edges, in alternating runs on an overloaded machine:
+
+| Version | Runs |
+|---|---|
+| Before `decodeWords` | 97, 125, 104 |
+| With it | 135, 149, 171 |
+| Also the `ByteBuffer` | 93, 100, 120 |
+| Also `!=` | 93, 96, 103 |

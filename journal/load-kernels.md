@@ -85,3 +85,40 @@ The 32-D distance kernel was left as it is, because its prototype needs the Vect
 
 Nights do not show the peak. Ten minutes of bug 46's mixed jobs and slow downloads, with TLS and four cores per worker, took the two workers to 259,532 and 259,860 of 262,144 KiB at 643ecbea.
 That is 0.9% to spare, and the peak grows with the duration. The new stream and read-ahead buffers have used the former slack, so workers under 512 MiB run without huge pages again.
+
+## After the packed sort and direct I/O
+
+This is commit 79eb8608 against release 3.0.0, so it includes the other changes of 4.0.0. Each version had two workers of 6 GiB with TLS on 3 shared cores, and the jobs alternated at load averages near 90.
+The inputs were new, the results were equal, and each was verified once. The figures are the workers' CPU ns per record in five jobs after a first one; sources were cached unless stated.
+
+| Workload | Release 3.0.0 | Now | Ratio of the medians | Target |
+|---|---|---|---|---|
+| Forest of 96M edges, CSV | 91, 92, 94, 80, 78 | 86, 80, 82, 76, 69 | 0.88 | 0.60 |
+| The same, not cached | 92, 84, 84 | 73, 74, 70 | 0.88 | |
+| The same from Snappy Parquet | 130, 129, 134, 138, 142 | 90, 85, 89, 87, 90 | 0.66 | 0.50 |
+| Forest of 16M edges with 63-bit ids | 180, 187, 181, 153, 178 | 188, 186, 194, 188, 195 | **1.04** | 0.70 |
+| Matching of 48M edges | 54, 46, 50, 48, 54 | 44, 44, 49, 49, 46 | 0.92 | 0.70 |
+| k-means, 32M points in 2 dimensions | 193, 173, 181, 178, 181 | 172, 205, 161, 162, 177 | 0.95 | 0.75 |
+
+**Every target is still missed.** These are the CSV forest's 74 ns in a profile. Workers of 256 MiB had the same costs per record.
+
+| Step | ns per edge | The roofline's limit |
+|---|---|---|
+| Input threads | 2.1 | 2 |
+| Parse | 7.1 | 6.5 |
+| Sort | 7.4 | Not included |
+| Statistics, digest, and page encoding and decoding | 6.5 | 3.4 |
+| Array copies and CRCs of tasks | 5.3 | Not included |
+| Tasks in the kernel: writes, reads and thread switches | 5.8 | 8, with the fsync |
+| Replication with TLS, fsync and deletion | 13.4 | 6 |
+| The forest's scans and kernels | about 15 | 1.8 |
+| Compilers, messages and the rest | about 11 | Not included |
+
+The limit of about 30 omits the sort and the algorithm's kernels. On loopback the sort only costs; it pays on a network, and 63-bit ids still take the general sorter.
+The parser is near the prototype's figure without the Vector API, so I did not port that. Carrying significands from the sorter to the encoder would save about 0.9 ns (from the profile).
+
+| Attempt | Result |
+|---|---|
+| The sketch's indexes and ranks from vectorized loops | Statistics took 3.7 and 4.1 ns per edge, against 3.1 and 3.6 |
+| Skipping hashes whose rank is below every register | 3.0 and 3.3, which is within the noise. Dropped |
+| Taking the range of a page's significands from its header, instead of checking them | Kept. It removes a loop that took 1.3 of a k-means job's 175 ns per point; not timed alone |

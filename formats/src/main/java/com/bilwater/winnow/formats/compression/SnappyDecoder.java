@@ -164,11 +164,12 @@ public final class SnappyDecoder {
       if (literalBytes > FIRST_EXTENDED_LITERAL) {
         break;
       }
+      // With != C2 makes no counted loops, whose set-up would cost more than these few iterations.
       long offset = 0;
       do {
         bytes.set(WORD, output + offset, bytes.get(WORD, input + 1 + offset));
         offset += Long.BYTES;
-      } while (offset < literalBytes);
+      } while (offset != (literalBytes & -Long.BYTES) + Long.BYTES);
       input += literalBytes - literalMask;
       output += literalBytes;
 
@@ -185,7 +186,7 @@ public final class SnappyDecoder {
       do {
         bytes.set(WORD, output + offset, bytes.get(WORD, source + offset));
         offset += Long.BYTES;
-      } while (offset < length);
+      } while (offset != ((length + Long.BYTES - 1) & -Long.BYTES));
       output += length;
       input += (word & 3) + 1;
     }

@@ -1,10 +1,10 @@
 package com.bilwater.winnow.formats.parquet;
 
 import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.bilwater.winnow.formats.compression.Workspace;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /** The dictionary of a column chunk: its PLAIN values and, for byte arrays, their offsets. */
 final class PageDictionary {
@@ -12,6 +12,7 @@ final class PageDictionary {
 
   private final ParquetColumn column;
   private final MemorySegment values;
+  private final ByteBuffer valueView;
   private final MemorySegment offsets;
   private final int valueCount;
   private final int valueBytes;
@@ -19,6 +20,7 @@ final class PageDictionary {
   PageDictionary(ParquetColumn column, MemorySegment values, int valueCount, Workspace workspace) {
     this.column = column;
     this.values = values;
+    valueView = values.asByteBuffer();
     this.valueCount = valueCount;
     valueBytes = column.getValueBytes();
     checkFormat(
@@ -95,7 +97,7 @@ final class PageDictionary {
       offset = (long) offsets.getAtIndex(PageInput.INT, index) + Integer.BYTES;
       length = values.get(PageInput.INT, offset - Integer.BYTES);
     }
-    MemorySegment.copy(values, JAVA_BYTE, offset, target, 0, Math.min(length, target.length));
+    valueView.get((int) offset, target, 0, Math.min(length, target.length));
     return length;
   }
 }

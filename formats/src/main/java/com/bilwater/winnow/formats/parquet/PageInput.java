@@ -28,6 +28,10 @@ final class PageInput {
   static final String TRUNCATED = "a page has fewer bytes than its values need";
 
   private final MemorySegment buffer;
+
+  /** A view of the buffer, whose short copies are faster than those of a segment. */
+  private final ByteBuffer bytes;
+
   private final @Nullable InputStream stream;
   private final byte[] scratch;
   private long position;
@@ -41,6 +45,7 @@ final class PageInput {
    */
   PageInput(MemorySegment buffer, @Nullable InputStream stream, byte[] scratch) {
     this.buffer = buffer;
+    bytes = buffer.asByteBuffer();
     this.stream = stream;
     this.scratch = scratch;
     limit = stream == null ? buffer.byteSize() : 0;
@@ -77,7 +82,7 @@ final class PageInput {
   }
 
   void readBytes(byte[] target, int offset, int length) {
-    MemorySegment.copy(buffer, JAVA_BYTE, consumeBytes(length), target, offset, length);
+    bytes.get((int) consumeBytes(length), target, offset, length);
   }
 
   void readSegment(MemorySegment target) {
