@@ -100,6 +100,9 @@ The inputs were new, the results were equal, and each was verified once. The fig
 | Matching of 48M edges | 54, 46, 50, 48, 54 | 44, 44, 49, 49, 46 | 0.92 | 0.70 |
 | k-means, 32M points in 2 dimensions | 193, 173, 181, 178, 181 | 172, 205, 161, 162, 177 | 0.95 | 0.75 |
 
+The night at scale 0.25 on three workers of 256 MiB, without TLS, took 42.7, 31.0, 34.1, 32.3 and 27.7 worker CPU-s against 36.9, 28.9, 33.3, 29.8 and 25.2. That is **1.08**, against a target of 0.70.
+Both versions were verified. Its weighted matchings now run in exact weight order; I did not profile the difference.
+
 **Every target is still missed.** These are the CSV forest's 74 ns in a profile. Workers of 256 MiB had the same costs per record.
 
 | Step | ns per edge | The roofline's limit |
