@@ -51,5 +51,6 @@ My uniform test weights had hidden most of that. At 0.75 the three lowest ranges
 
 ## What is left
 
+On 160 machines the ranges of a prefix of 3n now take 9.9 to 10.4 s as a stage. Those of 2n had taken 11.8 and 14.0 s, on other machines.
 The highest range needs about 13.6 CPU-s for its edges, and 9 for receiving them at the fleet's 5.5 ns per byte: 7.5 s on 3 cores (derived). Even a prefix of n needs 6 CPU-s for its links and 3.5 for their bytes.
 Every plan within 6 rounds that I estimated sends about n links to one machine, so more cores per worker are the remaining lever.

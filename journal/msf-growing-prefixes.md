@@ -47,4 +47,13 @@ Two nights with equal digests, in which the model chose a prefix of 2n and two e
 Wrong guess: that a short scan is a cheap round. Its median task took 0.3 s and its stage 2 s, because some of 160 machines are always slow. The model now charges 2.5 s for each further scan of a large cluster,
 and chooses 3n and one extension. A second level of merges, on few machines, cost only 0.2 s.
 
+With that plan, three nights on 160 other machines took these seconds. The first night's forest had the separate solver's SHA-256. The stages sum to 14.8 to 16.4 s, against 21.2 and 25.5 s above; the target was 10 s.
+
+| Stage | Nights 1, 2, 3 |
+|---|---|
+| `select prefix`, map; its mean task took 0.7 to 0.8 | 3.6, 3.4, 2.2 |
+| Its 8 ranges; the mean one took 8.4 to 9.0 | 9.9, 10.1, 10.4 |
+| The extension's scan, in 480 tasks | 1.6, 1.9, 1.4 |
+| Its two merges | 1.2, 1.1, 0.9 |
+
 The same machines differ by up to 4x, so a whole scan on workers of several cores gets 3 or 6 tasks per worker, if the labels are few enough for that many forests.

@@ -84,3 +84,4 @@ batch would save the handshakes too, and was not built.
 With four segments and 24 open requests, the production forest's download took 5.5 s, and no holder sent more than 37 MB/s. The client's counters were lost. Locally a warm client needs about 7.5 CPU-s for 100M rows,
 and direct writes of 2 GiB take 1.5 to 1.7 s, or 1.1 to 1.6 s into a file of the final length, so neither explains it. My guess is the latency of holders that each serve about 25 ranges with cold code.
 The client now opens up to 8 segments and 64 requests. On 4 shared cores and loopback that takes a tenth more CPU time and gains nothing. The kernel here has no `netem`, so I could not add a round trip.
+On 160 other machines the download then kept the client busy for about 3 s in each of three nights, by its per-second counters, with 6 of 8 cores and 1.3 GB/s of writes at the peak. The old client did not run there.
