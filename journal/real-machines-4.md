@@ -69,3 +69,13 @@ Such a worker now stores its own load, unless its disk is at fault. Writers also
 The 30 s after the load were: first scan 1.6 to 3.5, prefix merge 12 to 14, two extensions 7.5, digest 1.2 and download 5.5. The successor driver started 2.5 s after the kill, and adopted the running merges.
 
 4. The fifth again. Direct I/O, the packed sort and the forest's extension rounds were developed on one disk with a warm cache. What do they gain on these disks?
+
+| Two nights on one cluster | Seconds | CPU-s | Forest loaded after | Result waits for copies |
+|---|---|---|---|---|
+| 3a621cad | 25.1, 30.5 | 1,193, 1,145 | 12, 11 s | 1.3, 8.2 s |
+| b0ca2f27, which has the packed sort and the extensions, but no direct I/O | 34.3, 26.4 | 1,344, 1,239 | 19, 13 s | 4.0, 3.3 s |
+
+CPU time has fallen by a third since aff44f7a, on other machines. The median machine loads in 5 to 6 s. What remains is the slowest machine, which loads for 11 s and then sends its 1.3 GB at 60 to 90 MB/s.
+It is idle for 40% of that time and waits for its host for 30%, so I suspect the latency of wake-ups, but I could not tell the tunnel's from ours.
+
+5. The production night again, alternating with release 3.0.0 three times, and with the three faults. Does a slow link still decide it?
