@@ -38,6 +38,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |
 | [first-night](first-night.md) | JVM options and the warm-up, for the first night of a cluster |
 | [production-night](production-night.md) | Measurements of the production night |
+| [real-machines-4](real-machines-4.md) | Why the rebuilt engine was slower on separate machines, and what fixed it |
 | [fleet-scaling](fleet-scaling.md) | Scaling from 16 workers on loopback to 1,000 on a network |
 | [fleet-regression](fleet-regression.md) | Overloaded driver hosts at 1,000 workers, a regression that came with quotas |
 | [deployment-trial](deployment-trial.md) | The first installation on separate machines |

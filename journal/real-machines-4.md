@@ -79,3 +79,33 @@ CPU time has fallen by a third since aff44f7a, on other machines. The median mac
 It is idle for 40% of that time and waits for its host for 30%, so I suspect the latency of wake-ups, but I could not tell the tunnel's from ours.
 
 5. The production night again, alternating with release 3.0.0 three times, and with the three faults. Does a slow link still decide it?
+
+| In this order, on one cluster | Seconds | CPU-s | Stolen CPU-s | Sent; written, GiB | Forest accepted after |
+|---|---|---|---|---|---|
+| 6a10fcb4 | 45.2 | 6,610 | 880 | 279; 424 | 41.6 s |
+| Release 3.0.0 | 61.7 | 9,370 | 1,340 | 362; 544 | 50.2 s |
+| 6a10fcb4 | 33.3 | 6,250 | 700 | 276; 424 | 27.5 s |
+| Release 3.0.0 | 41.7 | 8,590 | 920 | 335; 544 | 27.3 s |
+| 6a10fcb4 | 31.8 | 6,220 | 520 | 282; 426 | 19.5 s |
+| Its second night, with the three faults | 31.7 | 5,720 | 580 | 274; 425 | 26.4 s |
+| Release 3.0.0 | 42.1 | 8,600 | 920 | 345; 546 | 27.9 s |
+
+**The median meets the 35 s, but the gain is only 1.25 to 1.37x.** That target was half of the release's 70 to 82 s, and on these machines the release itself took 42 s. They lost a quarter as much time to
+other tenants as those of the third run. So this run does not answer the question: I did not see a worker with a slow link, and only the simulation has tested that change.
+
+In the night with faults, the successor started 0.8 s after the kill, and adopted 4,010 tasks and the running merges. The rack stopped too late to cost a scan. Killing the driver's host moved acceptance from about 20 to 26 s, which the merge hid.
+
+## What remains
+
+| Step | Seconds in the best night | Lower bound, derived | Next attempt |
+|---|---|---|---|
+| Submit, list, count | 3 | About 1 | A job's urgency is set only when its load starts, which is probably why its count tasks were queued for 0.8 s |
+| Load | 9 | 5, which the median machine takes | Only less CPU time per row helps a slow machine with the only copy of its parts |
+| First scan | 2 to 3.5 | 0.8, the mean task | Start a machine's scan when its own load ends |
+| Prefix merge | 10 | 7.5 for the highest range on 3 cores ([msf-ascending-joins](msf-ascending-joins.md)) | |
+| Extension | 2 | 1 | |
+| Digest and download | 5 | 3, for the client's disk | The prefix's rows are final 4 s before publication, but may not be visible then |
+
+A machine uses 39 CPU-s. In the fifth's profile the copies take 13, half of that in the tunnel. Sending the input's second replica is a promise, so 5,500 CPU-s need a cheaper parser or sort.
+
+The runs on 1,000 workers were not made, because the ratios of the 200-worker night still miss their local targets ([message-counts](message-counts.md)).
