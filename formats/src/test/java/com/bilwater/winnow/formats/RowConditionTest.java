@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@code --where} in each format with the same condition in DuckDB. */
@@ -32,7 +33,9 @@ class RowConditionTest {
         CASE WHEN i % 7 > 0 THEN 'ok' WHEN i % 2 = 0 THEN 'lost' END AS status,
         DATE '2027-01-01' + (i // 1000)::INT AS day, TIMESTAMP '2027-01-01' + to_minutes(i) AS probed_at,
         i % 3 = 0 AS tcp, (i % 100 / 10)::FLOAT AS loss, (i / 100)::DECIMAL(9, 2) AS price, (i / 100)::DECIMAL(30, 2) AS total,
-        9007199254740000 + i AS serial, (i - 2500)::INT AS drift, i::UBIGINT AS hops, 'r' || lpad(i::TEXT, 5, '0') AS rack
+        9007199254740000 + i AS serial, (i - 2500)::INT AS drift, i::UBIGINT AS hops,
+        (18000000000000000000 + i)::UBIGINT AS card, (89000000000000000000 + i)::DECIMAL(38, 0) AS account,
+        'r' || lpad(i::TEXT, 5, '0') AS rack
       FROM range(5000) t(i)\
       """;
 
@@ -77,6 +80,8 @@ class RowConditionTest {
         "serial > 9007199254744001",
         "drift <= -2.5",
         "hops < 9",
+        "card = 18000000000000000008",
+        "account > 89000000000000004001",
         "rack >= 'r04096'",
         "RACK != 'r00001'"
       })
@@ -146,6 +151,51 @@ class RowConditionTest {
                 .addConditions("zip = '7'")
                 .readRows())
         .containsExactly(List.of(3L, 4L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          x > 100                   | inf                      | -Infinity
+          x != 0                    | Infinity                 | NaN
+          x = 0.1                   | 1.000000000000000056e-01 | 0.11
+          x >= 2027-01-08           | 2027-01-08               | NULL
+          x >= 2027-01-08           | 2027-01-08-03            | 2027-01-07-23
+          x != 2027-01-08           | latest                   | 2027-01-08 00:00:00
+          x >= 2027-01-08T02:00:00Z | 2027-01-08 03:00:00 UTC  | 2027-01-08 01:00:00 UTC
+          x < "5ms"                 | 10                       | 6
+          x = 5a                    | 5a                       | 5
+          """)
+  void comparesText(String condition, String accepted, String rejected) {
+    assertThat(createProbes(accepted, rejected).addConditions(condition).readRows())
+        .containsExactly(List.of(1L, 2L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          x < 5ms                  | 10.5
+          x < 2,5                  | 10
+          x > 100                  | 1,200
+          x < 1                    | 0,5
+          x < 2027-01-08           | 12/31/2026
+          x != 2027-01-08          | 20270108
+          x < 2027-01-08           | 1801440000
+          x < 2027-01-08T02:00:00Z | 2027-01-08 03:00:00 PST
+          """)
+  void refusesANumberOrTimeInAnotherNotation(String condition, String value) {
+    createProbes(value, value)
+        .addConditions(condition)
+        .assertRefused(ErrorCode.INVALID_PARAMETER, "cannot be compared", value);
+  }
+
+  private static MemoryInput createProbes(String firstValue, String secondValue) {
+    return createEdges("src;dst;x\n1;2;%s\n3;4;%s\n".formatted(firstValue, secondValue))
+        .setOption("columns", "src,dst");
   }
 
   @ParameterizedTest

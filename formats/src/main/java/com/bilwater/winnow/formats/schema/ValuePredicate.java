@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.math.BigDecimal;
@@ -23,11 +24,17 @@ import org.jspecify.annotations.Nullable;
  * or NaN. Not thread-safe.
  *
  * <p>Text is compared as a number if the literal is an unquoted number, as an instant if both are
- * ISO 8601 dates or times, and otherwise by its bytes.
+ * ISO 8601 dates or times, and otherwise by its bytes. A value is refused if only one of the two is
+ * a plain number or time and the other resembles one, because their bytes would select wrong rows.
  */
 public final class ValuePredicate {
   private static final Pattern TIME =
-      Pattern.compile("([0-9]{4}-[0-9]{2}-[0-9]{2})(?:[T ]([0-9:.]{5,18}) ?(Z|[+-][0-9:]{2,5})?)?");
+      Pattern.compile(
+          "([0-9]{4}-[0-9]{2}-[0-9]{2})(?:[T ]([0-9:.]{5,18}) ?(?:UTC|(Z|[+-][0-9:]{2,5}))?)?");
+  private static final Pattern NUMBER_PREFIX = Pattern.compile("[+-]?[.,]?[0-9]");
+  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
+  private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
+  private static final double MIN_INEXACT_INTEGER = 0x1p53;
   private static final BigDecimal SECONDS_PER_DAY = BigDecimal.valueOf(86_400);
   private static final int MAX_LITERAL_SCALE = 400;
   private static final int DATE_LENGTH = 10;
@@ -53,7 +60,12 @@ public final class ValuePredicate {
   private final byte[] literal;
   private final boolean numeric;
   private final boolean logical;
+
+  /** Whether an order is tested against an unquoted literal such as {@code 5ms} or {@code 2,5}. */
+  private final boolean resemblesNumber;
+
   private final @Nullable BigDecimal seconds;
+  private final @Nullable BigDecimal decimal;
   private final double number;
 
   /** The largest stored integer that is at most the literal, and its order relative to it. */
@@ -79,9 +91,14 @@ public final class ValuePredicate {
     logical = !condition.quoted() && condition.value().matches("(?i)true|false");
     seconds = parseSeconds(condition.value());
     boolean storesNumbers = kind == Kind.INTEGER || kind == Kind.FLOATING_POINT;
-    BigDecimal decimal =
-        condition.quoted() && !storesNumbers ? null : parseDecimal(condition.value());
+    decimal = condition.quoted() && !storesNumbers ? null : parseDecimal(condition.value());
     numeric = decimal != null;
+    resemblesNumber =
+        !numeric
+            && !condition.quoted()
+            && seconds == null
+            && testsOrder()
+            && NUMBER_PREFIX.matcher(condition.value()).lookingAt();
     number = decimal == null ? Double.NaN : decimal.doubleValue();
     if (kind == Kind.DATE || kind == Kind.TIMESTAMP) {
       BigDecimal time =
@@ -93,6 +110,10 @@ public final class ValuePredicate {
     } else if (storesNumbers || numeric) {
       setFloor(requireLiteral(decimal, "a number").movePointRight(scale));
     }
+  }
+
+  private boolean testsOrder() {
+    return condition.operator().acceptsOrder(-1) != condition.operator().acceptsOrder(1);
   }
 
   private BigDecimal requireLiteral(@Nullable BigDecimal value, String expected) {
@@ -170,6 +191,14 @@ public final class ValuePredicate {
     if (start == end) {
       return false;
     }
+    if (seconds != null) {
+      return matchesTime(bytes, start, end);
+    }
+    if (resemblesNumber && DigitGrouping.isNumeric(decodeText(bytes, start, end))) {
+      throw createMismatch(
+          decodeText(bytes, start, end),
+          "give a plain number with a decimal point, or quote it to compare text");
+    }
     if (!numeric) {
       return condition.operator().acceptsOrder(compareText(bytes, start, end));
     }
@@ -177,25 +206,73 @@ public final class ValuePredicate {
       return matchesInteger(numbers.getIntegerValue());
     }
     double value = numbers.parseDouble(bytes, start, end);
-    return Double.isFinite(value)
+    if (Double.isNaN(value)) {
+      return matchesNonNumber(decodeText(bytes, start, end));
+    }
+    // Integers beyond 64 bits and wide decimals can differ although they round to the same double.
+    BigDecimal exactValue =
+        value == number && (kind == Kind.OTHER || Math.abs(value) >= MIN_INEXACT_INTEGER)
+            ? parseExactValue(decodeText(bytes, start, end))
+            : null;
+    return exactValue == null
         ? matchesNumber(value, false)
-        : condition.operator() == RowCondition.Operator.NOT_EQUAL
-            && !SourceField.isMissing(decodeText(bytes, start, end));
+        : condition.operator().acceptsOrder(exactValue.compareTo(decimal));
+  }
+
+  /** Returns null for the text of a floating-point number, which stands for its nearest double. */
+  private @Nullable BigDecimal parseExactValue(String text) {
+    return kind == Kind.OTHER || INTEGER.matcher(text).matches() ? parseDecimal(text) : null;
+  }
+
+  private boolean matchesNonNumber(String text) {
+    if (INFINITY.matcher(text).matches()) {
+      return matchesNumber(
+          text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY, false);
+    }
+    if (DigitGrouping.isNumeric(text)) {
+      throw createMismatch(
+          text,
+          "remove its thousands separators and padding, or pass --decimal-mark for a decimal"
+              + " comma");
+    }
+    return condition.operator() == RowCondition.Operator.NOT_EQUAL && !SourceField.isMissing(text);
+  }
+
+  private boolean matchesTime(byte[] bytes, int start, int end) {
+    // A date and any text that starts with one are in the order of their bytes.
+    boolean hasByteOrder =
+        literal.length == DATE_LENGTH
+            && end - start >= DATE_LENGTH
+            && bytes[start + 4] == '-'
+            && bytes[start + 7] == '-';
+    if (hasByteOrder && end - start == DATE_LENGTH) {
+      return condition.operator().acceptsOrder(compareText(bytes, start, end));
+    }
+    String text = decodeText(bytes, start, end);
+    BigDecimal time = parseSeconds(text);
+    if (time != null) {
+      return condition.operator().acceptsOrder(time.compareTo(seconds));
+    }
+    if (SourceField.isMissing(text)) {
+      return false;
+    }
+    if (!hasByteOrder && (testsOrder() || NUMBER_PREFIX.matcher(text).lookingAt())) {
+      throw createMismatch(text, "the column must have ISO 8601 dates or times");
+    }
+    return condition.operator().acceptsOrder(compareText(bytes, start, end));
+  }
+
+  private WinnowException createMismatch(String text, String remedy) {
+    return InputErrors.createInvalidParameter(
+        "%s cannot be compared with the value %s; %s"
+            .formatted(condition.formatOption(), InputErrors.quoteText(text), remedy));
   }
 
   private int compareText(byte[] bytes, int start, int end) {
     int order = Arrays.compareUnsigned(bytes, start, end, literal, 0, literal.length);
-    if (order != 0 && logical) {
-      return decodeText(bytes, start, end).compareToIgnoreCase(condition.value());
-    }
-    // Two dates are in the order of their bytes.
-    if (order == 0
-        || seconds == null
-        || (end - start == DATE_LENGTH && literal.length == DATE_LENGTH)) {
-      return order;
-    }
-    BigDecimal time = parseSeconds(decodeText(bytes, start, end));
-    return time == null ? order : time.compareTo(seconds);
+    return order != 0 && logical
+        ? decodeText(bytes, start, end).compareToIgnoreCase(condition.value())
+        : order;
   }
 
   private static String decodeText(byte[] bytes, int start, int end) {
@@ -216,6 +293,7 @@ public final class ValuePredicate {
           ? matchesText(min, 0, min.length)
           : numeric
               || logical
+              || resemblesNumber
               || seconds != null
               || operator.acceptsRange(
                   compareText(min, 0, min.length), compareText(max, 0, max.length));
