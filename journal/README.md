@@ -35,6 +35,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [benchmark-method](benchmark-method.md) | How to compare with Spark and with earlier commits, and what distorts the timings |
 | [cost-of-fixes](cost-of-fixes.md) | The 10 GB night of release 3.0.0 against 2.0.0 |
 | [cost-of-redesigns](cost-of-redesigns.md) | The same night after the redesigns of release 4.0.0, against 3.0.0 |
+| [night-cold-code](night-cold-code.md) | The 10 GB night of release 4.0.0 on 16 and 200 workers: its profile, the AOT cache, thresholds, pinning and idle probes |
 | [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |
 | [first-night](first-night.md) | JVM options and the warm-up, for the first night of a cluster |
 | [production-night](production-night.md) | Measurements of the production night |

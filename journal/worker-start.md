@@ -66,3 +66,8 @@ Both first nights took 12 s. On an idle machine more of the warm-up fits into th
 
 The warm-up spends 12 CPU-seconds to save 2, so `cluster up` still omits it there. Extrapolated to 200 workers on 16 cores, the first night takes 50 s more than the second without it, and 30 s more with it.
 **The target of 5 times the night on 16 workers, about 55 s, is therefore probably missed.** It was not measured. A class data archive that all workers of a local cluster share is the next thing to try.
+
+## Later measurements
+
+On an idle but slower machine only half of the warm-up fitted into 30 s, so a worker with a core of its own now has 60 s. The class data archive gained too little.
+[night-cold-code](night-cold-code.md) has both, and the nights on 200 workers.
