@@ -145,6 +145,8 @@ final class JobClient {
   void checkRetainedJobs() throws InterruptedException {
     for (JobStatus job : retainedJobs) {
       assertThat(api.getValue(getPath(job), JobStatus.class).reason()).isNull();
+      assertThat(api.getValue(getPath(job) + "/events", JobEventList.class).events())
+          .noneMatch(event -> event.type().equals("REPAIR_FAILED"));
       checkDownloads(job);
     }
   }

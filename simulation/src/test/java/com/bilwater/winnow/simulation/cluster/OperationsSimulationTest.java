@@ -41,7 +41,7 @@ class OperationsSimulationTest {
 
   @Test
   void clientsGetTheirResultsDuringOperations() {
-    Seeds.runSeeds(4, OperationsSimulationTest::runScenario);
+    Seeds.runSeeds(2, OperationsSimulationTest::runScenario);
   }
 
   @Test

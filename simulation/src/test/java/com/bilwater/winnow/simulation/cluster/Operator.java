@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobList;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.api.WorkerSelector;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class Operator {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
+  private static final int MAX_JOB_POLL_COUNT = 20;
   private static final int MAX_DRAINED_COUNT = 2;
   private static final int RESULT_REPLICA_COUNT = 3;
 
@@ -50,7 +52,8 @@ final class Operator {
     BROKEN_PATH,
     ROLLING_REINSTALL,
     ROLLING_CORRUPTION,
-    FAILED_SYNCS_AFTER_RESTART
+    FAILED_SYNCS_AFTER_RESTART,
+    CHECK_DURING_READ_ERRORS
   }
 
   @FunctionalInterface
@@ -86,6 +89,9 @@ final class Operator {
   /** Runs a procedure that has not run before, and returns once a check has passed. */
   void runProcedure() throws Exception {
     Procedure procedure = procedures.remove(random.nextInt(procedures.size()));
+    if (random.nextInt(3) > 0) {
+      awaitAcceptedJob();
+    }
     WorkerHost worker = reserveWorker();
     LoggerFactory.getLogger(Operator.class).info("{} on {}", procedure, worker.getId());
     SimulatedDisk disk = worker.getMachine().getDisk();
@@ -100,6 +106,7 @@ final class Operator {
       case ROLLING_REINSTALL -> damageEachWorker(next -> replaceData(next, Map.of()));
       case ROLLING_CORRUPTION -> damageEachWorker(this::corruptBlocks);
       case FAILED_SYNCS_AFTER_RESTART -> failSyncsAfterRestart();
+      case CHECK_DURING_READ_ERRORS -> checkDuringReadErrors();
       case DELETED_BLOCKS -> {
         for (String location : readBlocks(worker).keySet()) {
           disk.deleteFiles(location);
@@ -138,6 +145,17 @@ final class Operator {
     awaitPassedCheck();
   }
 
+  /** Waits briefly for a job whose stored input is the only copy of its data. */
+  private void awaitAcceptedJob() throws InterruptedException {
+    for (int count = 0;
+        count < MAX_JOB_POLL_COUNT
+            && cluster.getCatalog().getJobs().stream()
+                .noneMatch(job -> job.getState() == JobState.RUNNING);
+        count++) {
+      runtime.sleep(POLL_INTERVAL);
+    }
+  }
+
   private void releaseNodes() {
     reservedNodes.forEach(SimulatedNode::releaseNode);
     reservedNodes.clear();
@@ -157,6 +175,17 @@ final class Operator {
       worker.getMachine().getDisk().corruptFile(location);
     }
     readBlocks(worker).values().forEach(bytes -> corruptContents.add(ByteBuffer.wrap(bytes)));
+  }
+
+  private void checkDuringReadErrors() throws Exception {
+    List<WorkerHost> workers = cluster.getWorkers();
+    reserveNodes(workers);
+    api.callLeader("POST", "/v1/cluster/check", null);
+    for (WorkerHost worker : workers) {
+      worker.getMachine().getDisk().setFailureProbability(SimulatedDisk.Operation.READ, 1);
+    }
+    sleepUpTo(Duration.ofSeconds(2));
+    setFailureProbability(workers, 0);
   }
 
   private void failSyncsAfterRestart() throws Exception {
