@@ -60,6 +60,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [regressions-4](regressions-4.md) | The old reproductions on the designs of 4.0.0, and their adaptations |
 | [suspicions](suspicions.md) | A verdict on each suspected bug |
 | [test-review](test-review.md) | A model's review of weakened and changed tests |
+| [review-answers](review-answers.md) | A model's check of forests, tables, conditions and side inputs against other solutions |
 
 ## Input
 
