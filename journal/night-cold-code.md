@@ -81,6 +81,7 @@ The release's runs waited 85, 33 and 8 s for the host's CPUs, warm-up included, 
 ## Left
 
 - 16 workers send 8 GB per night, of which one copy of the input is about 3.5. The release sends 7.5. How much of the rest is remote scans was not measured; where all cores are busy, those only cost CPU time.
+- In one night at scale 0.4 on 6 cores, they sent 4.0 GB for 4 GB of CSV. 466 blocks were written remotely although the fraction was 0.75, and 261 of 1,092 attempts were cancelled. Both may explain some of those bytes.
 - They send 1.8 times the release's messages, although a stream's frames and a call are not equal work.
 - A read stream could keep its file open between credits.
 - On 200 workers, the second night still opens 4,900 connections.
