@@ -31,6 +31,8 @@ Machines with degraded links decided all three, so the ratio says little. The fa
 
 That machine sent 390 MB more than the median. Three duplicates of its scans read through its link, and explain part of it. Hedged copies do not: a model with a slow source sent each block once.
 
+At 6a10fcb4 the [faulty night](../docs/benchmarks.md) took 31.7 s, and the warm healthy ones 33.3 and 31.8 s. Its rack stopped when only the digest and the download remained, so no scan had to move.
+
 ## Continuous failures
 
 `ChurnMeter` reports churn after two separate losses within a minute, or one per ten workers if that is more. The driver then copies all shuffle output and duplicates tasks on idle workers.
@@ -42,8 +44,9 @@ The table has the time relative to a healthy run, as the median and range of 5 s
 | Copies | 1.81 (1.48-1.98) | 1.94 (1.72-2.32) |
 | Copies and duplicates | 1.51 (1.49-1.81) | 1.60 (1.39-1.72) |
 
-So the target is narrowly missed. Duplicates need idle workers, and cost no CPU time in this simulation.
-Real processes on 3 cores took 3.0 times as long before this change, but 67 restarting JVMs shared those cores. That run was not repeated.
+So the target is narrowly missed even there. Duplicates need idle workers, and cost no CPU time in this simulation.
+12 real workers on 3 shared cores miss it by far. One run each took 141 s before this change and 144 s after it, which is 3.0 and 3.9 times the healthy time of its commit. Their CPU time was 328 and 380 s.
+There about 70 restarting JVMs compete with the job, and so do the duplicates. The change is therefore unproven on real processes, and needs a run with a core per worker.
 
 ## Added workers
 
