@@ -59,6 +59,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [independent-check-3](independent-check-3.md) | A model's check of the promises under dispatchers, exports and the early digest |
 | [regressions-4](regressions-4.md) | The old reproductions on the designs of 4.0.0, and their adaptations |
 | [suspicions](suspicions.md) | A verdict on each suspected bug |
+| [engine-review](engine-review.md) | A model's independent review of the transport, the cap, replanning and publication |
 | [test-review](test-review.md) | A model's review of weakened and changed tests |
 | [review-answers](review-answers.md) | A model's check of forests, tables, conditions and side inputs against other solutions |
 

@@ -18,7 +18,7 @@ and TLS cost 1.5 to 2.0 ns per stored byte against the 0.85 of a bare benchmark.
 | A queue drops what its account refuses | So do one-way messages. A message above 64 KiB waits at its sender for the receiver's heap | Otherwise an overloaded receiver would make senders repeat their largest messages |
 | Coordinators' handlers move to the loop | They keep their threads | They take the catalog's monitor, and Raft's write files |
 
-Calls with bodies remain, as a blocking adapter over a stream, for input parts and transfer probes. Block data no longer uses `sendfile`, since a loop must not touch a file.
+Calls with bodies remained for a while as a blocking adapter, and are deleted. Block data no longer uses `sendfile`, since a loop must not touch a file.
 
 ## What a shared connection breaks
 

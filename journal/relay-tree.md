@@ -88,6 +88,9 @@ workers' reporter are the real classes; storage and tasks are models, and reads 
 The second level of relays is why the larger job's host has fewer messages. Three limits remain:
 
 - A driver for 10,000 workers does not fit a worker of 256 MiB, whose heap is about 40 MiB. By that ratio it needs one of about 1 GiB, which I did not run.
+  A class histogram at 2,000 workers shows no term to remove: byte arrays of arguments, runs and summaries take 3.4 MiB, tasks 1.9, their keys, resources and outputs 2.4, blocks and replicas 2.5, and collections about 5.
+  That is about 1.1 KB per task at both sizes, and most tasks belong to committed rounds. Sharing equal resources and dropping used keys would save about 5% (derived), and was not done.
+  A large saving needs the driver to forget committed rounds, and to replay their manifests when their output is lost.
 - A successor makes one to three calls per worker, for its inventory and its output records. Those could be one-way messages of the tree.
 - At 10,000 workers all six rounds had started after 3.5 simulated seconds, but the job ended 52 s after its driver was stopped. I did not find out how that divides between the leader's detection and the takeover.
 

@@ -59,3 +59,51 @@ grow as more job types and formats run, and one compilation then adds 8 to 14 Mi
 | The same with TLS, and 68 MiB for tasks; 10 minutes | 253,788 |
 
 Task memory is now 82 MiB, or 68 with TLS. The hour was measured at commit 56ee7be. An hour with TLS was not measured.
+
+## The slack after the engine's rebuild
+
+At 400cda44, ten minutes of [bug 46's load](bugs/memory/bug-46-resident-memory.md) with TLS and 4 cores took a worker to 258,296 of 262,144 KiB, which left 1.5%.
+Native memory tracking, `smaps` and a heap dump divided a worker as follows after three minutes.
+
+| Part | MiB | Note |
+|---|---|---|
+| Heap and task memory | 52 and 50 | Both wholly resident |
+| Class metadata | 46 | 8,700 classes, of which 2,900 are generated, and about 12,000 method profiles |
+| Mapped files | 24 | `libjvm.so` has 18 |
+| Compiled code and its tables | 18 | |
+| Native buffers | 18 | 10 and 4 in two shared pools or download slots, 2.5 for input reads, 1.5 for sockets |
+| Stacks | 11 | 160 threads, of which 52 waited for fsyncs |
+| Symbols and other JVM tables | 13 | |
+| Free space in the C heap | 5 | Only whole pages are returned |
+| Compilations | up to 13, briefly | They set the peak |
+
+**Wrong guess.** I expected the stream and read-ahead buffers to be the cause. All native buffers together are 18 MiB, and there is no leak: the excess was many parts of 1 to 4 MiB.
+
+| Change | Saving in MiB, from one pair of runs |
+|---|---|
+| Input reads and downloads borrow from `BufferPool`, instead of keeping two pools of their own | About 3.5, with the buffers of the threads below |
+| A file waits for its directory's sync without a thread | About 3, in the stacks of 40 threads |
+| Concatenation without `invokedynamic`, and no tables of local variables | About 1.5 together |
+| Under 512 MiB: reflection without generated classes | About 2.5 |
+| Under 512 MiB: glibc maps chunks from 30,000 bytes on separately, and has no thread caches | About 3; derived from the resident size of a run with both |
+| Under 512 MiB: `JvmImagePages` unmaps what only the JVM's start has read | 4 |
+
+The last saving is in clean file pages. It lowers `VmHWM`, but gives a container nothing, which could already reclaim them. For the same reason, a container has the remaining 20 MiB of such pages for socket buffers beside the slack below.
+The heap and task memory are unchanged. Without tables of local variables, the message of a `NullPointerException` no longer names one.
+
+Highest `VmHWM` in KiB of two TLS workers under that load. Except in the first row, two clusters shared 3 cores of an overloaded machine.
+
+| Changes | Cores | Minutes | Jobs | Workers | Slack |
+|---|---|---|---|---|---|
+| None, at 400cda44 | 4 | 10 | 3,007 | Up to 258,296 | 1.5% |
+| All but `JvmImagePages`, at a523854b | 1 | 60 | 5,470 | 253,316; 252,964 | 3.4% |
+| The same | 4 | 52 | 4,526 | 246,772; 249,252 | 4.9% |
+| All, near 50307653 | 1 | 42 | 3,684 | 248,020; 247,768 | 5.4% |
+| All, at 4c7f148a | 4 | 25 | 1,788 | 242,356; 239,136 | 7.5% |
+
+The first row is an earlier run, with three times the rate of jobs. The second row grew by 0.7 MB after its 42nd minute. An hour with all changes, plaintext and S3 were not measured.
+
+The reflection and glibc settings cost no measurable time. Two clusters of two TLS workers ran three nights at scale 0.05 at the same time, three times, without comparing results.
+Their workers took 69.4, 73.4 and 69.2 CPU-seconds with the settings, and 70.9, 75.5 and 71.5 without. The other changes were not timed.
+
+**The refusals** were all `MEMORY_LIMIT_EXCEEDED`, and correct. One input has 2.4 million sparse ids, whose matching needs 70 MiB of task memory. These workers have 44 with 4 cores, and 68 with one.
