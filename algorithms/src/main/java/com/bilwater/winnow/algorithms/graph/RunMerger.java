@@ -146,6 +146,8 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
               while (edges.getSize() == 0 && edgeReader.readEdges(readers.get(run))) {
                 prepareEdges.accept(edges, thread);
               }
+              // The merge reads its other runs before this one again, which hides the next fetch.
+              readers.get(run).releaseBatch();
               return edges;
             };
           });

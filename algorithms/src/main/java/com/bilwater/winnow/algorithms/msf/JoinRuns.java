@@ -151,6 +151,7 @@ final class JoinRuns {
     while (!cursors.isEmpty()) {
       RecordReader source = cursors.remove().source();
       if (reader.readEdges(source)) {
+        source.releaseBatch();
         cursors.add(new Cursor(source, edges.getHigherIds()[edges.getSize() - 1]));
         // The unit weight of an unweighted edge could equal the excluded key.
         Arrays.fill(edges.getKeys(), 0, edges.getSize(), Edge.MIN.key());

@@ -136,6 +136,11 @@ final class IntegerIdContext extends DelegatingTaskContext {
     }
 
     @Override
+    public final void releaseBatch() {
+      source.releaseBatch();
+    }
+
+    @Override
     public final void close() {
       source.close();
     }

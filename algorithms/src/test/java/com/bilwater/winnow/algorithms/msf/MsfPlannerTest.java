@@ -117,13 +117,13 @@ class MsfPlannerTest {
     assertThat(plan.toJobPlan().rounds().getFirst().name()).isEqualTo("select prefix");
     assertThat(plan.toJobPlan().rounds().getFirst().shuffleRecords() - joinRunRecords)
         .isLessThan((long) (7 * vertexCount));
-    assertThat(joinRunRecords).isLessThanOrEqualTo(joinRunAllowed ? (long) edgeCount / 16 : 0);
+    assertThat(joinRunRecords).isLessThanOrEqualTo(joinRunAllowed ? (long) (13 * vertexCount) : 0);
   }
 
   @ParameterizedTest
-  @CsvSource({"160, 3, 5200, 0.125", "320, 3, 5200, 0.06", "2000, 16, 57344, 0.01"})
+  @CsvSource({"160, 3, 5200, 0.125, 3", "320, 3, 5200, 0.06, 1", "2000, 16, 57344, 0.01, 1"})
   void givesTheProductionForestMultithreadedRangesAndFilterTasks(
-      int workerCount, int coreCount, long taskMebibytes, double fraction) {
+      int workerCount, int coreCount, long taskMebibytes, double fraction, long tasksPerWorker) {
     InputStatistics statistics = createStatistics(3e10, 1.25e8, true);
     ClusterLimits limits =
         JobFixtures.createMulticoreLimits(workerCount, coreCount, taskMebibytes << 20, fraction);
@@ -138,7 +138,7 @@ class MsfPlannerTest {
     assertThat(plan.toJobPlan().rounds()).hasSizeLessThanOrEqualTo(6);
     assertThat(prefix.rangeCount()).isGreaterThanOrEqualTo(4);
     assertThat(prefix.stages().getLast().operation().threadCount()).isEqualTo(coreCount);
-    assertThat(filter.taskCount()).isIn(1L * workerCount, 3L * workerCount, 6L * workerCount);
+    assertThat(filter.taskCount()).isEqualTo(tasksPerWorker * workerCount);
     assertThat(filter.operation().threadCount()).isEqualTo(coreCount);
   }
 

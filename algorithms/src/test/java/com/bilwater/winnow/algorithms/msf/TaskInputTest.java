@@ -59,6 +59,6 @@ class TaskInputTest {
     for (int range = 0; range < RANGE_COUNT; range++) {
       assertThat(ends.get(range)).isCloseTo(expectedCounts[range] / RUN_COUNT, within(STEP / 32L));
     }
-    assertThat(ends.getLast() - ends.get(RANGE_COUNT - 2)).isBetween(1L, STEP / 3L);
+    assertThat(ends.getLast() - ends.get(RANGE_COUNT - 2)).isBetween(STEP / 8L, STEP / 3L);
   }
 }

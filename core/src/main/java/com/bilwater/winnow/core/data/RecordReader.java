@@ -18,6 +18,12 @@ public interface RecordReader extends AutoCloseable {
    */
   long getBatchOffset();
 
+  /**
+   * Excludes the last batch from the reader's record limit, so that it can prefetch before the next
+   * {@link #readBatch}. The caller must count that batch among its own buffered records.
+   */
+  default void releaseBatch() {}
+
   @Override
   void close();
 }

@@ -53,7 +53,8 @@ public interface TaskContext {
    *
    * @param bufferBytes allocated from {@link #getMemory()} by this call, and released by the caller
    *     after closing the reader; must hold the largest page, and prefetching needs two
-   * @param maxBufferedRecords the prefetch limit; one page is buffered even if it is larger
+   * @param maxBufferedRecords the prefetch limit, which includes the last batch until {@link
+   *     RecordReader#releaseBatch}; one page is buffered even if it is larger
    */
   RecordReader openInputs(int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords);
 

@@ -26,6 +26,7 @@ class WeightSorterTest {
 
   enum Weights {
     DECIMALS,
+    WIDE_DECIMALS,
     DECIMALS_WITH_OUTLIERS,
     DECIMALS_WITH_A_LATE_FRACTION,
     DECIMALS_WITH_A_LATE_NEGATIVE,
@@ -41,6 +42,7 @@ class WeightSorterTest {
   private double generateWeight(Weights weights, int row) {
     return switch (weights) {
       case DECIMALS -> random.nextInt(250_000) / 1000.0;
+      case WIDE_DECIMALS -> random.nextInt(300_000) / 1000.0;
       case DECIMALS_WITH_OUTLIERS ->
           random.nextInt(1000) > 0
               ? random.nextInt(4096) / 100.0

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.driver.output.Placement;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -56,10 +57,8 @@ class DriverScenarioTest {
         job.grantRequestCount < job.blocks.size() / 2,
         job.grantRequestCount + " requests for " + job.blocks.size() + " blocks");
     RecordCap cap = RecordCap.create(0.2, 100_000, 100);
-    assertTrue(
-        job.maxPrefetchRecords > cap.storedRecords() - cap.blockRecords()
-            && job.maxPrefetchRecords < cap.storedRecords(),
-        job.maxPrefetchRecords + " prefetch records under " + cap);
+    long smallBlockRecords = Math.ceilDiv(cap.blockRecords(), Placement.SMALL_BLOCK_DIVISOR);
+    assertEquals(cap.storedRecords() - smallBlockRecords, job.maxPrefetchRecords);
   }
 
   /** One seed gives from 1 to 8 attempts. */

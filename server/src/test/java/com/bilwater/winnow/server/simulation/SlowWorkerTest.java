@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A worker slows down in the middle of a job. */
@@ -366,6 +367,57 @@ class SlowWorkerTest extends ScriptedScenario {
     assertThat(targets.subList(4, targets.size())).contains("worker-0");
     assertThat(getEntry().execution().rounds().getFirst().rerunWorkerIds())
         .doesNotContain("worker-0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, true", "20000, false"})
+  void duplicatesTheAttemptOfALateWorkerOnlyAfterHalfOfItsRunTime(
+      long runMillis, boolean expectedDuplicate) {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(SyntheticTask::isReduceTask, 40_000);
+    submitJob(new JobShape(1, 4, 1, 1, true, 8), 1_000_000, 1);
+    waitUntil("the round reduces", () -> !listTargets(SyntheticTask::isReduceTask).isEmpty());
+    loop.advanceTime(runMillis);
+    List<String> targets = listTargets(SyntheticTask::isReduceTask);
+    String late =
+        targets.stream()
+            .filter(address -> !address.equals(getDriverHost().address))
+            .findFirst()
+            .orElseThrow();
+    cluster.network.delayRule =
+        (source, _, message) ->
+            message instanceof MembershipMessage.Heartbeat && source.equals(late) ? 5000 : 0;
+    waitUntil(
+        "the worker is late",
+        () -> getDriverHost().view.cluster().suspectWorkerIds().contains(late));
+    loop.advanceTime(2000);
+
+    assertThat(listTargets(SyntheticTask::isReduceTask).size() > targets.size())
+        .isEqualTo(expectedDuplicate);
+    cluster.network.delayRule = (_, _, _) -> 0;
+    assertJobSucceeds();
+  }
+
+  @Test
+  void deletesTheUnreportedBlocksOfACancelledLoadWhileTheJobRuns() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 60_000);
+    submitJob(new JobShape(1, 8, 1, 1, false, 8), 240_000_000, 1);
+    waitUntil("the load writes", () -> job.blocks.size() > 32);
+    cluster.getWorkers().stream()
+        .filter(worker -> !worker.equals(getDriverHost()))
+        .findFirst()
+        .orElseThrow()
+        .slowdownFactor = 50;
+    waitForAcceptance();
+    loop.advanceTime(20_000);
+
+    assertThat(getEntry().isFinished()).isFalse();
+    assertThat(job.blocks.values())
+        .filteredOn(block -> !job.essentialBlocks.contains(block))
+        .isNotEmpty()
+        .allMatch(block -> getHolders(block).isEmpty());
+    assertJobSucceeds();
   }
 
   @Test

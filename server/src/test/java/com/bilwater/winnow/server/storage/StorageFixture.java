@@ -247,6 +247,9 @@ public abstract class StorageFixture {
       long end = offset + run.run().recordCount();
       while (offset < end) {
         offset += assertNextBatch(reader, batch, offset);
+        if (Hashing.mixBits(offset) % 2 == 0) {
+          reader.releaseBatch();
+        }
       }
       assertThat(offset).as("end of the run").isEqualTo(end);
     }

@@ -16,6 +16,9 @@ final class RunReader implements RecordReader {
   private long batchOffset;
   private long nextOffset;
 
+  /** Whether the last batch has ended a page that the window still counts. */
+  private boolean pageDecoded;
+
   RunReader(ReadSession session, ChunkReader chunks) {
     this.session = session;
     this.chunks = chunks;
@@ -23,6 +26,7 @@ final class RunReader implements RecordReader {
 
   @Override
   public boolean readBatch(RecordBatch batch) {
+    releaseBatch();
     if (!decoder.hasRemainingRows() && !openNextPage()) {
       batch.setRowCount(0);
       return false;
@@ -30,10 +34,16 @@ final class RunReader implements RecordReader {
     decoder.decodeRows(batch);
     batchOffset = nextOffset;
     nextOffset += batch.getRowCount();
-    if (!decoder.hasRemainingRows()) {
+    pageDecoded = !decoder.hasRemainingRows();
+    return true;
+  }
+
+  @Override
+  public void releaseBatch() {
+    if (pageDecoded) {
+      pageDecoded = false;
       chunks.releasePage();
     }
-    return true;
   }
 
   @Override

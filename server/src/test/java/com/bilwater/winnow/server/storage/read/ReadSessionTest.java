@@ -32,6 +32,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadSessionTest extends StorageFixture {
   @Test
@@ -71,8 +73,9 @@ class ReadSessionTest extends StorageFixture {
     }
   }
 
-  @Test
-  void prefetchesAcrossRunsWithinTheRecordLimit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prefetchesAcrossRunsWithinTheRecordLimit(boolean batchReleased) throws Exception {
     TestNode holder = startNode();
     maxPageRecords = 100;
     List<BlockInfo> blocks = writeBlocks(holder, 4000);
@@ -91,14 +94,16 @@ class ReadSessionTest extends StorageFixture {
       RecordBatch batch = new RecordBatch(TYPES);
       for (int offset = 0; offset < 4000; offset += 100) {
         assertNextBatch(reader, batch, offset);
+        if (batchReleased) {
+          reader.releaseBatch();
+        }
         long requestedEnd =
             holder.getRequests(OpenRead.class).stream()
                     .mapToLong(OpenRead::firstRecord)
                     .max()
                     .orElseThrow()
                 + 100;
-        // The batch has the records up to offset + 100, which the reader therefore no longer holds.
-        assertThat(requestedEnd).isBetween(500L, offset + 100 + 500L);
+        assertThat(requestedEnd).isBetween(500L, offset + (batchReleased ? 100 : 0) + 500L);
       }
     }
   }

@@ -32,7 +32,7 @@ class ReadWindowTest {
 
   @Test
   void keepsItsLimitsAndAlwaysMakesProgress() {
-    for (int seed = 0; seed < 300; seed++) {
+    for (int seed = 0; seed < 600; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       int bufferBytes = 64 << random.nextInt(16);
       long maxRecords = random.nextInt(8) == 0 ? Long.MAX_VALUE : 1L << random.nextInt(18);
@@ -65,6 +65,12 @@ class ReadWindowTest {
         if (credits.size() > 1) {
           assertThat(credits.stream().mapToLong(Credit::recordCount).sum())
               .isLessThanOrEqualTo(maxRecords);
+        }
+        if (seed >= 300 && random.nextBoolean()) {
+          MemorySegment pages =
+              credit.buffer().asSlice(random.nextLong(credit.buffer().byteSize()));
+          long recordCount = random.nextLong(credit.recordCount()) + 1;
+          credits.set(credits.size() - 1, window.retainPages(credit, pages, recordCount));
         }
       }
     }
