@@ -62,6 +62,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [engine-review](engine-review.md) | A model's independent review of the transport, the cap, replanning and publication |
 | [test-review](test-review.md) | A model's review of weakened and changed tests |
 | [review-answers](review-answers.md) | A model's check of forests, tables, conditions and side inputs against other solutions |
+| [review-5](review-5.md) | A model's review of later test changes, read windows, deferred copies and direct I/O |
 
 ## Input
 

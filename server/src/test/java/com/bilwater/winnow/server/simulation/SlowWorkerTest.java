@@ -405,10 +405,11 @@ class SlowWorkerTest extends ScriptedScenario {
     submitJob(new JobShape(1, 8, 1, 1, false, 8), 240_000_000, 1);
     waitUntil("the load writes", () -> job.blocks.size() > 32);
     cluster.getWorkers().stream()
-        .filter(worker -> !worker.equals(getDriverHost()))
-        .findFirst()
-        .orElseThrow()
-        .slowdownFactor = 50;
+            .filter(worker -> !worker.equals(getDriverHost()))
+            .findFirst()
+            .orElseThrow()
+            .slowdownFactor =
+        50;
     waitForAcceptance();
     loop.advanceTime(20_000);
 
