@@ -46,7 +46,16 @@ The table has the time relative to a healthy run, as the median and range of 5 s
 
 So the target is narrowly missed even there. Duplicates need idle workers, and cost no CPU time in this simulation.
 12 real workers on 3 shared cores miss it by far. One run each took 141 s before this change and 144 s after it, which is 3.0 and 3.9 times the healthy time of its commit. Their CPU time was 328 and 380 s.
-There about 70 restarting JVMs compete with the job, and so do the duplicates. The change is therefore unproven on real processes, and needs a run with a core per worker.
+There about 70 restarting JVMs compete with the job, and so do the duplicates. So the script ran again with 15 cores for its 12 workers, alternating with release 3.0.0, at a36bf2fe and once at bf0a2d41. Every finished job had its fault-free digest.
+
+| `reproduce_churn_livelock.py` | Time relative to the cluster's first, fault-free job | Kills |
+|---|---|---|
+| Release 4.0.0 | 1.2, 1.0, 1.2 | 6, 6, 7 |
+| Release 3.0.0 | 3.1, no round after 4.0, 3.0 | 19, 25, 19 |
+| Release 4.0.0 without kills, one run | 0.7 | 0 |
+
+By the script's measure, which is the target's, it is met. But that first job runs cold code. Against the second job without kills, which took about 10 s, the 14 to 16 s are 1.5 to 1.7 times as long.
+These runs do not separate the gain of `ChurnMeter` from that of the rest of the engine.
 
 ## Added workers
 
