@@ -48,3 +48,27 @@ An exit status of 0 was not enough; the output showed these. Each adapted copy e
 
 `late_offer_ignored` (bug 72) reported that the client found all 30 markers first, but only because the text of the event has changed, so its trigger was unknown.
 Its copy matches the new text and pauses the client, so that the workers find all 30. Every job succeeds.
+
+## Second run, on the rebuilt engine
+
+All 122 commands ran again on commit 61b7a7be, 8 at a time on 10 shared cores, followed by the six fleet scripts. Bug 70 and the bugs outside 1-39 and 55-76 were again left out.
+No script showed a regression or a wrong answer. 113 commands exited with 0, including those of bugs 56 and 60. Bug 37 got no 404, and bug 61 reached 42 restarts of the driver's host.
+
+| Bug | Script | First outcome | Verdict |
+|---|---|---|---|
+| 17, 24, 39, 58 | `cancel_during_upgrade`, `rollback_reuses_ids`, `upgrade_matching_digest`, `upgrade_replan_memory` | Exit status 2 | `WINNOW_PREVIOUS_RELEASE` was unset. They pass unchanged with a build of 1.0.0 |
+| 24 | `pre_upgrade_copy_id_reuse` | The same | With that build, it passes when adapted as above. A worker can be removed only once it is `DOWN` |
+| 24, 32, 68, 69 | The other four scripts that needed an adaptation above | Exit status 2, or 1 for bug 69 | The design prevents the set-up. The adapted copies pass |
+| 31, 72 | Both `rerun` variants, `late_offer_ignored` | Exit status 0, without evidence of the trigger | The adapted copies reach it and pass |
+| 75 | `cancel_does_not_stop_batch` | Exit status 0, but the batch also exited with 0 | No job was submitted after the cancellation, so the trigger did not occur. It was not adapted; `cancelled_batch_continues` cancels all 200 jobs |
+
+Each fleet figure is from one run.
+
+| Fleet script | 3.0.0 | Now | Verdict |
+|---|---|---|---|
+| `empty_worker_wrong_result` | 500,000 edges omitted | Refused with `INPUT_NOT_FOUND` | Passes. The message advises `worker:///PATH`, which the job already uses |
+| `driver_kill_discards_work` | All loaded blocks discarded | 4% | Passes |
+| `priority_inversion` | 88 to 90 times slower | 1.9 | Passes |
+| `added_workers_idle` | 1.8 to 2.0 times slower | 1.02 | Passes |
+| `churn_livelock` | 3 times slower, or no committed round | 1.4, on 10 cores | Passes. A first attempt on 3 overloaded cores was interrupted in the reduce stage after about 130 s; its fault-free job had taken 126 s |
+| `correlated_input_loss` | 2 of 10 jobs fail | 2 of 10 fail with `INPUT_LOST` | Exits with 1. This is the [documented limit](../docs/guarantees.md#losing-several-machines-at-once) of two replicas once the source is deleted. With `input-replicas` 3, 0 of 10 fail |
