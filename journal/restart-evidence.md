@@ -129,3 +129,6 @@ throws, and the leader repeats the request until its term ends. A member now ans
 **That test's own race.** Under load it failed in 2 of 3 runs of the suite. It restarted the first leader at once, and that member, having no command yet, drew a new identity and could win the election.
 The member whose replication the test blocks then kept the old identity, so the second restart found no sufficient set of reports, as the protocol requires. The test now lets the other member stand first.
 It passed 30 repetitions on 3 cores, and still fails without the fix.
+
+**A restart before the first join.** `RatisLogTest.recoversFromWholeClusterRestart` failed once. A new cluster had committed its 40 values and stopped within half a second, before its third member had caught up.
+That member was still incomplete, so the restarted cluster waited for `cluster resume --without 2`, as the rule requires. The test now waits until every member has joined, and still stops without waiting for the last 39 values.

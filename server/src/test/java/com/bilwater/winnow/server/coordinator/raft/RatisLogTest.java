@@ -34,7 +34,10 @@ class RatisLogTest {
   void recoversFromWholeClusterRestart(int memberCount) throws Exception {
     int[] members = IntStream.range(0, memberCount).toArray();
     try (var cluster = new RaftCluster(directory, memberCount, 16)) {
-      cluster.commitValues(0, 40);
+      // A member that has never caught up counts as an empty disk, which requires an operator.
+      cluster.commitValues(0, 1);
+      cluster.waitForValueCount(1);
+      cluster.commitValues(1, 40);
       cluster.stopMembers(members);
       cluster.startMembers(members);
       assertEquals(40, cluster.getValueCount(cluster.waitForLeader()));
