@@ -1,11 +1,13 @@
 """Compares the jobs of batch reports with the reference checkers and with another version's jobs."""
 
+import json
 import math
 import statistics
 import sys
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from pathlib import Path
 
-from harness import Json
+from harness import Json, read_jobs, verify_results, write_manifest
 
 # The verifier's sums are not exact, and geographic centers are rounded after their cost is computed.
 TOTAL_TOLERANCE = 1e-6
@@ -18,6 +20,26 @@ def list_changed_jobs(old_jobs: list[Json], new_jobs: list[Json]) -> list[str]:
         for old_job, new_job in zip(old_jobs, new_jobs, strict=True)
         if _list_digests(old_job) != _list_digests(new_job)
     ]
+
+
+def verify_new_results(
+    manifest: Path,
+    result_directory: Path,
+    jobs: list[Json],
+    verify: Callable[[Path, Path], dict[str, Json]] = verify_results,
+) -> dict[str, Json]:
+    """Returns the checkers' statistics by job name. They run only for digests that they have not accepted before.
+
+    The accepted digests are recorded beside `manifest`, so its inputs must not change.
+    """
+    record_file = manifest.with_name("verified.json")
+    statistics_by_key: dict[str, Json] = json.loads(record_file.read_text()) if record_file.exists() else {}
+    keys_by_name = {job["name"]: " ".join([job["name"], *_list_digests(job)]) for job in jobs}
+    if new_jobs := [job for job in read_jobs(manifest) if keys_by_name[job["name"]] not in statistics_by_key]:
+        new_manifest = write_manifest(result_directory.with_name("unverified.json"), new_jobs)
+        statistics_by_key |= {keys_by_name[name]: job for name, job in verify(new_manifest, result_directory).items()}
+        record_file.write_text(json.dumps(statistics_by_key))
+    return {name: statistics_by_key[key] for name, key in keys_by_name.items()}
 
 
 def check_reported_totals(jobs: list[Json], statistics_by_name: dict[str, Json]) -> None:

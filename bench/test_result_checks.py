@@ -1,9 +1,11 @@
 """Runs the comparisons of bench/night on small reports."""
 
+import tempfile
 import unittest
+from pathlib import Path
 
-from harness import Json
-from result_checks import check_reported_totals, compare_versions
+from harness import Json, read_jobs, write_manifest
+from result_checks import check_reported_totals, compare_versions, verify_new_results
 
 
 def create_job(job_type: str, digest: str, **result: float) -> Json:
@@ -29,3 +31,19 @@ class ResultChecksTest(unittest.TestCase):
         check_reported_totals(jobs, {"msf": {"total_weight": 3.0}})
         with self.assertRaisesRegex(SystemExit, "reports total_weight 3.0"):
             check_reported_totals(jobs, {"msf": {"total_weight": 3.1}})
+
+    def test_verifies_only_new_digests(self) -> None:
+        verified_names: list[str] = []
+
+        def verify(manifest: Path, _: Path) -> dict[str, Json]:
+            names = [job["name"] for job in read_jobs(manifest)]
+            verified_names.extend(names)
+            return {name: {"check_count": len(verified_names)} for name in names}
+
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        manifest = write_manifest(directory / "night.json", [{"name": name, "input": name} for name in ("msf", "kmeans")])
+        for digest in ("b", "c", "b"):
+            jobs = [create_job("msf", "a"), create_job("kmeans", digest)]
+            statistics_by_name = verify_new_results(manifest, directory / "results", jobs, verify)
+        self.assertEqual(verified_names, ["msf", "kmeans", "kmeans"])
+        self.assertEqual(statistics_by_name, {"msf": {"check_count": 2}, "kmeans": {"check_count": 2}})

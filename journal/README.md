@@ -40,6 +40,11 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [first-night](first-night.md) | JVM options and the warm-up, for the first night of a cluster |
 | [production-night](production-night.md) | Measurements of the production night |
 | [real-machines-4](real-machines-4.md) | Why the rebuilt engine was slower on separate machines, and what fixed it |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase's tail and the use of the cores in both nights at full size, against the hardware's limit |
+| [thousand-workers](thousand-workers.md) | Listings, the comparison of copies and overload on 1,000 workers |
+| [driver-heap](driver-heap.md) | A driver's heap at 10,000 workers, and the limit on a job's width |
+| [night-data-path](night-data-path.md) | The bytes, blocks and input calls of the night on 16 workers |
+| [msf-pruned-reads](msf-pruned-reads.md) | The serial steps of the production forest, and the bound of each |
 | [fleet-scaling](fleet-scaling.md) | Scaling from 16 workers on loopback to 1,000 on a network |
 | [fleet-regression](fleet-regression.md) | Overloaded driver hosts at 1,000 workers, a regression that came with quotas |
 | [deployment-trial](deployment-trial.md) | The first installation on separate machines |
@@ -57,6 +62,8 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [code-review](code-review.md) | A model's independent review of the server and client code |
 | [independent-check-2](independent-check-2.md) | The second independent check of the promises |
 | [independent-check-3](independent-check-3.md) | A model's check of the promises under dispatchers, exports and the early digest |
+| [independent-check-4](independent-check-4.md) | A model's check of the promises on the rebuilt engine, with zones, churn and the new job options |
+| [manual](manual.md) | The manual's structure, its generated references, and what was cut |
 | [regressions-4](regressions-4.md) | The old reproductions on the designs of 4.0.0, and their adaptations |
 | [suspicions](suspicions.md) | A verdict on each suspected bug |
 | [engine-review](engine-review.md) | A model's independent review of the transport, the cap, replanning and publication |

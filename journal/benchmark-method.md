@@ -107,3 +107,18 @@ Three alternating series of three runs on an idle machine. The first series of a
 | Sparse forest | 2.93 (2.78-3.53) | 2.53 (2.48-2.83) |
 
 The plain night's new median is inside the old range, so that gain is not established.
+
+## Every run of release 4.0.0
+
+Seed 60413, in run order, on an idle machine. The four clusters of a series followed each other. The third series was about a fifth faster for the two older versions and a tenth for the new one, for an unknown reason.
+
+| Version | First nights | Second nights | Workers' CPU-s of the second nights |
+|---|---|---|---|
+| f8e8bc51 | 12.61, 12.84, 10.27 | 11.84, 11.44, 9.03 | 169, 162, 126 |
+| cbd57ea | 19.76, 19.94, 14.63 | 16.50, 17.57, 13.52 | 246, 263, 200 |
+| f4267e1f | 11.32, 11.61, 10.56 | 10.54, 10.57, 9.02 | 146, 145, 123 |
+| f4267e1f, 200 workers | 88.8, 81.8, 70.2 | 42.9, 38.0, 33.5 | 664, 588, 519 |
+
+At 33f7eb73, on another instance, the night took 10.90, 8.68 and 8.22 s from CSV, 11.79, 9.05 and 9.43 from Snappy, and 11.62, 10.79 and 9.93 from zstd.
+From MinIO it took 11.37, 9.82 and 9.39; 10.37, 9.60 and 10.09; and 10.79, 9.74 and 10.33. The count of messages in 10 JVMs ran while the other 16 cores generated inputs.
+The first forest of a new cluster of two large workers took 4.46 s, and the later ones 1.64 and 1.49. The cause was not examined.

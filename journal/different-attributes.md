@@ -25,3 +25,27 @@ Four workers of 256 MiB and one core, on three cores of a busy machine. Seconds 
 
 Both took 3 rounds. For 4M sites the result file equals that of the prefiltered input, and the table's broadcast has 53.5 MiB in the first round and 11.5 MiB later.
 `verify` accepts it, and rejects the unfiltered result. About half of the added time is the load of the table, which is not optimized.
+
+## Equal after a fallback, and with more pairs
+
+Exact greedy results were equal from the start. The others depended on the statistics of all rows: the row count sets the sample of the weight windows, the vertex count their size,
+and both set the sample and the numbering of `--maximize-pairs`. Sites that lose all their edges change the vertex count and the id range.
+
+| Option for the windows | Decision |
+|---|---|
+| Filter or count in a round of its own | One window less than the prefiltered job, so it falls back where that is exact |
+| Windows that depend only on the set of edges, for all jobs | Every weighted matching would oversample, and a sketch that fits a summary needs a margin of a fifth of each window |
+| Only the row count, in the summaries | Equal only if every site keeps an edge |
+| **The sampling round recomputes the loader's statistics** | **Chosen.** The right sample rate is known only afterwards, so map tasks write the highest possible one, 2.3%. The reduce task reads each sorted run only up to the true rate |
+
+Pair statistics use the same recount, because the combined input has lost the row count of the prefiltered one.
+
+Two cases remain, and both need sites without any valid edge and a prefiltered job that falls back. The loader counts names, which a task no longer has, so with names the loaded vertex count stays.
+And a job whose rows fit one window is exact, even where the prefiltered job, with fewer vertices, is not.
+
+For `--maximize-pairs`, I first meant to reproduce the loader's counts too. That needs the exact number of vertices with a valid edge, which is a second shuffle of vertex sets, and still fails for names.
+Instead the round now depends only on the edges, for all jobs. The first round sketches their endpoints, and the reduce task numbers exactly the endpoints of its sample, at the cost of one more pass over it.
+Vertices without a sampled edge no longer count toward the search's target. Results can differ from those of release 3.0.0.
+
+With the recount disabled, three of the five tests that fall back failed. The other two had the same sample rate with and without the filter, so one of them got more rows.
+On the grids of `bench/maximize-pairs`, the unmatched sites stayed at 18,990 and 30,980. On the neighbor graph they rose from 19,970 to 20,500, but its greedy matching has changed too. I did not time the recount or the added pass by themselves.

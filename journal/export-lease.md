@@ -11,7 +11,7 @@ A multipart upload can be fenced, by aborting it.
 
 ## Design
 
-[S3 output](../docs/s3-output.md) describes it: a lease per key, immutable keys for extra tables, the primary object as the manifest, and copies after the commit.
+[S3 output](../docs/results.md#s3) describes it: a lease per key, immutable keys for extra tables, the primary object as the manifest, and copies after the commit.
 No reusable key is deleted, so a job that would leave an obsolete copy is refused.
 
 | Option | Why not |

@@ -24,7 +24,8 @@ Five dependencies pointed upwards, and needed a method or constant moved first: 
 The documented classes of the Java client keep their packages. Stored records name their subtypes without the package, so no format changed. `CompilerOptions` names packages in
 strings, which no compiler checks, and one pattern had to follow the S3 client.
 
-## Not done
+## Fallbacks for older coordinators
 
-The clients still have a few fallbacks for older coordinators. One filters the job list, without which `cancel --request-id` cancels every job of a 1.0.0 cluster. They can go once a client
-rejects other major versions, which belongs with the new request for batches.
+They stayed at first, because without one of them `cancel --request-id` cancelled every job of a 1.0.0 cluster. Both clients now reject other major versions, and the fallbacks are deleted.
+What remains reads stored data: an old `_MANIFEST.json`, old S3 objects, and the duplicate column names of old centers. The API still accepts and ignores an offer's `unfinished_export`,
+because that component keeps its index in the stored record.

@@ -72,3 +72,54 @@ Each fleet figure is from one run.
 | `added_workers_idle` | 1.8 to 2.0 times slower | 1.02 | Passes |
 | `churn_livelock` | 3 times slower, or no committed round | 1.4, on 10 cores | Passes. A first attempt on 3 overloaded cores was interrupted in the reduce stage after about 130 s; its fault-free job had taken 126 s |
 | `correlated_input_loss` | 2 of 10 jobs fail | 2 of 10 fail with `INPUT_LOST` | Exits with 1. This is the [documented limit](../docs/guarantees.md#losing-several-machines-at-once) of two replicas once the source is deleted. With `input-replicas` 3, 0 of 10 fail |
+
+## Third run, on the final code
+
+All 157 commands of bugs 1-85, the six fleet scripts and 12 adapted copies ran on commit 4735776a, up to 13 at a time on 32 shared cores. Bugs 70 and 85, which concern the web page, have no script.
+No script showed a regression or a wrong answer. 151 of the commands, five fleet scripts and all adapted copies exited with 0. The load average was mostly 100 to 160, so no timing is a result.
+One later commit changed when a `worker://` part may load. So 15 commands ran again on 5e5bd1e5, and passed: those of bugs 6, 20-22, 28, 30 and 62, `marker_beside_worker_file` and three fleet scripts.
+
+| Bug | Script | Exit status | Cause | Adapted copy |
+|---|---|---|---|---|
+| 1 | `history/reinstall_input_loss` | 2 | The job ends before the reinstall. This is new | It has k = 2,500 instead of 500 |
+| 24 | `pre_upgrade_copy_id_reuse`, `resumed_job_wrong_download` | 2 | As in the first run | As there |
+| 32 | `concurrent_exports_mix_tables` | 2 | Job 1 ends despite the one delayed request | It delays every attempt of job 1's commit. Job 2 waits for the lease, and then has both objects |
+| 68 | `client_error_removes_initial_centers` | 2 | As in the first run | As there |
+| 69 | `restore_after_drain` | 1 | As in the first run: `cluster check` waits for the retired workers. The download succeeds | As there |
+| Fleet | `correlated_input_loss` | 1 | 1 of 10 jobs fails, which is the documented limit of two replicas | With `input-replicas` 3, none fails |
+| 31 | Both `rerun` variants | 0, without the trigger | As in the first run | As there; it requires `OUTPUT_CHANGED` |
+| 72 | `late_offer_ignored` | 0, trigger unknown | As in the first run | As there; the workers find all 30 markers |
+| 75 | `cancel_does_not_stop_batch` | 0, without the trigger | One request now creates up to 512 jobs | It has 530 jobs, and delays the last 18 submissions. None runs after the cancellation |
+
+`rollback_reuses_ids` (bug 24) passes because release 1.0.0 refuses the converted directory, so that rollback cannot occur. Bug 61's script reached 26 restarts unchanged, and its copy 25.
+
+| Fleet script | Figure | Limit |
+|---|---|---|
+| `empty_worker_wrong_result` | Refused with `INPUT_NOT_FOUND` | No omitted edge |
+| `driver_kill_discards_work` | 0% discarded; 1% on 5e5bd1e5 | |
+| `priority_inversion` | 4.6 times slower, at 2.1 against 0.5 s; 2.7 on 5e5bd1e5 | 5 |
+| `added_workers_idle` | 0.82 times the time | |
+| `churn_livelock` | 1.4 times slower | 4 |
+
+Earlier runs, of bugs 40-54 and 77-84 on e5b07db2 and of the others on ff195b46, had three further exits with status 2, at a load average near 200. Both commands of `unreadable_shuffle_job_failure` did not reach round 2 in 90 s,
+and `listing_disk_deadlock` did not see two jobs queue. They passed unchanged in every later run. On 6 overloaded cores, `churn_livelock` took 3.0 times as long under 227 kills, and over half of that was its four reduce tasks.
+
+## Upgrades and released programs
+
+The fixtures of `UpgradeIT` are small, and have one coordinator. So the real builds of each release also wrote a cluster of 3 coordinators and 4 workers: a night of 40 jobs at scale 0.01, and four jobs of 1.5 to 6 million rows.
+Those four then ran again, all nodes were killed while they were accepted or running, and their sources were deleted. Releases 2.0.0 and 3.0.0 also wrote a backup.
+
+| Written by | Opened by | Jobs | Result files, all identical | Resumed jobs, all verified | Backup |
+|---|---|---|---|---|---|
+| 3.0.0 | e5b07db2 | 48 | 46 | 4 | Restores beside converted and unconverted workers |
+| 2.0.0 | e5b07db2 | 48 | 46 | 4 | The same |
+| 1.0.0 | ff195b46 | 48 | 45 | 4 | That release has none |
+| All three in turn | ff195b46, 29d67ff1 | 144 | 145 | 4 | The same as for 3.0.0 |
+
+Every member of a finished job's status kept its value. Each cluster then passed `cluster check`, ran a valid night into the old output directory, and served the same files after `purge-quarantine` and a restart.
+
+The README's `bin/winnow` commands ran in a fresh clone of 29d67ff1. The unpacked archive ran a TLS cluster with its own configuration files and with those of 3.0.0; the systemd unit was not started.
+The `curl` walkthrough, Python snippet, `nightly.py`, `PlaceCaches.java` and example commands of 3.0.0 ran against it with only paths, addresses and sizes changed; its S3 commands were left to the reproductions.
+None of its 38 commands has lost an option. The Java records that have more components are an upgrade step.
+
+Reading the clients for fallbacks showed one loss that no script covers: [a result could replace the job's candidates or vertex table](bugs/local-output/bug-4-output-replaces-input.md).

@@ -16,7 +16,7 @@ All were in `--where` on text, unsigned and wide decimal columns. `verify` share
 | `x = 9223372036854775808` | Its neighbors | Selected, as the same double | Exact |
 | `x > 100` | `inf` | Dropped, but selected in Parquet | Selected |
 
-Refusing every text under a numeric condition was rejected, because `rtt < 100` is the natural way to drop `timeout`. `status != ok` still selects the text `NULL`, `\N` or `NA`: the last is also a region.
+Refusing every text under a numeric condition was rejected, because `rtt < 100` is the natural way to drop `timeout`. `status != ok` still selected the text `NULL`, `\N` or `NA`; [table-snapshots](table-snapshots.md#nulls-in-text) has the later fix.
 
 ## What agreed
 

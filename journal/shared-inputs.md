@@ -19,6 +19,19 @@ with it, on a busy machine. The rows alternated, while the compilers were still 
 A second job costs nearly a whole job, and loading is 60 to 69% of a job's time. In a profile of the pair, decoding had 25% of the workers' CPU time. Fetching had
 9 to 28% more than a local read, by the forest's rows. So fetching and decoding are 35 to 50% of a job here, and storing and computing are the rest.
 
+### From a local CSV file
+
+After [the changes to the data path](night-data-path.md), four workers of 256 MiB on 4 cores ran the same batches on 30M edges in 568 MB of CSV, without a cap. The rows alternated, after one unlisted pass.
+Each job's digest was the same in all batches.
+
+| Batch | Makespan, s | Workers' CPU, s | Share of each job's time until acceptance |
+|---|---|---|---|
+| Forest | 1.59, 1.60, 1.38 | 4.35, 4.39, 3.81 | 65 to 68% |
+| Matching | 1.44, 1.46, 1.40 | 3.99, 3.97, 3.70 | 59 to 65% |
+| Both | 2.91, 2.99, 2.84 | 9.11, 8.66, 8.72 | 56 to 70% |
+
+So one load for both would save at most 0.8 s, or 28% of such a pair (derived). The 40 jobs of the 10 GB night have 40 distinct inputs, and would save nothing.
+
 ## Options
 
 | Option | Saves, of the second job (derived) | Why not |
@@ -30,5 +43,5 @@ A second job costs nearly a whole job, and loading is 60 to 69% of a job's time.
 
 ## Decision
 
-None was built, and this is a miss. The options that keep jobs independent save the least, and the one that saves most needs an input that is a catalog object of its own, with a
+None was built. A shared load is refuted for the measured nights, and remains a miss for batches that repeat an input. The options that keep jobs independent save the least, and the one that saves most needs an input that is a catalog object of its own, with a
 cap, a repair and a reference count. That is the design to build if nights turn out to repeat large inputs. The production night repeats none, so it would gain nothing today.

@@ -28,3 +28,7 @@ Its inputs had up to 8M rows. Workers had 256 MiB. Seeded faults killed and rest
 | 64 | 1 without faults, 3 with | 4 workers, 1 coordinator | Identical to those of 4 |
 
 `verify-batch` accepted all eight results. The largest resident set of a worker that was alive at the end was 215 MiB.
+
+## Planning without the files
+
+`plan` refused most side inputs. Reading them would give exact sizes, but they must have the ids or coordinates of a main input, which `plan` lacks. It assumes their sizes instead, and prints them.

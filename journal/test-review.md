@@ -185,6 +185,42 @@ Two cases still have none: a result with many small blocks that fails at its end
 A seventh model that wrote none of the changes read f88ff5e5 and c12932a1 (5dfdf310 changes no test), and ran the changed tests and one of `DiskLossTest` once. They are as strict or stricter, and their waits are bounded. The delayed submission can fail under load only if five attempts in a row exceed 3 s.
 Any transient 503 would have made the expected failure `anOlderCopyConfirmsNoSubmissionBeforeItsWorkerRegisters` pass, so it now also requires the text of the loss. That addition has had no second review.
 
+## From e5b07db2 to release 4.0.0
+
+A model that wrote none of these changes, except those of the last table, read every removed or changed line of a fault test, harness or checker in this range.
+[review-5](review-5.md) and [engine-review](engine-review.md) cover the commits before it.
+
+**Reserved nodes in the simulation.** Since b36235e3, `simulation.FaultSchedule` skips a node that another fault or a procedure has reserved. That removed no overlapping fault. The class did not exist in f8e8bc51.
+Its three earlier users each run one schedule, which injects one fault at a time, and no operator, so every reservation succeeds and the random draws keep their order.
+The scenarios of f8e8bc51 use `server.simulation.FaultInjector`, which has no reservations; it now also gives machines with several workers prolonged faults.
+The new `OperationsSimulationTest` overlaps up to two faults and a procedure, but never on one node. Only the older simulation, with its model of a worker, overlaps faults there.
+
+| Test | Verdict | Basis |
+|---|---|---|
+| `DiskAuditor` | Stricter: it adds up the workers of a machine, and requires two zones. A job with a table of changes may keep twice its result's records on disk; no earlier campaign had one | Reading |
+| `ScheduleRun`, `CampaignCommand` | As strict for every earlier campaign, with the same random draws, and stricter for extra tables and the coordinators' memory. A refusal is accepted only for distinct parts after a replaced disk, and only their faults are limited to 12 s | Reading |
+| `Fault`, `FaultSchedule`, `FaultInjector` | As strict. The new kind and target are appended, and the seeded campaigns name their kinds | Reading |
+| `Workload`, `ExpectedResults`, `ExportTarget`, `disk_faults.c` | Stricter. Side inputs are deleted at acceptance too. Only jobs with input options stay on shared paths, and the earlier workloads have none | Reading |
+| `ResultPrefixTest`, `SyntheticProgram`, `MockCluster`, the Python tests | Only fixtures and added cases | Reading |
+| `FaultInjector.degradeDisks`, `NodeProcess` (11440271) | **Accepts one more outcome:** a worker that starts during a disk fault and exits before it listens is restarted, as by a service manager. Its exit status is not checked. An exit of a listening worker, or a second failed start, still fails the schedule | Reading |
+| `HistoryChecker`'s check of `peak_held_records` (5528f80f) | Unchanged, but **it detects less.** The driver now assumes that a worker which admits a block has stayed within its share, so the reported stored records cannot show a worker's violation. `DiskAuditor`, `CapChecker` and `InvariantChecker` measure the workers themselves | Reading |
+| `RequestBudgetTest` (bbeda5dd) | **Looser** for `StageReport`, by 14% on 16 workers and 3% on 200, and tighter in five other figures. It concerns cost only | Reading |
+| `SourceScenarioTest` | Only added cases, against e5b07db2. One of them first required a second load after an uncompared copy was lost, and now requires that the load is kept; see below | Reading |
+| `ClusteringChecker`, `SiteChecker` | Stricter. Their checks are unchanged, and `ThresholdChecker` is new | Reading |
+| `IsolatedSourceTest` | As strict. Opening a file makes no call any more, so the first read must fail, with the same code and limit | Reading |
+| `BatchListingTest`, `MergedListingTest`, `MembershipTest`, `TimeoutsTest`, `OverloadTest`, `MassSuspicionTest`, `TemporaryClusterIT` and the simulation's layouts | As strict or stricter. They follow new messages and shorter intervals | Reading |
+
+**Guarantees.** The promises and definitions kept their wording, and the sections on coordinators and S3 repeat what other pages promised. The limit on Iceberg roots is gone.
+One limit is new: if one of a part's two holders is skipped, the part may come from either copy. Before, it came from the other one, which had not been compared either.
+For three holders, cb8c6015 could prefer the skipped copy to two equal ones; a1f3aea6 undid that. The last commit reviewed is 5e5bd1e5.
+
+The reviewer's own changes have had no second review:
+
+| Test | Change |
+|---|---|
+| `LoadStagesTest.countsWholeSplitsThatFillMuchOfAShare` | New. With whole splits counted, 600M rows on 200 workers at a fraction of 0.02 made 71 remote writes; with that policy disabled, 603. The test requires fewer than 150. Its control, for splits that fill little of a share, followed the wider count of 60e321ec and now bounds the number of count tasks |
+| `MemoryAccountTest`, `TopologyTest`, `SelectorContractTest`, `PreemptionTest` | Their cases of nested accounts, groups of cells, listeners in a selector and a wait for the cap went with that code, which the product never called |
+
 ## The promise that did not hold
 
 This section describes d278e1b4. [Bug 172](bugs/replicas/bug-172-degraded-publication.md) has since restored the promise and its check.
@@ -206,3 +242,8 @@ Fault-free seed 1295 (`Simulation.runScenario(FAULT_FREE, 1295)` at e658b359) fa
 It is not among the seeds that CI runs with this scenario, and was the only such failure in 1,000. 
 Its trace shows a deliberate duplicate. A map task scans 37 MB on a worker that holds only a part of them. When their writer has finished its own task,
 `SpeculationPolicy.duplicateOnWriter` starts the scan there too. The check knows no such duplicate, and was left as strict as it is.
+
+## A race in the test of a new worker on a full disk
+
+`newWorkerOnFullDiskJoinsOnceItCanWrite` failed once in CI: it saw `catalog-id.tmp`, which a worker writes in the background just after it registers. The test now rejects any other temporary file at once, and waits for that one's rename.
+A model that wrote neither found the test wrong and the system right, and proposed that form. It also read nine changed unit tests. Two had lost an assertion, which `JobSpecTest` and `LoadStagesTest` now have again.

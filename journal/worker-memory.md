@@ -107,3 +107,9 @@ The reflection and glibc settings cost no measurable time. Two clusters of two T
 Their workers took 69.4, 73.4 and 69.2 CPU-seconds with the settings, and 70.9, 75.5 and 71.5 without. The other changes were not timed.
 
 **The refusals** were all `MEMORY_LIMIT_EXCEEDED`, and correct. One input has 2.4 million sparse ids, whose matching needs 70 MiB of task memory. These workers have 44 with 4 cores, and 68 with one.
+
+## An hour on the finished engine
+
+At e5b07db2, an hour of the same load with TLS and 4 cores per worker ran 7,314 jobs, on 6 cores that other tests shared. Another 27 were refused. The workers peaked at 246,712 and 244,592 KiB, which leaves 5.9%,
+and the coordinator at 222,736. Ten minutes without TLS reached 239,044 KiB.
+At 4735776a, ten minutes reached 243,472 KiB with TLS and 245,552 without.

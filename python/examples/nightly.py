@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from winnow import Client, Job, WinnowError
+from winnow.model import EARLIER_RESULT_KEYS, SIDE_INPUT_KEYS
 from winnow.selection import InputMatcher, list_aliases
 from winnow.tables import EXTRA_TABLE_NAMES, rename_earlier_tables, restore_earlier_tables
 from winnow.upload import resolve_location
@@ -28,10 +29,10 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
     """Exits if a job would write what another job writes or reads. A job may start from its own result."""
     get_matcher = cache(InputMatcher)
     readers = [
-        (entry, key, get_matcher(resolve_location(entry[key], input_directory)))
+        (entry, key.replace("-", "_"), get_matcher(resolve_location(value, input_directory)))
         for entry in entries
-        for key in ("input", "initial_centers", "initial-centers")
-        if entry.get(key)
+        for key, value in entry.items()
+        if value and key.replace("-", "_") in ("input", *SIDE_INPUT_KEYS)
     ]
     locations = set()
     for entry in entries:
@@ -43,7 +44,7 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
             locations.add(location)
             aliases = list_aliases(location)
             for reader, key, matcher in readers:
-                if (reader is not entry or key == "input") and matcher.can_select(aliases):
+                if (reader is not entry or key not in EARLIER_RESULT_KEYS) and matcher.can_select(aliases):
                     sys.exit(f"Job '{reader.get('name')}' reads {location} of job '{name}'; give it a copy")
 
 

@@ -19,12 +19,21 @@ from winnow import Client, Job, WinnowError
 from winnow.upload import LocalInput, Upload
 
 RESULT = b"source,target\n1,2\n"
-TABLE = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).hexdigest()}
+TABLE = {
+    "name": "result",
+    "record_count": 1,
+    "byte_count": len(RESULT),
+    "digest": hashlib.sha256(RESULT).hexdigest(),
+    "segment_byte_counts": [],
+    "location": None,
+    "immutable_location": None,
+}
 
 
 def encode_job(state: str, **members: object) -> bytes:
     defaults = {"id": "7", "name": "job", "state": state, "reason": None, "progress": None, "result": None}
-    return json.dumps({**defaults, "request_id": "own", "submitted_at_millis": 5, **members}).encode()
+    input_members: dict[str, object] = {"input": None, "input_location": "s3://bucket/edges", "side_input_locations": {}}
+    return json.dumps({**defaults, **input_members, "request_id": "own", "submitted_at_millis": 5, **members}).encode()
 
 
 def create_chunk(file: Path, offset: int, url: str) -> dict[str, object]:

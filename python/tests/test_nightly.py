@@ -51,3 +51,14 @@ class NightlyTest(unittest.TestCase):
                 self.count_submissions(other_job)
         with self.assertRaisesRegex(SystemExit, "s3://bucket/1/caches.csv"):
             self.count_submissions({"initial-centers": "s3://bucket/1/caches.csv"}, "s3://bucket")
+
+    def test_refuses_an_output_that_is_a_side_input_of_another_job(self) -> None:
+        for key in ("previous", "candidates", "vertex_table", "vertex-table"):
+            with self.subTest(key), self.assertRaisesRegex(SystemExit, "Job 'other' reads .*out/1/caches.csv"):
+                self.count_submissions({key: "out/1/caches.csv"})
+
+    def test_lets_a_result_replace_only_an_earlier_result(self) -> None:
+        for key in ("candidates", "vertex_table"):
+            with self.subTest(key), self.assertRaisesRegex(SystemExit, "Job 'other' reads .*out/1/other.csv"):
+                self.count_submissions({key: "out/1/other.csv"})
+        self.assertEqual(self.count_submissions({"previous": "out/1/other.csv"}), 2)

@@ -20,7 +20,7 @@ class TablesTest(unittest.TestCase):
         (self.directory / "client.token").write_text("token\n")
         self.client = Client("http://127.0.0.1:1", self.directory, retry_timeout=0)
         (self.directory / "client.token").unlink()
-        self.side_location: str | None = None
+        self.side_locations: dict[str, str] = {}
         self.download_tables("old", ["result", "components"])
 
     def download_tables(self, text: str, names: list[str], failing_name: str = "", input_name: str = "links") -> None:
@@ -33,10 +33,11 @@ class TablesTest(unittest.TestCase):
             self.client.download_tables(self.create_job(names, input_name), self.directory / "forest.csv")
 
     def create_job(self, names: list[str], input_name: str) -> Job:
-        tables = [{"name": name, "record_count": 1, "digest": name} for name in names]
-        document = {"id": "7", "name": "job", "type": "msf", "state": "SUCCEEDED", "reason": None, "progress": None}
+        members: dict[str, object] = {"record_count": 1, "byte_count": 3, "segment_byte_counts": [], "location": None, "immutable_location": None}
+        tables = [dict(members, name=name, digest=name) for name in names]
+        document: dict[str, object] = {"id": "7", "name": "job", "type": "msf", "state": "SUCCEEDED", "reason": None, "progress": None, "input": None}
         document["input_location"] = str(self.directory / input_name)
-        document["side_input_location"] = self.side_location
+        document["side_input_locations"] = self.side_locations
         return Job.from_json({**document, "result": {"tables": tables}})
 
     def read_files(self) -> dict[str, str]:
@@ -131,7 +132,7 @@ class TablesTest(unittest.TestCase):
             self.assertEqual(self.read_files()["forest.csv"], input_name)
 
     def test_leaves_the_initial_centers_in_place_until_their_rename(self) -> None:
-        self.side_location = str(self.directory / "forest.csv")
+        self.side_locations = {"initial_centers": str(self.directory / "forest.csv")}
         with patch.object(Path, "replace", side_effect=KeyboardInterrupt), self.assertRaises(KeyboardInterrupt):
             self.download_tables("new", ["result", "components"])
         self.assertEqual(self.read_files(), {"forest.csv": "old", "_previous/forest.components.csv": "old"})
@@ -139,6 +140,18 @@ class TablesTest(unittest.TestCase):
         self.assertEqual(self.read_files()["forest.csv"], "new")
 
     def test_refuses_an_extra_table_that_is_the_initial_centers(self) -> None:
-        self.side_location = str(self.directory / "forest.components.csv")
+        self.side_locations = {"initial_centers": str(self.directory / "forest.components.csv")}
         with self.assertRaisesRegex(WinnowError, "is an input of"):
             self.download_tables("new", ["result", "components"])
+
+    def test_replaces_only_a_side_input_that_is_an_earlier_result(self) -> None:
+        for key in ("candidates", "vertex_table"):
+            self.side_locations = {key: str(self.directory / "forest.csv")}
+            with self.assertRaisesRegex(WinnowError, "is an input of"):
+                self.download_tables("new", ["result"])
+            with self.assertRaisesRegex(WinnowError, "is an input of"):
+                self.client.download_result(self.create_job(["result"], "links"), self.directory / "forest.csv")
+        self.assertEqual(self.read_files(), {"forest.csv": "old", "forest.components.csv": "old"})
+        self.side_locations = {"previous": str(self.directory / "forest.csv")}
+        self.download_tables("new", ["result"])
+        self.assertEqual(self.read_files()["forest.csv"], "new")

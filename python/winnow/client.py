@@ -18,8 +18,8 @@ from urllib.parse import quote, urlencode
 from .batch import POLL_SECONDS, BatchPoll, BatchRequest, is_upload_required
 from .download import download_table
 from .listing import list_parts
-from .model import Job, WinnowError
-from .tables import replace_tables, require_outside_input
+from .model import SIDE_INPUT_KEYS, Job, WinnowError
+from .tables import replace_tables, require_outside_inputs
 from .transport import RetrySchedule, TransientError, Transport
 from .upload import LocalInput, Upload, resolve_location
 
@@ -30,7 +30,6 @@ MANIFEST_KEYS_BY_MEMBER = {
     "timeout_seconds": "timeout",
     "wait_for_input_seconds": "wait_for_input",
 }
-SIDE_INPUT_KEYS = ("candidates", "initial_centers", "previous", "vertex_table")
 UPLOAD_POLL_SECONDS = 0.02
 
 
@@ -206,9 +205,9 @@ class Client:
     def download_result(self, job: Job, output_file: str | Path, table: str = "result") -> None:
         """Writes a table as Parquet if output_file ends in .parquet, else as CSV.
 
-        output_file appears atomically, and only if it matches the published digest. It must be outside the job's input.
+        output_file appears atomically, and only if it matches the published digest. It must be outside the job's inputs.
         """
-        require_outside_input(job, [Path(output_file)])
+        require_outside_inputs(job, [Path(output_file)])
         self._download_table(job, output_file, table)
 
     def download_tables(self, job: Job, output_file: str | Path) -> None:

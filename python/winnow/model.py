@@ -7,6 +7,10 @@ from typing import Any, Literal
 
 JobState = Literal["LOADING", "REFUSED", "ACCEPTED", "RUNNING", "EXPORTING", "SUCCEEDED", "FAILED", "CANCELLED"]
 
+# The side inputs that the job's own primary table may replace.
+EARLIER_RESULT_KEYS = ("initial_centers", "previous")
+SIDE_INPUT_KEYS = ("candidates", "vertex_table", *EARLIER_RESULT_KEYS)
+
 
 class WinnowError(Exception):
     """A rejected request or, with code CLUSTER_UNAVAILABLE, one whose retries timed out."""
@@ -58,9 +62,8 @@ class Job:
 
     @property
     def side_inputs(self) -> dict[str, str]:
-        """The locations of the side inputs by name. A cluster before release 4.0.0 reports only the initial centers."""
-        locations = {"initial_centers": self.document.get("side_input_location"), **(self.document.get("side_input_locations") or {})}
-        return {name: location for name, location in locations.items() if location}
+        """The locations of the side inputs by name."""
+        return dict(self.document["side_input_locations"])
 
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Job:
@@ -75,10 +78,10 @@ class Job:
                 table["name"]: Table(
                     table["record_count"],
                     table["digest"],
-                    table.get("byte_count", 0),
-                    table.get("location"),
-                    tuple(table.get("segment_byte_counts", ())),
-                    table.get("immutable_location"),
+                    table["byte_count"],
+                    table["location"],
+                    tuple(table["segment_byte_counts"]),
+                    table["immutable_location"],
                 )
                 for table in tables
             },

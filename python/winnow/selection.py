@@ -70,9 +70,9 @@ def _resolve_input(location: str) -> tuple[set[str], dict[Path, list[Path]], flo
 class InputMatcher:
     """The client may run on a worker's machine, so a worker:// path counts as local."""
 
-    def __init__(self, location: str | None) -> None:
-        location = (location or "").removeprefix("worker://")
-        self._input_aliases = {location} if location else set()
+    def __init__(self, location: str) -> None:
+        location = location.removeprefix("worker://")
+        self._input_aliases = {location}
         self._links_by_target: dict[Path, list[Path]] = {}
         self.newest_link_millis = 0.0
         self._unresponsive_location: str | None = None

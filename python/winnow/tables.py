@@ -13,7 +13,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .download import resolve_target, sync_directory
-from .model import Job, WinnowError
+from .model import EARLIER_RESULT_KEYS, Job, WinnowError
 from .selection import InputMatcher, list_aliases
 
 EXTRA_TABLE_NAMES = ["components", "unmatched", "assignments", "changes"]
@@ -28,7 +28,8 @@ def replace_tables(job: Job, primary_file: Path, download_table: Callable[[Path,
     files = [_get_file(primary_file, name) for name in names]
     targets = [resolve_target(file) for file in files]
     # A job may start from its own earlier result, which stays in place until it is replaced.
-    matchers = [require_outside_input(job, files), *(require_outside_input(job, files[:-1], location) for location in job.side_inputs.values())]
+    earlier_results = [location for key, location in job.side_inputs.items() if key in EARLIER_RESULT_KEYS]
+    matchers = [*require_outside_inputs(job, files), *(_require_unselected(job, files[:-1], location) for location in earlier_results)]
 
     def is_movable(file: Path) -> bool:
         return file.is_file() and not any(matcher.can_select(list_aliases(file)) for matcher in matchers)
@@ -71,23 +72,30 @@ def _get_file(primary_file: Path, table_name: str) -> Path:
     return primary_file if table_name == "result" else primary_file.with_suffix(f".{table_name}{primary_file.suffix}")
 
 
-def require_outside_input(job: Job, files: list[Path], side_location: str | None = None) -> InputMatcher:
-    """Raises WinnowError if the job's input, or else side_location, would select one of files, and returns its matcher."""
-    location = side_location or job.document.get("input_location")
-    job_input = InputMatcher(location)
+def require_outside_inputs(job: Job, files: list[Path]) -> list[InputMatcher]:
+    """Raises WinnowError if an input other than an earlier result would select one of files, and returns their matchers."""
+    location = job.document["input_location"]
+    main_input = _require_unselected(job, files, location)
     for file in files:
-        if job_input.can_select(list_aliases(file)):
-            message = f"{file} is an input of job {job.id}, which reads {location}; choose another output_file"
-            raise WinnowError("INVALID_PARAMETER", message)
-        if side_location is None and _may_be_former_target(job, job_input, file):
+        if _may_be_former_target(job, main_input, file):
             message = f"{file} may have been an input of job {job.id}, because a link of {location} was replaced after that job started"
             raise WinnowError("INVALID_PARAMETER", f"{message}; choose another output_file, or delete the file")
-    return job_input
+    side_locations = [location for key, location in job.side_inputs.items() if key not in EARLIER_RESULT_KEYS]
+    return [main_input, *(_require_unselected(job, files, location) for location in side_locations)]
+
+
+def _require_unselected(job: Job, files: list[Path], location: str) -> InputMatcher:
+    matcher = InputMatcher(location)
+    for file in files:
+        if matcher.can_select(list_aliases(file)):
+            message = f"{file} is an input of job {job.id}, which reads {location}; choose another output_file"
+            raise WinnowError("INVALID_PARAMETER", message)
+    return matcher
 
 
 def _may_be_former_target(job: Job, job_input: InputMatcher, file: Path) -> bool:
     """The cluster records no link targets, so any file of a possible age and size counts."""
-    status, report = job.document, job.document.get("input")
+    status, report = job.document, job.document["input"]
     if not report or not file.is_file():
         return False
     start_millis = status["submitted_at_millis"] + 1000 * status["input_wait_seconds"]

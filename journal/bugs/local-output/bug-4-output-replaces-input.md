@@ -11,3 +11,7 @@
 **Tests.** `LocalOutputTest` (23 of 24 cases) and `S3ReplacementIT.refusesATableThatItsInputSelects` failed before the fix. Its scripts exit with 0.
 
 **Cost.** An output inside an input directory is refused. The manifest has the new member `tables`. Results of earlier releases stay in `_previous/` until the user deletes them. `winnow result` does not know its job's input, and makes no such check.
+
+**Recurrence.** A job may replace its initial centers, and that exception was written for "the side input". When 4.0.0 added further ones, `--candidates sites.csv --output sites.csv` passed every check, as did a batch job named `sites`.
+`nightly.py` had its own list of keys, without the new ones. Reading the clients showed both. `JobSpec.isEarlierResult` and Python's `EARLIER_RESULT_KEYS` now name the two exceptions, so a further side input is protected by default.
+`LocalOutputTest`, `S3ReplacementIT`, `test_tables.py` and `test_nightly.py` have the cases.

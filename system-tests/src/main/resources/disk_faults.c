@@ -1,6 +1,6 @@
 /* Preloaded into a node to fail or delay its access to the files under WINNOW_FAULTY_DIRECTORY.
  * The first byte of the file WINNOW_DISK_FAULT_FILE selects the fault while the node runs,
- * and its bytes 8 to 23 count the calls that have failed. */
+ * and the rest of that file counts the failed calls and those with direct I/O. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -21,6 +21,8 @@ struct fault_file {
   volatile char mode;
   _Atomic int64_t failed_call_count;
   _Atomic int64_t failed_block_call_count;
+  _Atomic int64_t direct_read_count;
+  _Atomic int64_t direct_write_count;
 };
 
 static struct fault_file healthy;
@@ -66,11 +68,23 @@ static bool apply_fault(int descriptor, bool reading) {
   return failing;
 }
 
+/* Omits the disk probes, which always use direct I/O. */
+static void count_direct_call(int descriptor, bool reading) {
+  if (!(fcntl(descriptor, F_GETFL) & O_DIRECT)) return;
+  char path[PATH_MAX] = {0};
+  if (!is_in_directory(descriptor, path) || strstr(path, ".block")) {
+    ++*(reading ? &fault->direct_read_count : &fault->direct_write_count);
+  }
+}
+
 #define INTERCEPT(type, name, parameters, arguments, reading) \
   type name parameters {                                      \
     static type(*original) parameters;                        \
     if (!original) original = dlsym(RTLD_NEXT, #name);        \
-    return apply_fault(file, reading) ? -1 : original arguments; \
+    if (apply_fault(file, reading)) return -1;                \
+    type result = original arguments;                         \
+    if (result >= 4096) count_direct_call(file, reading);     \
+    return result;                                            \
   }
 
 INTERCEPT(ssize_t, read, (int file, void *bytes, size_t size), (file, bytes, size), true)

@@ -62,7 +62,7 @@ function renderResult({ tables, digest, ...figures }) {
       ["Table", (table) => table.name],
       ["Records", (table) => formatCount(table.record_count), "number"],
       ["CSV size", (table) => formatBytes(table.byte_count), "number"],
-      ["SHA-256", (table) => createElement("code", {}, table.segment_byte_counts?.length ? `${table.digest} (of segments)` : table.digest)],
+      ["SHA-256", (table) => createElement("code", {}, table.segment_byte_counts.length ? `${table.digest} (of segments)` : table.digest)],
       ...(tables.some((table) => table.location) ? [["Object", (table) => table.location ?? ""]] : []),
     ], tables),
   ];

@@ -31,6 +31,15 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "generate",
     description = "Write seeded graphs, points or a whole night as CSV or Parquet.",
+    footer = {
+      "%nEach record is a function of the options, the seed and its row number, so the bytes are"
+          + " the same on every machine. Parquet has the rows of the CSV, with null for an invalid"
+          + " weight, and follows PyArrow's default encoding.",
+      "%nTo spread the parts over a fleet, run the same command on every machine with its own"
+          + " --machine-index. The copies of a part are machine-count / copies indexes apart. Each"
+          + " machine writes the same manifest, with worker:// inputs and exact min_records."
+          + " Existing part-NNNNN files are replaced."
+    },
     subcommands = {
       GenerateCommand.GraphCommand.class,
       GenerateCommand.PointsCommand.class,
@@ -146,7 +155,15 @@ public final class GenerateCommand {
     }
   }
 
-  @Command(name = "graph", description = "Write an edge list.", showDefaultValues = true)
+  @Command(
+      name = "graph",
+      description = "Write an edge list.",
+      footer = {
+        "%nBy default, sites are in Zipf-sized cities, and 60%% of the edges stay within a city. A"
+            + " weight is a latency in milliseconds with 3 decimals: the distance plus up to 30%%"
+            + " jitter. Duplicates and self-loops occur."
+      },
+      showDefaultValues = true)
   static final class GraphCommand implements Callable<Integer> {
     @Mixin OutputOptions options = new OutputOptions();
 
@@ -208,7 +225,15 @@ public final class GenerateCommand {
     }
   }
 
-  @Command(name = "points", description = "Write a set of points.", showDefaultValues = true)
+  @Command(
+      name = "points",
+      description = "Write a set of points.",
+      footer = {
+        "%nBy default, points are in bell-shaped clusters. Coordinates have 3 decimals, or 5 with"
+            + " --geographic. uneven_cities has tighter clusters whose sizes fall faster, which"
+            + " tests seeding."
+      },
+      showDefaultValues = true)
   static final class PointsCommand implements Callable<Integer> {
     @Mixin OutputOptions options = new OutputOptions();
 
@@ -261,6 +286,15 @@ public final class GenerateCommand {
       name = "night",
       description =
           "Write the inputs of 40 jobs and their manifest, night.json, and print its path.",
+      footer = {
+        "%nA night has 13 forests, 13 matchings and 14 k-means jobs, with dense graphs, grids,"
+            + " paths, stars, hubs, sparse ids, repeated points and 1 to 32 dimensions. --scale"
+            + " multiplies the record and vertex counts.",
+        "%nAt scale 1, standard has about 10 GB, with jobs of 10,000 to 100M records. fleet has 46"
+            + " GB: its largest forest and matching have 1B edges on 4M vertices. production has"
+            + " 803 GB: its largest forest has 30B edges on 125M vertices. Both have a hub of 50M"
+            + " edges, and k = 5,000 in the largest k-means jobs."
+      },
       showDefaultValues = true)
   static final class NightCommand implements Callable<Integer> {
     enum NightJobType {

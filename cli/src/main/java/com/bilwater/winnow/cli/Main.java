@@ -35,7 +35,14 @@ import picocli.CommandLine.ParameterException;
     abbreviateSynopsis = true,
     usageHelpWidth = 100,
     description =
-        "Minimum spanning forests, maximal matchings and k-means centers in a few rounds.")
+        "Minimum spanning forests, maximal matchings and k-means centers in a few rounds.",
+    footer = {
+      "%nA SIZE takes the binary suffix k, m, g or t. A DURATION takes ms, s, m, h or d, and a"
+          + " plain number is in seconds.",
+      "%nThe exit status is 0 for success, 1 for a failed or cancelled job, an invalid result or"
+          + " another error, 2 for invalid arguments or configuration, 3 for a refused job, 4 if"
+          + " the work is still running, and 5 if the cluster is unreachable."
+    })
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
@@ -81,9 +88,7 @@ public final class Main {
     if (arguments.length > 0 && SUBMITTING_COMMANDS.contains(arguments[0])) {
       LibraryPreloader.startPreloading();
     }
-    CommandLine commandLine = new CommandLine(new Main());
-    selectCommands(arguments).forEach(commandLine::addSubcommand);
-    return commandLine
+    return createCommandLine(arguments)
         .registerConverter(Path.class, new LocalPathConverter())
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -93,6 +98,13 @@ public final class Main {
                 Failures.reportFailure(
                     failure, command.getParseResult().hasMatchedOption("--json")))
         .execute(arguments);
+  }
+
+  /** Returns the parser of the command that {@code arguments} name, or else of all commands. */
+  public static CommandLine createCommandLine(String... arguments) {
+    CommandLine commandLine = new CommandLine(new Main());
+    selectCommands(arguments).forEach(commandLine::addSubcommand);
+    return commandLine;
   }
 
   /** Returns only the named command if there is one, because building a command's model is slow. */

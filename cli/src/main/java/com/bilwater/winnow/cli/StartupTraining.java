@@ -40,10 +40,11 @@ public final class StartupTraining {
   private static final String JOB_JSON =
       """
       {"id": "1", "request_id": "REQUEST_ID", "name": "job", "type": "msf", "state": "STATE",
-       "planned_rounds": 1, "input_location": INPUT,
-       "input": {"columns": []}, "rounds": [{"name": "round"}],
+       "planned_rounds": 1, "input_location": INPUT, "side_input_locations": {},
+       "input": {"columns": [], "notes": []}, "rounds": [{"name": "round"}],
        "progress": {"phase": "loading", "upload_required": true},
        "result": {"record_count": 0, "digest": "", "total_weight": 0.5, "tables": [{"name": "result",
+         "segment_byte_counts": [],
          "digest": "6578246179d18656878fbe2cf57ac1c59fd2e6238c2340717282ee121d511270"}]}}
       """;
 

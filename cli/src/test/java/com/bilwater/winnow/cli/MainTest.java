@@ -140,10 +140,30 @@ class MainTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"msf --vertices 9, --previous", "kmeans --k 2, --candidates"})
-  void planRefusesASideInputOfUnknownSize(String job, String option) {
-    String plan = "plan %s --records 100 --workers 4 --memory 256m %s side.csv";
-    assertThat(runCommand(2, plan.formatted(job, option))).contains("a job with " + option);
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0 | msf --vertices 3000000 --previous p | keep previous links
+          3 | msf --vertices 4000000 --previous p | MEMORY_LIMIT_EXCEEDED
+          0 | msf --vertices 90000 --id-type string --previous p | 89,999 rows
+          0 | matching --vertices 4000000 --previous p | 2,000,000 rows
+          0 | matching --vertices 4000000 --vertex-table t --different a,b | 4,000,000 rows
+          0 | matching --vertices 90000 --id-type string --vertex-table t --different a | 90,000 rows
+          3 | matching --vertices 4000000 --vertex-table t --different a --attribute-values 4000000 | --vertex-table
+          2 | matching --vertices 10 --vertex-table t --different a --side-rows 9 | --side-rows is 9
+          3 | matching --vertices 10 --vertex-table t | --different is missing
+          0 | kmeans --k 5000 --previous p | survey
+          0 | kmeans --k 5000 --initial-centers p | 5,000 rows
+          0 | kmeans --k 5000 --candidates c --previous p --max-load 9 | 20,000 rows
+          3 | kmeans --k 5000 --candidates c --side-rows 2000000 | MEMORY_LIMIT_EXCEEDED
+          """)
+  void planAssumesTheSizeOfASideInput(int expectedStatus, String job, String expectedText) {
+    assertThat(
+            runCommand(
+                expectedStatus,
+                "plan %s --records 30000000 --workers 4 --memory 256m --cores 1".formatted(job)))
+        .contains(expectedText);
   }
 
   @Test

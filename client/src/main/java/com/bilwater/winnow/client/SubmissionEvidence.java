@@ -47,7 +47,7 @@ final class SubmissionEvidence {
   static List<String> listOverwrittenSideInputs(WinnowClient client, JobStatus job)
       throws InterruptedException {
     List<String> names = new ArrayList<>();
-    for (Map.Entry<String, String> side : job.getSideInputs().entrySet()) {
+    for (Map.Entry<String, String> side : job.sideInputLocations().entrySet()) {
       if (isOwnResult(client, job, side.getValue())) {
         names.add(side.getKey());
       }

@@ -50,6 +50,7 @@ class WinnowClientTest {
       """
       {"id": "7", "request_id": "night", "state": "SUCCEEDED",
        "result": {"record_count": 0, "digest": "", "tables": [{"name": "result",
+       "segment_byte_counts": [],
        "digest": "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"}]}}
       """;
   private static final String UPLOADING_JOB =

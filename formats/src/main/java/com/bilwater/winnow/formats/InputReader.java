@@ -146,30 +146,22 @@ public final class InputReader {
   }
 
   /**
-   * Detects the layout of a side input. Its schema has the declared columns, with the coordinates
-   * or the id type of {@code mainLayout}.
-   */
-  public InputLayout inspectSideInput(
-      List<InputFile> files, InputLayout mainLayout, SideDeclaration declaration) {
-    return inspectSideInput(files, mainLayout, declaration, null);
-  }
-
-  /**
-   * As {@link #inspectSideInput(List, InputLayout, SideDeclaration)}, for files that may be those
-   * of {@code table}.
+   * Detects the layout of a side input, whose files may be those of {@code table}. Its schema has
+   * the declared columns, with the coordinates or the id type of {@code mainLayout}.
    */
   public InputLayout inspectSideInput(
       List<InputFile> files,
       InputLayout mainLayout,
       SideDeclaration declaration,
       @Nullable TableSnapshot table) {
-    return inspectFiles(
-        files,
-        new InputRequest(
-            InputShape.POINTS,
-            InputOptions.DEFAULTS,
-            new InputRequest.Side(declaration, mainLayout.selection(), mainLayout.hasRecords()),
-            table));
+    InputRequest.Side side =
+        new InputRequest.Side(declaration, mainLayout.selection(), mainLayout.hasRecords());
+    try {
+      return inspectFiles(
+          files, new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, side, table));
+    } catch (WinnowException e) {
+      throw SideInputErrors.adaptRemedy(e, declaration);
+    }
   }
 
   /** Reads the header of a result table, which {@code hasStrings} or only numbers. */
@@ -515,17 +507,17 @@ public final class InputReader {
     return accessSource(
         file,
         source -> {
-          if (layout.text() != null) {
-            announceText(layout, split, source);
-            return action.apply(readSignature(file, source));
-          }
           try {
+            if (layout.text() != null) {
+              announceText(layout, split, source);
+              return action.apply(readSignature(file, source));
+            }
             return action.apply(new OpenFile(file, source, FileSignature.PARQUET));
           } catch (WinnowException e) {
-            if (e.getCode() == ErrorCode.INPUT_MALFORMED) {
+            if (layout.text() == null && e.getCode() == ErrorCode.INPUT_MALFORMED) {
               checkContainer(readSignature(file, source), InputFormat.PARQUET);
             }
-            throw e;
+            throw SideInputErrors.adaptRemedy(e, layout.schema().side());
           }
         });
   }

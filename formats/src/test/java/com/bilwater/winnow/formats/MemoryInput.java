@@ -68,7 +68,10 @@ final class MemoryInput {
   }
 
   MemoryInput addPart(String location, String text) {
-    byte[] content = text.getBytes(StandardCharsets.UTF_8);
+    return addPart(location, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  MemoryInput addPart(String location, byte[] content) {
     parts.put(new InputFile(location, content.length, "1"), content);
     return this;
   }
@@ -112,7 +115,8 @@ final class MemoryInput {
                 : null,
             options.get("id-column"),
             null,
-            conditions);
+            conditions,
+            options.get("null-markers"));
     InputLayout layout = reader.inspectInput(List.copyOf(parts.keySet()), shape, inputOptions);
     return RecordCodec.decode(InputLayout.class, RecordCodec.encode(InputLayout.class, layout));
   }
@@ -125,7 +129,8 @@ final class MemoryInput {
     return reader.inspectSideInput(
         List.copyOf(parts.keySet()),
         mainInput.inspectInput(),
-        new SideDeclaration("vertex_table", 1, columns));
+        new SideDeclaration("vertex_table", 1, columns),
+        null);
   }
 
   List<List<Object>> readRows() {

@@ -105,15 +105,22 @@ class RowConditionTest {
   @Test
   void refusesAMissingValueOnlyInASelectedRow() {
     FILES.forEach(
-        (_, file) -> {
+        (format, file) -> {
           new MemoryInput(InputShape.EDGES, file)
               .setOption("columns", "src,dst,rtt")
               .addConditions("status != ok", "src > 0")
               .assertRefused(ErrorCode.INPUT_MALFORMED, "column rtt", "--max-invalid-fraction");
-          new MemoryInput(InputShape.EDGES, file)
-              .setOption("columns", "src,dst,rtt")
-              .addConditions("city = Oslo")
-              .assertRefused(ErrorCode.INVALID_PARAMETER, "--where 'city = Oslo' names no column");
+          MemoryInput unknown =
+              new MemoryInput(InputShape.EDGES, file)
+                  .setOption("columns", "src,dst,rtt")
+                  .addConditions("city = Oslo");
+          if (format.equals("jsonl")) {
+            // Any line may have the member, so the job is refused for selecting no row.
+            assertThat(unknown.readRows()).isEmpty();
+          } else {
+            unknown.assertRefused(
+                ErrorCode.INVALID_PARAMETER, "--where 'city = Oslo' names no column");
+          }
         });
   }
 
@@ -129,6 +136,30 @@ class RowConditionTest {
         .setOption("columns", "src,dst")
         .addConditions("src >= 2047")
         .assertRefused(ErrorCode.INPUT_MALFORMED, "part-0");
+  }
+
+  @Test
+  void refusesAColumnThatDiffersFromTheDirectoryOfItsName(@TempDir Path directory)
+      throws Exception {
+    FILES.forEach(
+        (_, file) ->
+            createEdges()
+                .addPart("/day=2027-01-03/probes", file)
+                .setOption("columns", "src,dst")
+                .addConditions("day >= 2027-01-01")
+                .assertRefused(
+                    ErrorCode.INPUT_AMBIGUOUS,
+                    "the file's column or the directory day=2027-01-03"));
+    byte[] parquet = DuckDb.exportParquet(directory, "SELECT 1 AS src, 2 AS dst, 7 AS hour", "");
+    for (byte[] file : List.of(parquet, "src,dst,hour\n1,2,7\n".getBytes(StandardCharsets.UTF_8))) {
+      assertThat(
+              createEdges()
+                  .addPart("/hour=07/probes", file)
+                  .setOption("columns", "src,dst")
+                  .addConditions("hour > 6")
+                  .readRows())
+          .containsExactly(List.of(1L, 2L));
+    }
   }
 
   @Test
@@ -191,6 +222,92 @@ class RowConditionTest {
     createProbes(value, value)
         .addConditions(condition)
         .assertRefused(ErrorCode.INVALID_PARAMETER, "cannot be compared", value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\N", "NULL", "null", "NaN", "nan", "<NA>", "#N/A"})
+  void readsANullMarkerAsNull(String marker) {
+    for (String condition : List.of("x != ok", "x != 'ok'", "x < ok", "x > '!'", "x != true")) {
+      assertThat(createProbes("lost", marker).addConditions(condition).readRows())
+          .containsExactly(List.of(1L, 2L));
+      assertThat(
+              createProbes("lost", marker)
+                  .setOption("null-markers", "text")
+                  .addConditions(condition)
+                  .readRows())
+          .hasSize(2);
+    }
+    assertThat(createProbes("lost", marker).addConditions("x = '%s'".formatted(marker)).readRows())
+        .containsExactly(List.of(3L, 4L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NA", "N/A", "None"})
+  void refusesAnAmbiguousMarkerThatDecidesARow(String marker) {
+    createProbes("SA", marker)
+        .addConditions("x != EU")
+        .assertRefused(
+            ErrorCode.INPUT_AMBIGUOUS,
+            "line 3",
+            marker,
+            "--null-markers text or --null-markers null");
+    assertThat(
+            createProbes("SA", marker)
+                .setOption("null-markers", "text")
+                .addConditions("x != EU")
+                .readRows())
+        .containsExactly(List.of(1L, 2L), List.of(3L, 4L));
+    assertThat(
+            createProbes("SA", marker)
+                .setOption("null-markers", "null")
+                .addConditions("x != EU")
+                .readRows())
+        .containsExactly(List.of(1L, 2L));
+    for (String decisive : List.of("src < 3", "x = SA", "x != " + marker)) {
+      assertThat(createProbes("SA", marker).addConditions("x != EU", decisive).readRows())
+          .containsExactly(List.of(1L, 2L));
+    }
+    createProbes("SA", marker)
+        .setOption("null-markers", marker)
+        .assertRefused(ErrorCode.INVALID_PARAMETER, "null or text");
+  }
+
+  @Test
+  void readsMarkersInJsonAsTextAndInDirectoriesAsNulls() {
+    String json =
+        """
+        {"src": 1, "dst": 2, "x": "NULL"}
+        {"src": 3, "dst": 4, "x": "NA"}
+        {"src": 5, "dst": 6, "x": null}
+        """;
+    MemoryInput partitioned =
+        createEdges()
+            .addPart("/x=NA/a.csv", "1,2\n")
+            .addPart("/x=NULL/a.csv", "3,4\n")
+            .addConditions("x != EU");
+
+    assertThat(
+            createEdges(json).setOption("columns", "src,dst").addConditions("x != EU").readRows())
+        .containsExactly(List.of(1L, 2L), List.of(3L, 4L));
+    assertThat(partitioned.readRows()).containsExactly(List.of(1L, 2L));
+    assertThat(partitioned.setOption("null-markers", "text").readRows()).hasSize(2);
+  }
+
+  @Test
+  void testsAMemberThatOnlyLateLinesHave() {
+    String json =
+        "{\"src\": 1, \"dst\": 2}\n".repeat(3000)
+            + "{\"src\": 3, \"dst\": 4, \"error\": {\"code\": 7}}\n";
+
+    assertThat(
+            createEdges(json)
+                .setOption("columns", "src,dst")
+                .addConditions("error.code = 7")
+                .readRows())
+        .containsExactly(List.of(3L, 4L));
+    createEdges("{\"src\": 1, \"dst\": 2}\n")
+        .addConditions("city = Oslo")
+        .assertRefused(ErrorCode.INVALID_PARAMETER, "names no column");
   }
 
   private static MemoryInput createProbes(String firstValue, String secondValue) {

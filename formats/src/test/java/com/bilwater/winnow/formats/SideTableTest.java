@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats;
 import static com.bilwater.winnow.formats.MemoryInput.createEdges;
 import static com.bilwater.winnow.formats.MemoryInput.createPoints;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -68,6 +69,66 @@ class SideTableTest {
         () -> readTable(createPoints("id,x,y,capacity\na,1,2,many\n"), POINTS, CANDIDATE_COLUMNS),
         ErrorCode.INPUT_MALFORMED,
         "\"many\" in column capacity");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NULL", "\\N", "nan"})
+  void readsANullMarkerAsAMissingValue(String marker) {
+    String rows = "1,NA\n".repeat(500);
+
+    assertThat(readTable(createPoints("id,city\n" + rows), INTEGER_EDGES, SITE_COLUMNS))
+        .hasSize(500)
+        .containsOnly(List.of(1L, "NA"));
+    MemoryInput.assertRefused(
+        () ->
+            readTable(
+                createPoints("id,city\n" + rows + "2," + marker + "\n" + rows),
+                INTEGER_EDGES,
+                SITE_COLUMNS),
+        ErrorCode.INPUT_MALFORMED,
+        "line 502",
+        "column city stands for a null");
+    assertThat(
+            readTable(
+                createPoints("id,x,y,fixed\na,1,2," + marker + "\n"), POINTS, CANDIDATE_COLUMNS))
+        .containsExactly(List.of(1.0, 2.0, "a", Double.NaN, ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "change,source,target\nadded,1,2\nremoved,2,3\n",
+        "Change;Source;Target\r\n",
+        "change,center,x,y,id\nadded,0,1,2,a\n"
+      })
+  void refusesATableOfChanges(String text) {
+    boolean hasCenters = text.contains("center");
+    List<SideColumn> links =
+        List.of(SideColumn.createVertex("source"), SideColumn.createVertex("target"));
+
+    MemoryInput.assertRefused(
+        () ->
+            readTable(
+                createPoints(text),
+                hasCenters ? POINTS : INTEGER_EDGES,
+                hasCenters ? CANDIDATE_COLUMNS : links),
+        ErrorCode.INPUT_MALFORMED,
+        "NAME.csv for NAME.changes.csv");
+  }
+
+  @Test
+  void advisesNoOptionOfTheMainInput() {
+    assertThatThrownBy(
+            () -> readTable(createPoints("id,city\n1,Oslo\n2,\n"), INTEGER_EDGES, SITE_COLUMNS))
+        .hasMessageEndingWith("fill in the empty field or remove the row");
+    MemoryInput.assertRefused(
+        () ->
+            readTable(
+                createPoints("id;x;y\n" + "a;1;2\n".repeat(300) + "b;1,250;2\n"),
+                POINTS,
+                CANDIDATE_COLUMNS),
+        ErrorCode.INPUT_MALFORMED,
+        "apply only to the main input, so save the file of --vertex-table");
   }
 
   @Test

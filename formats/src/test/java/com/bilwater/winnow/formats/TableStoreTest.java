@@ -27,10 +27,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads tables that delta-rs and PyIceberg wrote, from disk and from S3. */
+/** Reads tables that delta-rs, PyIceberg and Spark wrote, from disk and from S3. */
 class TableStoreTest {
   private static final Path TABLES = Path.of("src/test/resources/tables").toAbsolutePath();
+
+  /** The metadata files of the last two commits of a table that a catalog manages. */
+  private static final String ICEBERG =
+      "iceberg/metadata/00008-d482f4f8-eba5-47e5-b27b-84e6e143c9f3.metadata.json";
+
+  private static final String EARLIER_ICEBERG =
+      "iceberg/metadata/00007-6a2e054b-aa3b-4b45-8a1e-0ad908f1cf8d.metadata.json";
+
   @AutoClose private static final S3TestServer SERVER = new S3TestServer();
   private static final InputStore STORE = InputStores.createUnrestricted(SERVER.getEnvironment());
 
@@ -103,10 +112,16 @@ class TableStoreTest {
         "delta | 2 | | 2 | 0 2 3 4 5 6 7",
         "delta | 3 | day > 2027-01-07 | 2 | 4 5 6 7 8 9",
         "delta | | region = eu west+1; rtt_ms >= 1 | 1 | 2 3",
-        "iceberg | | | 2 | 0 1 2 3 4 6 7",
-        "iceberg | | region = eu west+1 | 1 | 0 1 2 3",
-        "iceberg | | probed_at >= 2027-01-08; rtt_ms != 3 | 1 | 4 7",
-        "iceberg | | rtt_ms < 1 | 1 | 0 1"
+        "delta-v2-json | | | 2 | 0 2 3 8 9",
+        "delta-v2-json | 2 | | 2 | 0 2 3 4 5",
+        "delta-v2-parquet | | | 2 | 0 2 3 8 9",
+        "delta-v2-parquet | 2 | region = us | 1 | 4 5",
+        "iceberg-hadoop | | | 2 | 0 1 2 3 4 5",
+        "iceberg-hadoop | | region != eu | 1 | 4 5",
+        ICEBERG + " | | | 2 | 0 1 2 3 4 6 7",
+        ICEBERG + " | | region = eu west+1 | 1 | 0 1 2 3",
+        ICEBERG + " | | probed_at >= 2027-01-08; rtt_ms != 3 | 1 | 4 7",
+        ICEBERG + " | | rtt_ms < 1 | 1 | 0 1"
       })
   void readsTheLiveFilesOfASnapshot(
       String name,
@@ -129,7 +144,7 @@ class TableStoreTest {
   void reportsTheCurrentSnapshot() throws IOException {
     assertThat(listTable(TABLES.resolve("delta"), InputOptions.DEFAULTS).snapshot().id())
         .isEqualTo("4");
-    assertThat(listTable(TABLES.resolve("iceberg"), InputOptions.DEFAULTS).snapshot().id())
+    assertThat(listTable(TABLES.resolve(ICEBERG), InputOptions.DEFAULTS).snapshot().id())
         .isEqualTo(listSnapshotIds().reversed().get(1));
   }
 
@@ -233,8 +248,8 @@ class TableStoreTest {
     "iceberg, 5, , INVALID_PARAMETER, has no snapshot 5",
     "write_delta.py, 1, , INVALID_PARAMETER, but --snapshot is 1",
     "delta, , city = Oslo, INVALID_PARAMETER, names no column",
-    "iceberg, , cost = 9, INVALID_PARAMETER, names no column",
-    "iceberg, , probed_at = 9, INVALID_PARAMETER, must be a date or time",
+    ICEBERG + ", , cost = 9, INVALID_PARAMETER, names no column",
+    ICEBERG + ", , probed_at = 9, INVALID_PARAMETER, must be a date or time",
     "delta, , day = 2027-02-01, INPUT_INCOMPLETE, no data file that --where selects",
     "delta/day=2027-01-08, , , INPUT_AMBIGUOUS, Pass that directory as --input"
   })
@@ -260,7 +275,7 @@ class TableStoreTest {
       }
     }
     MemoryInput.assertRefused(
-        () -> listTable(table, InputOptions.DEFAULTS),
+        () -> listTable(directory.resolve(ICEBERG), InputOptions.DEFAULTS),
         ErrorCode.INPUT_MALFORMED,
         "corrupt or truncated");
 
@@ -269,6 +284,113 @@ class TableStoreTest {
     MemoryInput.assertRefused(
         () -> listTable(table, InputOptions.DEFAULTS),
         ErrorCode.INPUT_AMBIGUOUS,
-        "have the same version");
+        "00099-a.metadata.json or --input",
+        "00099-b.metadata.json");
+  }
+
+  @Test
+  void refusesTheRootOfACatalogTableAndNamesEachReading() throws IOException {
+    for (String base : List.of(TABLES + "/", "s3://bucket/")) {
+      MemoryInput.assertRefused(
+          () -> listTable(base + "iceberg", InputOptions.DEFAULTS),
+          ErrorCode.INPUT_AMBIGUOUS,
+          "--input %s or --input %s;".formatted(base + ICEBERG, base + EARLIER_ICEBERG),
+          "--snapshot");
+      assertThat(readSources(base + "iceberg", createOptions(listSnapshotIds().reversed().get(1))))
+          .containsExactly(0L, 1L, 2L, 3L, 4L, 6L, 7L);
+    }
+  }
+
+  @Test
+  void readsASnapshotWithoutTheSchemaOfAFailedCommit(@TempDir Path directory) throws IOException {
+    Path table = copyTable("iceberg", directory);
+    JsonObject metadata =
+        JsonParser.parseString(Files.readString(directory.resolve(ICEBERG))).getAsJsonObject();
+    metadata.addProperty("current-schema-id", 0);
+    Files.writeString(table.resolve("metadata/00009-b.metadata.json"), metadata.toString());
+    Files.writeString(table.resolve("metadata/00009-a.metadata.json"), "{\"snapshots\": []}");
+
+    assertThat(readSources(table, createOptions(listSnapshotIds().reversed().get(1), "rtt_ms > 3")))
+        .containsExactly(7L);
+  }
+
+  /** Each added file is a copy of the last one. A null expectation is a refusal. */
+  @ParameterizedTest
+  @CsvSource({
+    "iceberg, 00008-d482f4f8-eba5-47e5-b27b-84e6e143c9f3, , 7",
+    "iceberg, 00008-d482f4f8-eba5-47e5-b27b-84e6e143c9f3.metadata.json, 00008-failed, 7",
+    "iceberg, 00008-d482f4f8-eba5-47e5-b27b-84e6e143c9f3, 00009-later, ",
+    "iceberg, 00008-d482f4f8-eba5-47e5-b27b-84e6e143c9f3, 00000-old 00000-new, ",
+    "iceberg, 00007-6a2e054b-aa3b-4b45-8a1e-0ad908f1cf8d, , ",
+    "iceberg, 00009-absent, , ",
+    "iceberg, 8, , ",
+    "iceberg-hadoop, 1, , 6",
+    "iceberg-hadoop, '', , 6",
+    "iceberg-hadoop, , , 6",
+    "iceberg-hadoop, 2, 0b6c1a52-3f0e-4c1d-9a77-5d2e8f4b6c10, 6",
+    "iceberg-hadoop, 2, v7, ",
+    "iceberg-hadoop, 3, , ",
+    "iceberg-hadoop, 2, 00000-registered, "
+  })
+  void readsARootOnlyAtACommittedVersionWithoutSuccessor(
+      String name,
+      @Nullable String hint,
+      @Nullable String addedNames,
+      @Nullable Integer expectedRowCount,
+      @TempDir Path directory)
+      throws IOException {
+    Path table = copyTable(name, directory);
+    Path lastFile =
+        name.equals("iceberg")
+            ? directory.resolve(ICEBERG)
+            : table.resolve("metadata/v2.metadata.json");
+    for (String added : addedNames == null ? new String[0] : addedNames.split(" ", -1)) {
+      Files.copy(lastFile, lastFile.resolveSibling(added + ".metadata.json"));
+    }
+    Path hintFile = table.resolve("metadata/version-hint.text");
+    Files.deleteIfExists(hintFile);
+    if (hint != null) {
+      Files.writeString(hintFile, hint + "\n");
+    }
+
+    if (expectedRowCount == null) {
+      MemoryInput.assertRefused(
+          () -> listTable(table, InputOptions.DEFAULTS),
+          ErrorCode.INPUT_AMBIGUOUS,
+          "--input " + lastFile);
+    } else {
+      assertThat(readSources(table, InputOptions.DEFAULTS)).hasSize(expectedRowCount);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_commits", "_staged_commits"})
+  void refusesADeltaLogThatMayLackACoordinatedCommit(String stagingName) throws IOException {
+    String root = "copy" + stagingName + "/";
+    for (Path file : listFiles(TABLES.resolve("delta"))) {
+      SERVER.putObject(root + TABLES.resolve("delta").relativize(file), Files.readAllBytes(file));
+    }
+    String location = "s3://bucket/" + root;
+    String stagedKey =
+        root + "_delta_log/" + stagingName + "/%020d.3a0d65cd-4056-49b8-937b-95f9e3ee90e5.json";
+
+    SERVER.putObject(stagedKey.formatted(4), new byte[1]);
+    assertThat(readSources(location, InputOptions.DEFAULTS)).hasSize(7);
+    SERVER.putObject(stagedKey.formatted(5), new byte[1]);
+    MemoryInput.assertRefused(
+        () -> listTable(location, InputOptions.DEFAULTS),
+        ErrorCode.INPUT_AMBIGUOUS,
+        stagedKey.formatted(5),
+        "--snapshot 4");
+    assertThat(readSources(location, createOptions("4"))).hasSize(7);
+  }
+
+  @Test
+  void refusesAV2CheckpointThatLacksASidecar(@TempDir Path directory) throws IOException {
+    Path table = copyTable("delta-v2-parquet", directory);
+    Files.delete(listFiles(table.resolve("_delta_log/_sidecars")).getFirst());
+
+    MemoryInput.assertRefused(
+        () -> listTable(table, InputOptions.DEFAULTS), ErrorCode.INPUT_INCOMPLETE, "_sidecars");
   }
 }

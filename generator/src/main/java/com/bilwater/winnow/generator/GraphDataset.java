@@ -59,10 +59,6 @@ public final class GraphDataset implements Dataset {
     return candidate;
   }
 
-  public GraphSpec getSpec() {
-    return spec;
-  }
-
   @Override
   public long getRecordCount() {
     return spec.edgeCount();

@@ -62,10 +62,6 @@ public final class PointDataset implements Dataset {
     return dimension == 0 ? 125 * uniform - 55 : 360 * uniform - 180;
   }
 
-  public PointSpec getSpec() {
-    return spec;
-  }
-
   @Override
   public long getRecordCount() {
     return spec.pointCount();

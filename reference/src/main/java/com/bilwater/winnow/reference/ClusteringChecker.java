@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -19,6 +20,17 @@ import java.util.stream.IntStream;
 public final class ClusteringChecker implements Checker {
   /** Statistics of a valid result. */
   public record Report(long inputPointCount, long centerCount, double cost) {}
+
+  /**
+   * What the rows give each center. A tied row adds to none of the {@code costs}. It adds to the
+   * load of its lowest center if the distances are exact integers. Otherwise rounding may decide
+   * the tie, so it adds to the loads of all its centers.
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Totals(double cost, double totalWeight, double[] loads, double[] costs) {}
+
+  /** Below this squared distance, different integers are never within the tolerance of a tie. */
+  private static final double MAX_EXACT_SQUARED_DISTANCE = 0.1 / NearestCenters.RELATIVE_TOLERANCE;
 
   /** Covers the rounding of a center to degrees and back. */
   private static final double GEOGRAPHIC_TOLERANCE_KM = 1e-9;
@@ -108,6 +120,24 @@ public final class ClusteringChecker implements Checker {
   public Evidence scanInput(BatchInput input) {
     return Evidence.combineAll(
         ParallelScan.scanRecords(input, Scan::new).stream().map(Scan::getEvidence));
+  }
+
+  /** Scans the input without a check. The table must have total weights, which are ignored. */
+  Totals measureCenters(BatchInput input) {
+    List<Scan> scans = ParallelScan.scanRecords(input, Scan::new);
+    double[] sums = Evidence.combineAll(scans.stream().map(Scan::getEvidence)).sums();
+    double[] loads = new double[centerCount];
+    double[] costs = new double[centerCount];
+    double totalWeight = scans.stream().mapToDouble(scan -> scan.tiedWeight).sum();
+    for (int center = 0; center < centerCount; center++) {
+      loads[center] = sums[2 * getGroup(center, false)];
+      totalWeight += loads[center];
+      for (Scan scan : scans) {
+        loads[center] += scan.tiedLoads[center];
+        costs[center] += scan.costs[getGroup(center, false)] / scale / scale;
+      }
+    }
+    return new Totals(sums[sums.length - 1] / scale / scale, totalWeight, loads, costs);
   }
 
   @Override
@@ -254,6 +284,9 @@ public final class ClusteringChecker implements Checker {
     private final double[] maxima =
         new double[table.distances().length + table.totalWeights().length > 0 ? counts.length : 0];
     private final double[] sums = new double[2 * maxima.length + 1];
+    private final double[] costs = new double[maxima.length];
+    private final double[] tiedLoads = new double[maxima.length / 2];
+    private double tiedWeight;
     private long recordCount;
 
     Evidence getEvidence() {
@@ -334,7 +367,36 @@ public final class ClusteringChecker implements Checker {
         int group = getGroup(nearest.getTiedCenter(index), nearest.getTiedCount() > 1);
         addPoint(group, weight, nearest.getSquaredDistance());
       }
+      if (nearest.getTiedCount() > 1 && tiedLoads.length > 0) {
+        addTiedLoads(weight);
+      }
       return nearest.getSquaredDistance();
+    }
+
+    private void addTiedLoads(double weight) {
+      boolean exact =
+          !schema.geographic()
+              && nearest.getSquaredDistance() < MAX_EXACT_SQUARED_DISTANCE
+              && hasIntegerCoordinates(point);
+      int lowestCenter = centerCount;
+      for (int index = 0; index < nearest.getTiedCount(); index++) {
+        exact = exact && hasIntegerCoordinates(centers[nearest.getTiedCenter(index)]);
+        lowestCenter = Math.min(lowestCenter, nearest.getTiedCenter(index));
+      }
+      for (int index = 0; index < nearest.getTiedCount(); index++) {
+        int center = nearest.getTiedCenter(index);
+        tiedLoads[center] += exact && center != lowestCenter ? 0 : weight;
+      }
+      tiedWeight += weight;
+    }
+
+    private static boolean hasIntegerCoordinates(double[] position) {
+      for (double coordinate : position) {
+        if (coordinate != Math.rint(coordinate)) {
+          return false;
+        }
+      }
+      return true;
     }
 
     private void addPoint(int group, double weight, double squaredDistance) {
@@ -344,6 +406,7 @@ public final class ClusteringChecker implements Checker {
         maxima[group] = Math.max(maxima[group], distance);
         sums[2 * group] += weight;
         sums[2 * group + 1] += weight * distance;
+        costs[group] += weight * squaredDistance;
       }
     }
   }

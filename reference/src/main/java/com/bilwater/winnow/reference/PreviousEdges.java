@@ -29,7 +29,7 @@ final class PreviousEdges {
   /** Reads the side input of {@code job}, with the ids of {@code result}. */
   PreviousEdges(InputStore store, FileInput input, JobSpec job, GraphResult result) {
     this.result = result;
-    threshold = Double.parseDouble(job.parameters().getOrDefault("change_threshold", "0.1"));
+    threshold = parseThreshold(job);
     List<SideColumn> columns =
         List.of(SideColumn.createVertex("source"), SideColumn.createVertex("target"));
     EdgeList previous = result.registerEdges(input.openSideInput(store, job, "previous", columns));
@@ -147,5 +147,9 @@ final class PreviousEdges {
   private String describeEndpoints(Edge edge) {
     return "(%s, %s)"
         .formatted(result.describeVertex(edge.lowerId()), result.describeVertex(edge.higherId()));
+  }
+
+  static double parseThreshold(JobSpec job) {
+    return Double.parseDouble(job.parameters().getOrDefault("change_threshold", "0.1"));
   }
 }

@@ -45,10 +45,33 @@ public final class ResultVerifier {
     skipConsumer.accept(input.checkRows(job));
     Record report = checker.finishCheck(evidence);
     checker.recheckInput(rows, evidence);
-    return job.getSideInputs().containsKey("candidates")
-            && report instanceof ClusteringChecker.Report clustering
-        ? new SiteChecker(store, input, job, resultLocation).checkCandidates(clustering)
+    return report instanceof ClusteringChecker.Report clustering
+        ? checkSites(store, job, input, resultLocation, clustering)
         : report;
+  }
+
+  /** Checks the candidates and the change threshold of a k-means job that has them. */
+  private static Record checkSites(
+      InputStore store,
+      JobSpec job,
+      FileInput input,
+      String resultLocation,
+      ClusteringChecker.Report clustering) {
+    boolean hasCandidates = job.getSideInputs().containsKey("candidates");
+    boolean hasPrevious = job.getSideInputs().containsKey("previous");
+    if (!hasCandidates && !hasPrevious) {
+      return clustering;
+    }
+    SiteChecker sites = new SiteChecker(store, input, job, resultLocation);
+    SiteChecker.Report report = hasCandidates ? sites.checkCandidates(clustering) : null;
+    if (hasPrevious) {
+      new ThresholdChecker(input, PreviousEdges.parseThreshold(job))
+          .checkChanges(
+              sites.listChanges(),
+              clustering.cost(),
+              report == null ? 0 : report.overflowFraction());
+    }
+    return report == null ? clustering : report;
   }
 
   /** Returns the checker of a graph job with a previous result. */

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.stores.source.InputStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -74,17 +75,7 @@ final class SiteChecker {
    * Checks that the centers are distinct candidates, the fixed ones included. Adds the overflow.
    */
   Report checkCandidates(ClusteringChecker.Report report) {
-    List<SideColumn> columns =
-        List.of(
-            SideColumn.createCoordinates(),
-            SideColumn.createText("id"),
-            SideColumn.createNumber("capacity").toOptional(),
-            SideColumn.createText("fixed").toOptional());
-    Map<Object, List<Object>> unusedById = new LinkedHashMap<>();
-    for (List<Object> row : input.openSideInput(store, job, "candidates", columns).readRows()) {
-      unusedById.put(row.get(dimensionCount), row);
-    }
-    double maxLoad = Double.parseDouble(job.parameters().getOrDefault("max_load", "Infinity"));
+    Map<Object, List<Object>> unusedById = readCandidates();
     double totalLoad = 0;
     double overflow = 0;
     for (int center = 0; center < report.centerCount(); center++) {
@@ -95,17 +86,16 @@ final class SiteChecker {
             "Center %d is %s, which is no candidate or repeats one"
                 .formatted(center, getCenter(center)));
       }
-      double capacity = (Double) candidate.get(dimensionCount + 1);
       double load =
           table.totalWeights().length > 0
               ? table.totalWeights()[center]
               : (double) table.pointCounts()[center];
       totalLoad += load;
-      overflow += Math.max(0, load - (Double.isFinite(capacity) ? capacity : maxLoad));
+      overflow += Math.max(0, load - getCapacity(candidate));
     }
     unusedById.forEach(
         (id, row) -> {
-          if (TRUE_VALUES.contains(row.getLast().toString().strip().toLowerCase(Locale.ROOT))) {
+          if (isFixed(row)) {
             throw new InvalidResultException("The result lacks the fixed candidate " + id);
           }
         });
@@ -113,18 +103,124 @@ final class SiteChecker {
         report.inputPointCount(), report.centerCount(), report.cost(), overflow / totalLoad);
   }
 
-  /** Checks that the previous sites, less the removed and with the added ones, are the centers. */
-  void checkChanges(String location) {
+  /** Returns the rows by id. After the id, a row has a capacity and whether it is fixed. */
+  private Map<Object, List<Object>> readCandidates() {
+    List<SideColumn> columns =
+        List.of(
+            SideColumn.createCoordinates(),
+            SideColumn.createText("id"),
+            SideColumn.createNumber("capacity").toOptional(),
+            SideColumn.createText("fixed").toOptional());
+    Map<Object, List<Object>> rowsById = new LinkedHashMap<>();
+    for (List<Object> row : input.openSideInput(store, job, "candidates", columns).readRows()) {
+      rowsById.put(row.get(dimensionCount), row);
+    }
+    return rowsById;
+  }
+
+  private double getCapacity(List<Object> candidate) {
+    double capacity = (Double) candidate.get(dimensionCount + 1);
+    return Double.isFinite(capacity)
+        ? capacity
+        : Double.parseDouble(job.parameters().getOrDefault("max_load", "Infinity"));
+  }
+
+  private static boolean isFixed(List<Object> candidate) {
+    return TRUE_VALUES.contains(candidate.getLast().toString().strip().toLowerCase(Locale.ROOT));
+  }
+
+  /** Returns the changes of a result that {@link #checkCandidates} has accepted, if it applies. */
+  ThresholdChecker.Changes listChanges() {
+    Map<Object, List<Object>> candidatesById = hasCandidates ? readCandidates() : Map.of();
+    Map<Object, List<Object>> candidatesByPosition = new HashMap<>();
+    candidatesById
+        .values()
+        .forEach(row -> candidatesByPosition.putIfAbsent(row.subList(0, dimensionCount), row));
+    // By site, the valid previous rows that no center has matched yet.
+    Map<List<Object>, Integer> previousCounts = new LinkedHashMap<>();
+    Map<List<Object>, Integer> previousIndexes = new HashMap<>();
+    List<List<Object>> previous = readPrevious();
+    for (int index = 0; index < previous.size(); index++) {
+      List<Object> row = previous.get(index);
+      if (hasCandidates) {
+        List<Object> candidate =
+            (row.getLast().equals("") ? candidatesByPosition : candidatesById)
+                .get(identifySite(row));
+        if (candidate != null) {
+          previousCounts.put(candidate, 1);
+          previousIndexes.putIfAbsent(candidate, index);
+        }
+      } else {
+        previousCounts.merge(row, 1, Integer::sum);
+      }
+    }
+    Map<List<Object>, Integer> centers = numberBaseline(candidatesById.values(), previousIndexes);
+    ThresholdChecker.Changes changes =
+        new ThresholdChecker.Changes(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (int center = 0; center < table.pointCounts().length; center++) {
+      List<Object> row =
+          hasCandidates
+              ? Objects.requireNonNull(candidatesById.get(ids.get(center).getFirst()))
+              : getCenter(center);
+      boolean kept =
+          previousCounts.merge(row, -1, Integer::sum) >= 0 || (hasCandidates && isFixed(row));
+      (kept ? changes.kept() : changes.added())
+          .add(createSite(row, kept ? centers.getOrDefault(row, 0) : Integer.MAX_VALUE));
+    }
+    previousCounts.forEach(
+        (row, count) ->
+            changes
+                .removed()
+                .addAll(
+                    Collections.nCopies(
+                        Math.max(0, count), createSite(row, centers.getOrDefault(row, 0)))));
+    return changes;
+  }
+
+  /**
+   * Returns the center of each previous or fixed candidate in a result that replaces none. A
+   * previous index below k is kept, and the other sites take the unused indexes in the order of
+   * {@code candidates}.
+   */
+  private Map<List<Object>, Integer> numberBaseline(
+      Collection<List<Object>> candidates, Map<List<Object>, Integer> previousIndexes) {
+    Map<List<Object>, Integer> centers = new HashMap<>(previousIndexes);
+    centers.values().removeIf(index -> index >= table.pointCounts().length);
+    BitSet usedIndexes = new BitSet();
+    centers.values().forEach(usedIndexes::set);
+    int center = -1;
+    for (List<Object> row : candidates) {
+      if (!centers.containsKey(row) && (isFixed(row) || previousIndexes.containsKey(row))) {
+        center = usedIndexes.nextClearBit(center + 1);
+        centers.put(row, center);
+      }
+    }
+    return centers;
+  }
+
+  private ThresholdChecker.Site createSite(List<Object> row, int center) {
+    return new ThresholdChecker.Site(
+        row.stream().limit(dimensionCount).map(Double.class::cast).toList(),
+        hasCandidates ? getCapacity(row) : Double.POSITIVE_INFINITY,
+        center);
+  }
+
+  private List<List<Object>> readPrevious() {
     List<SideColumn> columns =
         List.of(SideColumn.createCoordinates(), SideColumn.createText("id").toOptional());
     List<List<Object>> previous = input.openSideInput(store, job, "previous", columns).readRows();
     if (!hasCandidates) {
       previous.forEach(row -> row.set(dimensionCount, ""));
     }
+    return previous;
+  }
+
+  /** Checks that the previous sites, less the removed and with the added ones, are the centers. */
+  void checkChanges(String location) {
     Map<String, NavigableMap<Long, List<Object>>> rowsByChange = new HashMap<>();
     List<List<Object>> centers =
         IntStream.range(0, table.pointCounts().length).mapToObj(this::getCenter).toList();
-    rowsByChange.put("removed", indexRows(previous));
+    rowsByChange.put("removed", indexRows(readPrevious()));
     rowsByChange.put("added", indexRows(centers));
     Map<Object, Object> changesBySite = new HashMap<>();
     for (List<Object> row : readChanges(location)) {

@@ -107,6 +107,101 @@ class PreviousResultTest {
         error);
   }
 
+  /** The site at 10.5 costs 10, of which 2 remain beside one at 9.5 or 10. Those gain 0 and 1. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1 10.5|0,1,2 1,10.5,4|1|''",
+        "1 10.5|0,1,2 1,10,4|0.1|''",
+        "1 10.5|0,1,2 1,10,4|0.75|gains at most 1.0, but --change-threshold 0.75 requires 1.5",
+        "1 10.5|0,1,2 1,9.5,4|0.1|replaces 1 valid previous sites",
+        "1 10.5|0,1,2 1,9.5,4|0|''",
+        "1 10.5|0,1,2 1,12,4|0|gains at most -15.0",
+        "1 10.5|0,1.5,2 1,10,4|0.3|replaces 2 valid previous sites",
+        "1|0,1,2 1,12,4|1|''",
+        "1 10.5 50|0,1,2 1,10.5,4|1|''",
+        "1.2 10.5 11.4|0,10.5,6 1,50,0|0.1|gains at most 0.0"
+      })
+  void checksTheGainOfReplacedSites(String previous, String result, String threshold, String error)
+      throws IOException {
+    JobSpec job =
+        JobSpec.builder("kmeans", writeTable("points.csv", "x 0.5 1.5 8.5 8.5 11.5 11.5"))
+            .parameters(Map.of("k", "2", "change_threshold", threshold))
+            .sideInput("previous", writeTable("previous.csv", "x " + previous))
+            .build();
+
+    assertResult(job, "center,x,point_count " + result, error);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, ''", "4, replaces 1 valid"})
+  void acceptsAReplacementForLessOverflow(int capacity, String error) throws IOException {
+    JobSpec job =
+        JobSpec.builder("kmeans", writeTable("points.csv", "x 0.5 1.5 8.5 8.5 11.5 11.5"))
+            .parameters(Map.of("k", "2"))
+            .sideInput(
+                "candidates",
+                writeTable("sites.csv", "id,x,capacity a,1, b,10.5,%d c,12,".formatted(capacity)))
+            .sideInput("previous", writeTable("previous.csv", "x 1 10.5"))
+            .build();
+
+    assertResult(job, "center,x,point_count,id 0,1,2,a 1,12,4,c", error);
+  }
+
+  /**
+   * The row at 5 is equidistant from both previous sites, and overflows b only if b is center 0.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"10 0|0,13,1,c 1,0,2,a|''", "0 10|0,0,2,a 1,13,1,c|replaces 1 valid"})
+  void assignsTiesOfPreviousSitesToTheLowestCenter(String previous, String result, String error)
+      throws IOException {
+    JobSpec job =
+        JobSpec.builder("kmeans", writeTable("points.csv", "x 0.0 5.0 10.0"))
+            .parameters(Map.of("k", "2"))
+            .sideInput("candidates", writeTable("sites.csv", "id,x,capacity a,0, b,10,1 c,13,"))
+            .sideInput("previous", writeTable("previous.csv", "x " + previous))
+            .build();
+
+    assertResult(job, "center,x,point_count,id " + result, error);
+  }
+
+  /** The overflow falls from 2 to 1 of 7 rows. Counting each tied row 4 times would hide that. */
+  @Test
+  void countsTiedRowsOnceInTheTotalWeight() throws IOException {
+    JobSpec job =
+        JobSpec.builder(
+                "kmeans",
+                writeTable("points.csv", "x,y " + "0.5,0 ".repeat(3) + "20.5,0 ".repeat(4)))
+            .parameters(Map.of("k", "5"))
+            .sideInput(
+                "candidates",
+                writeTable(
+                    "sites.csv",
+                    "id,x,y,capacity a,0,0, b,1,0, c,0.5,0.5, d,0.5,-0.5, e,20.5,0,2 f,22,0,3"))
+            .sideInput(
+                "previous", writeTable("previous.csv", "x,y 0,0 1,0 0.5,0.5 0.5,-0.5 20.5,0"))
+            .build();
+
+    assertResult(
+        job,
+        "center,x,y,point_count,id 0,0,0,3,a 1,1,0,0,b 2,0.5,0.5,0,c 3,0.5,-0.5,0,d 4,22,0,4,f",
+        "");
+  }
+
+  private void assertResult(JobSpec job, String result, String error) throws IOException {
+    String location = writeTable("result.csv", result);
+    if (error.isEmpty()) {
+      assertThat(ResultVerifier.verifyResult(store, job, location)).isNotNull();
+    } else {
+      assertThatThrownBy(() -> ResultVerifier.verifyResult(store, job, location))
+          .isInstanceOf(InvalidResultException.class)
+          .hasMessageContaining(error);
+    }
+  }
+
   @Test
   void reportsTheOverflow() throws IOException {
     String result = writeTable("result.csv", "center,x,y,point_count,id 0,1,0,3,a 1,9,0,1,b");

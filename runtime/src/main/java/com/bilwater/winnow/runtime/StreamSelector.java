@@ -3,13 +3,12 @@ package com.bilwater.winnow.runtime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.Consumer;
 
 /**
  * Lets one thread serve many sockets. Readiness is level-triggered, and may be spurious. Only that
  * thread may use the selector and its sockets, except for {@link #wakeUp}, closing a socket, and
- * writing to a connected one. Closing a socket or a listener ends its registration without a call
- * of its handler, and so does a socket's deadline.
+ * writing to a connected one. Closing a socket ends its registration without a call of its handler,
+ * and so does a socket's deadline.
  */
 public interface StreamSelector extends Closeable {
   /** Runs within {@link #selectSockets}. */
@@ -19,7 +18,7 @@ public interface StreamSelector extends Closeable {
     void handleReadiness(boolean readable, boolean writable);
   }
 
-  /** The membership of a socket or a listener. */
+  /** The membership of a socket. */
   interface Registration {
     /** Selects the events of interest, at first only {@code readable}; no effect after a close. */
     void setInterest(boolean readable, boolean writable);
@@ -31,15 +30,9 @@ public interface StreamSelector extends Closeable {
    */
   Registration registerSocket(StreamSocket socket, Handler handler) throws IOException;
 
-  /** Passes each new connection to {@code acceptor} while the interest is {@code readable}. */
-  Registration registerListener(StreamListener listener, Consumer<StreamSocket> acceptor)
-      throws IOException;
-
   /**
    * Waits for readiness, {@link #wakeUp}, an interrupt or {@code timeout}, and runs the handlers.
    * It does not wait if {@code timeout} is not positive, and rounds it up to milliseconds.
-   *
-   * @throws IOException also if a listener cannot accept; the selector remains usable
    */
   void selectSockets(Duration timeout) throws IOException;
 

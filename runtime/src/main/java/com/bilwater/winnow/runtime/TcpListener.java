@@ -1,14 +1,11 @@
 package com.bilwater.winnow.runtime;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnresolvedAddressException;
-import org.jspecify.annotations.Nullable;
 
 /** A listening socket of the operating system. */
 final class TcpListener implements StreamListener {
@@ -45,20 +42,8 @@ final class TcpListener implements StreamListener {
 
   @Override
   public StreamSocket acceptSocket() throws IOException {
-    return requireNonNull(pollSocket(), "A selector has this listener");
-  }
-
-  ServerSocketChannel startNonBlockingMode() throws IOException {
-    channel.configureBlocking(false);
-    return channel;
-  }
-
-  /** Returns null only in non-blocking mode. */
-  @Nullable StreamSocket pollSocket() throws IOException {
     SocketChannel accepted = channel.accept();
-    return accepted == null
-        ? null
-        : TcpSocket.wrapChannel(accepted, (InetSocketAddress) accepted.getRemoteAddress());
+    return TcpSocket.wrapChannel(accepted, (InetSocketAddress) accepted.getRemoteAddress());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.runtime;
 
-import static java.nio.channels.SelectionKey.OP_ACCEPT;
 import static java.nio.channels.SelectionKey.OP_CONNECT;
 import static java.nio.channels.SelectionKey.OP_READ;
 import static java.nio.channels.SelectionKey.OP_WRITE;
@@ -12,13 +11,11 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.time.Duration;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A selector of the operating system. */
 final class TcpSelector implements StreamSelector {
   private final Selector selector;
   private final Consumer<SelectionKey> dispatcher = this::dispatchKey;
-  private @Nullable IOException acceptFailure;
 
   TcpSelector() throws IOException {
     selector = Selector.open();
@@ -35,25 +32,11 @@ final class TcpSelector implements StreamSelector {
   }
 
   @Override
-  public Registration registerListener(StreamListener listener, Consumer<StreamSocket> acceptor)
-      throws IOException {
-    TcpListener tcpListener = (TcpListener) listener;
-    SelectionKey key = tcpListener.startNonBlockingMode().register(selector, OP_ACCEPT);
-    key.attach((Runnable) () -> acceptSocket(tcpListener, acceptor));
-    return (readable, _) -> setOperations(key, readable ? OP_ACCEPT : 0);
-  }
-
-  @Override
   public void selectSockets(Duration timeout) throws IOException {
     if (timeout.isPositive()) {
       selector.select(dispatcher, Math.ceilDiv(NANOSECONDS.convert(timeout), 1_000_000));
     } else {
       selector.selectNow(dispatcher);
-    }
-    IOException failure = acceptFailure;
-    if (failure != null) {
-      acceptFailure = null;
-      throw failure;
     }
   }
 
@@ -71,17 +54,6 @@ final class TcpSelector implements StreamSelector {
     // An earlier handler of this selection may have closed the channel.
     if (key.isValid()) {
       ((Runnable) key.attachment()).run();
-    }
-  }
-
-  private void acceptSocket(TcpListener listener, Consumer<StreamSocket> acceptor) {
-    try {
-      StreamSocket socket = listener.pollSocket();
-      if (socket != null) {
-        acceptor.accept(socket);
-      }
-    } catch (IOException e) {
-      acceptFailure = e;
     }
   }
 

@@ -36,15 +36,11 @@ class SelectorContractTest {
           List<Transfer> receivers = new ArrayList<>();
           try (StreamSelector selector = runtime.openSelector();
               StreamListener listener = runtime.openListener(createLoopbackAddress(0))) {
-            selector.registerListener(
-                listener,
-                socket -> {
-                  ByteBuffer buffer = ByteBuffer.allocate(content.length + 1);
-                  receivers.add(new Transfer(selector, socket, buffer, false));
-                });
             for (int index = 0; index < 3; index++) {
               StreamSocket socket = runtime.openSocket(createLoopbackAddress(listener.getPort()));
               var _ = new Transfer(selector, socket, ByteBuffer.wrap(content), true);
+              ByteBuffer buffer = ByteBuffer.allocate(content.length + 1);
+              receivers.add(new Transfer(selector, listener.acceptSocket(), buffer, false));
             }
 
             selectUntil(

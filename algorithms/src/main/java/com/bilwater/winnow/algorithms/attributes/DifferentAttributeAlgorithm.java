@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.attributes;
 
+import com.bilwater.winnow.algorithms.graph.DerivedInput;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -143,7 +144,8 @@ public final class DifferentAttributeAlgorithm extends DelegatingAlgorithm {
               .formatted(limits.taskMemoryBytes(), requiredBytes));
     }
     try {
-      return graphAlgorithm.planJob(spec, statistics, layout.reserveMemory(limits));
+      return graphAlgorithm.planJob(
+          DerivedInput.markSpec(spec), statistics, layout.reserveMemory(limits));
     } catch (WinnowException refusal) {
       throw refusal.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED
           ? new WinnowException(
@@ -172,7 +174,11 @@ public final class DifferentAttributeAlgorithm extends DelegatingAlgorithm {
     }
     return new AttributeProgram(
         graphAlgorithm.createProgram(
-            spec, statistics, layout.reserveMemory(limits), input, sideInput),
+            DerivedInput.markSpec(spec),
+            statistics,
+            layout.reserveMemory(limits),
+            input,
+            sideInput),
         layout,
         input,
         Runs.selectTable(

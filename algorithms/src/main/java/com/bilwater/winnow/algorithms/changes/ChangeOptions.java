@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** The options and the outputs that all job types have for a previous result. */
 public final class ChangeOptions {
   /** The name of the side input. */
-  public static final String PREVIOUS = "previous";
+  public static final String PREVIOUS = JobSpec.PREVIOUS_SIDE_INPUT;
 
   public static final String TABLE_NAME = "changes";
   public static final Column CHANGE_COLUMN = new Column("change", ColumnType.STRING);

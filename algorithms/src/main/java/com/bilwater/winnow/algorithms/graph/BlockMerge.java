@@ -1,6 +1,6 @@
 package com.bilwater.winnow.algorithms.graph;
 
-import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges sorted runs one block at a time, with no comparison per edge.
@@ -13,6 +13,9 @@ import java.util.function.IntFunction;
 final class BlockMerge {
   private static final long NO_LIMIT = -1;
 
+  /** Further reads of a run would exhaust its prefetched pages, and wait for a round trip. */
+  private static final int MAX_READS_PER_TURN = 32;
+
   private final EdgeBuffer window;
   private final int runCount;
   private final int slotEdges;
@@ -22,6 +25,12 @@ final class BlockMerge {
   private final int[] bufferedCounts;
   private final boolean[] exhausted;
   private int stride;
+
+  /** The sorted runs of a merge. */
+  interface RunSource {
+    /** Returns 0 to {@link #getReadEdges} more edges of {@code run}, or null at its end. */
+    @Nullable EdgeBatch readEdges(int run);
+  }
 
   /** The edges of a block: a range of each slot, which is valid until that slot is refilled. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -49,19 +58,20 @@ final class BlockMerge {
     return Math.min(Math.ceilDiv(slotEdges, 2), EdgeBatch.MAX_CAPACITY);
   }
 
-  /**
-   * Passes all edges to {@code sink} in order, duplicates included.
-   *
-   * @param readEdges returns up to {@link #getReadEdges} more edges of a run, or none at its end
-   */
-  void mergeEdges(IntFunction<EdgeBatch> readEdges, SortedEdgeSink sink) {
+  /** Passes all edges to {@code sink} in order, duplicates included. */
+  void mergeEdges(RunSource source, SortedEdgeSink sink) {
     EdgeBatch block = new EdgeBatch(blockCapacity);
     BatchSorter sorter = new BatchSorter(blockCapacity);
     Ranges ranges = new Ranges(runCount);
     while (true) {
-      for (int run = 0; run < runCount; run++) {
-        refillSlot(run, stride, window, readEdges);
-      }
+      // Runs take turns, so those that need further reads wait for them at the same time.
+      do {
+        for (int run = 0; run < runCount; run++) {
+          if (isBelow(run, stride)) {
+            appendBatch(run, window, source);
+          }
+        }
+      } while (!canCutBlock());
       if (!cutBlock(ranges)) {
         return;
       }
@@ -84,34 +94,47 @@ final class BlockMerge {
   }
 
   /**
-   * Fills a slot through a {@code view} of the window. Threads may fill different slots at once.
+   * Fills a slot through a {@code view} of the window, unless that takes more than {@link
+   * #MAX_READS_PER_TURN}. Threads may fill different slots at once.
    */
-  void fillSlot(int run, EdgeBuffer view, IntFunction<EdgeBatch> readEdges) {
-    refillSlot(run, maxStride, view, readEdges);
+  void fillSlot(int run, EdgeBuffer view, RunSource source) {
+    for (int count = 0; count < MAX_READS_PER_TURN && isBelow(run, maxStride); count++) {
+      appendBatch(run, view, source);
+    }
   }
 
-  private void refillSlot(
-      int run, int minCount, EdgeBuffer view, IntFunction<EdgeBatch> readEdges) {
-    int count = bufferedCounts[run];
-    if (count >= minCount || exhausted[run]) {
+  boolean areSlotsFull() {
+    return hasEdges(maxStride);
+  }
+
+  private boolean isBelow(int run, int minCount) {
+    return bufferedCounts[run] < minCount && !exhausted[run];
+  }
+
+  private void appendBatch(int run, EdgeBuffer view, RunSource source) {
+    long slotPosition = (long) run * slotEdges;
+    if (headPositions[run] != slotPosition) {
+      view.moveEdges(headPositions[run], slotPosition, bufferedCounts[run]);
+      headPositions[run] = slotPosition;
+    }
+    EdgeBatch edges = source.readEdges(run);
+    if (edges == null) {
+      exhausted[run] = true;
       return;
     }
-    long slotPosition = (long) run * slotEdges;
-    view.moveEdges(headPositions[run], slotPosition, count);
-    headPositions[run] = slotPosition;
-    while (count < minCount && !exhausted[run]) {
-      EdgeBatch edges = readEdges.apply(run);
-      view.writeEdges(slotPosition + count, edges, 0, edges.getSize());
-      count += edges.getSize();
-      exhausted[run] = edges.getSize() == 0;
-    }
-    bufferedCounts[run] = count;
+    view.writeEdges(slotPosition + bufferedCounts[run], edges, 0, edges.getSize());
+    bufferedCounts[run] += edges.getSize();
   }
 
   /** Returns whether the slots hold enough edges for {@link #cutBlock}. */
   boolean canCutBlock() {
+    return hasEdges(stride);
+  }
+
+  /** Returns whether the slot of each run that has not ended holds {@code minCount} edges. */
+  private boolean hasEdges(int minCount) {
     for (int run = 0; run < runCount; run++) {
-      if (bufferedCounts[run] < stride && !exhausted[run]) {
+      if (isBelow(run, minCount)) {
         return false;
       }
     }

@@ -71,6 +71,11 @@ public final class EdgeBuffer {
     return capacity - size;
   }
 
+  /** Returns the memory after the last edge, which the next append overwrites. */
+  public MemorySegment getFreeMemory() {
+    return words.asSlice(size * edgeBytes);
+  }
+
   /** Keeps the first {@code newSize} edges. */
   public void truncate(long newSize) {
     size = newSize;
@@ -125,6 +130,30 @@ public final class EdgeBuffer {
       edges.getKeys()[start + index] = stagedWords[3 * index];
       edges.getLowerIds()[start + index] = stagedWords[3 * index + 1];
       edges.getHigherIds()[start + index] = stagedWords[3 * index + 2];
+    }
+  }
+
+  /**
+   * Reads the ids of the edges at {@code count} positions into {@code edges}, without their keys.
+   */
+  public void gatherIds(int[] positions, int count, EdgeBatch edges) {
+    long[] lowerIds = edges.getLowerIds();
+    long[] higherIds = edges.getHigherIds();
+    gatherWords(positions, count, 1, lowerIds);
+    if (!packed) {
+      gatherWords(positions, count, 2, higherIds);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      long ids = lowerIds[index];
+      lowerIds[index] = minId + ((ids ^ Long.MIN_VALUE) >>> 32);
+      higherIds[index] = minId + (ids & 0xffffffffL);
+    }
+  }
+
+  private void gatherWords(int[] positions, int count, int word, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = getWord(positions[index], word);
     }
   }
 

@@ -6,6 +6,12 @@ package com.bilwater.winnow.algorithms.graph;
  * starts, except that {@link #prepareBlock} directly follows {@link #pruneEdges}.
  */
 public interface ParallelEdgeSink {
+  /**
+   * In parallel, and beside {@link #commitBlock}: removes any of the edges just read from a run
+   * that earlier waves have ruled out. They then take no room in a wave.
+   */
+  default void pruneReadEdges(int thread, EdgeBatch edges) {}
+
   /** In parallel: removes any of a block's unsorted edges that earlier waves have ruled out. */
   default void pruneEdges(int thread, EdgeBatch edges) {}
 

@@ -4,8 +4,8 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.ThreadStates;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link BlockMerge} on several threads. They decode the runs, and prune and sort a wave of
@@ -24,12 +24,12 @@ public final class ParallelMerge {
   private final List<EdgeBatch> blocks = new ArrayList<>();
 
   private record MergeThread(
-      int index, EdgeBuffer window, IntFunction<EdgeBatch> readEdges, BatchSorter sorter) {}
+      int index, EdgeBuffer window, BlockMerge.RunSource source, BatchSorter sorter) {}
 
   /** Creates the reader of one thread. */
   interface ReaderFactory {
-    /** The function returns up to {@code maxEdges} more edges of a run, or none at its end. */
-    IntFunction<EdgeBatch> createReader(int thread, int maxEdges);
+    /** The source returns up to {@code maxEdges} edges at a time. */
+    BlockMerge.RunSource createReader(int thread, int maxEdges);
   }
 
   /** Allocates {@link #getRequiredBytes}, for at most {@link EdgeBatch#MAX_CAPACITY} runs. */
@@ -70,7 +70,7 @@ public final class ParallelMerge {
             buffer.readEdges(
                 positions[run], (int) Math.min(capacity, buffer.getSize() - positions[run]), edges);
             positions[run] += edges.getSize();
-            return edges;
+            return edges.getSize() == 0 ? null : edges;
           };
         };
     new ParallelMerge(context, domain, buffers.size(), buffers.size(), readerFactory)
@@ -114,6 +114,9 @@ public final class ParallelMerge {
     int waveNumber = 0;
     do {
       commitWaveAndFillSlots(wave, sink);
+      while (!merge.areSlotsFull()) {
+        commitWaveAndFillSlots(List.of(), sink);
+      }
       for (int block = 0; block < wave.size(); block++) {
         sink.finishBlock(block, wave.get(block));
       }
@@ -128,11 +131,20 @@ public final class ParallelMerge {
         runCount + wave.size(),
         (thread, item) -> {
           if (item < runCount) {
-            merge.fillSlot(item, thread.window(), thread.readEdges());
+            merge.fillSlot(item, thread.window(), run -> readKeptEdges(thread, run, sink));
           } else {
             sink.commitBlock(thread.index(), item - runCount, wave.get(item - runCount));
           }
         });
+  }
+
+  /** Returns those of the next edges of {@code run} that {@code sink} keeps, or null at its end. */
+  private @Nullable EdgeBatch readKeptEdges(MergeThread thread, int run, ParallelEdgeSink sink) {
+    EdgeBatch edges = thread.source().readEdges(run);
+    if (edges != null) {
+      sink.pruneReadEdges(thread.index(), edges);
+    }
+    return edges;
   }
 
   /** Cuts the next blocks, and returns their batches: those whose indexes have {@code parity}. */

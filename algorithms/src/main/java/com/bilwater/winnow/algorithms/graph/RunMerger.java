@@ -141,14 +141,13 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
           (thread, capacity) -> {
             EdgeReader edgeReader = edgeReaders.apply(capacity);
             return run -> {
-              EdgeBatch edges = edgeReader.getEdges();
-              edges.setSize(0);
-              while (edges.getSize() == 0 && edgeReader.readEdges(readers.get(run))) {
-                prepareEdges.accept(edges, thread);
+              if (!edgeReader.readEdges(readers.get(run))) {
+                return null;
               }
+              prepareEdges.accept(edgeReader.getEdges(), thread);
               // The merge reads its other runs before this one again, which hides the next fetch.
               readers.get(run).releaseBatch();
-              return edges;
+              return edgeReader.getEdges();
             };
           });
     } finally {

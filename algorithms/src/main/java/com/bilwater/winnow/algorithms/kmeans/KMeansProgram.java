@@ -250,7 +250,8 @@ final class KMeansProgram implements JobProgram {
       return new ReportTask(range, centerCount, schedule.sites());
     }
     if (round.phase() == Phase.SURVEY) {
-      return getSurveys().createReduceTask(range, schedule.rowCount());
+      return getSurveys()
+          .createReduceTask(range, schedule.rowCount(), roundIndex == rounds.size() - 2);
     }
     int rowStride = getRowStride(round);
     if (round.phase() == Phase.LLOYD) {

@@ -5,6 +5,7 @@ import com.bilwater.winnow.algorithms.kmeans.planning.SiteParameters;
 import com.bilwater.winnow.algorithms.kmeans.sites.SiteOutput;
 import com.bilwater.winnow.algorithms.kmeans.sites.SitePool;
 import com.bilwater.winnow.algorithms.kmeans.sites.SiteSpec;
+import com.bilwater.winnow.algorithms.kmeans.sites.SwapTrial;
 import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The driver's state of the rounds that choose centers from a pool of sites. */
 final class Surveys {
@@ -29,6 +31,7 @@ final class Surveys {
   private Map<Integer, List<Run>> output = Map.of();
 
   private int addedCount;
+  private @Nullable SwapTrial trial;
 
   Surveys(SiteSpec spec, InputStatistics statistics, List<Run> sideInput) {
     this.spec = spec;
@@ -59,8 +62,9 @@ final class Surveys {
     return new SurveyTask(spec, broadcast, format, scan);
   }
 
-  KMeansTask createReduceTask(CenterRange range, long rowCount) {
-    return new ChooseSitesTask(spec, broadcast, range, (int) Math.min(rowCount, range.end()));
+  KMeansTask createReduceTask(CenterRange range, long rowCount, boolean last) {
+    return new ChooseSitesTask(
+        spec, broadcast, range, (int) Math.min(rowCount, range.end()), trial, last);
   }
 
   /** Keeps the output of a survey, and returns whether another one is useful. */
@@ -69,6 +73,7 @@ final class Surveys {
     ChooseSitesTask.Summary summary =
         RecordCodec.decode(ChooseSitesTask.Summary.class, reduceOutput.summaries().getFirst());
     addedCount = summary.addedCount();
+    trial = summary.trial();
     return summary.needsSurvey();
   }
 

@@ -6,6 +6,7 @@ import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -15,34 +16,39 @@ import java.util.function.Consumer;
  * The reduce task that enlarges a maximal matching. Its inputs are {@code sampleRunCount} runs of
  * sampled edges, {@code pairRunCount} runs of pairs, and then any runs of unmatched ids.
  *
- * <p>It reads the edges once to fill a {@link NeighborTable}, and again after the {@link
- * PathSearch} for the weights of the pairs. Neither pass depends on the order of the edges, so the
- * runs need no merge. It commits the pairs, and as state the ids that are still unmatched.
+ * <p>It reads the edges to count their endpoints, which alone are numbered, then to fill a {@link
+ * NeighborTable}, and again after the {@link PathSearch} for the weights of the pairs. No pass
+ * depends on the order of the edges, so the runs need no merge. It commits the pairs, and as state
+ * the ids that are still unmatched.
  *
  * @param unitWeight the weight whose {@link LinkCodec} cost is 1
- * @param unmatchedCount the vertices of the input's rows that are in none of the pairs
  */
 record AugmentTask(
     MatchingGraph graph,
     int sampleRunCount,
     int pairRunCount,
     double unitWeight,
-    long unmatchedCount,
     ScanBuffer scanBuffer,
     int resultPageRows)
     implements MatchingTask {
   /** Returns the memory of a task besides its readers. */
-  static long getStateBytes(VertexDomain domain) {
+  static long getStateBytes(MatchingGraph graph) {
+    VertexDomain domain = graph.domain();
     long numberCount = VertexNumbering.countNumbers(domain);
-    return VertexNumbering.getRequiredBytes(domain)
-        + NeighborTable.getRequiredBytes(numberCount)
-        + PathSearch.getRequiredBytes(numberCount);
+    // The endpoints of the sample may be numbered the other way, with up to half as many more
+    // numbers in no more memory.
+    long searchBytes =
+        VertexNumbering.getRequiredBytes(domain)
+            + NeighborTable.getRequiredBytes(numberCount)
+            + PathSearch.getRequiredBytes(numberCount * 3 / 2)
+            + 2 * TaskMemory.ALIGNMENT_BYTES;
+    return Math.max(searchBytes, graph.getVertexSetBytes(domain.maxVertexCount()));
   }
 
   TaskPlan createPlan(List<Run> inputs) {
     return createPlan(
         inputs,
-        getStateBytes(graph.domain()) + scanBuffer.byteCount(),
+        getStateBytes(graph) + scanBuffer.byteCount(),
         scanBuffer.recordCount() + 2L * resultPageRows,
         1);
   }
@@ -50,28 +56,50 @@ record AugmentTask(
   /** Returns the {@linkplain WeightSum#getExactSum exact sum} of all pairs' weights. */
   @Override
   public byte[] runTask(TaskContext context) {
-
-    int numberCount = Math.toIntExact(VertexNumbering.countNumbers(graph.domain()));
-    VertexNumbering numbering = new VertexNumbering(context.getMemory(), graph);
+    int edgeRunCount = sampleRunCount + pairRunCount;
+    VertexDomain endpoints = countEndpoints(context, edgeRunCount);
+    int numberCount = Math.toIntExact(VertexNumbering.countNumbers(endpoints));
+    VertexNumbering numbering = new VertexNumbering(context.getMemory(), graph.seed(), endpoints);
     NeighborTable table =
         new NeighborTable(context.getMemory(), numberCount, new LinkCodec(numberCount, unitWeight));
     PairEditor editor = new PairEditor(numbering, table);
-    int edgeRunCount = sampleRunCount + pairRunCount;
     if (numbering.needsIds()) {
       readEdges(context, 0, edgeRunCount, editor::addIds);
     }
     readEdges(context, sampleRunCount, edgeRunCount, editor::addPairs);
     readEdges(context, 0, sampleRunCount, editor::addNeighbors);
+    long pairCount = Runs.countRecords(context.getInputs().subList(sampleRunCount, edgeRunCount));
     new PathSearch(context, table, numberCount)
-        .augmentMatching(
-            Runs.countRecords(context.getInputs().subList(sampleRunCount, edgeRunCount)),
-            unmatchedCount);
+        .augmentMatching(pairCount, endpoints.maxVertexCount() - 2 * pairCount);
     UnmatchedIds.copyAbsentIds(context, scanBuffer, edgeRunCount, editor::flagUnmatchedIds);
     forEachRange(numberCount, table::clearWeights);
     readEdges(context, 0, edgeRunCount, editor::addWeights);
     PairWriter writer = new PairWriter(context, graph.weighted(), resultPageRows);
     forEachRange(numberCount, (start, end) -> writer.writePairs(editor.listPairs(start, end)));
     return writer.finishRun().toByteArray();
+  }
+
+  /** Returns the exact range and count of the ids in the first {@code runCount} inputs. */
+  private VertexDomain countEndpoints(TaskContext context, int runCount) {
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
+    VertexSet vertices =
+        graph.createVertexSet(context.getMemory(), graph.domain().maxVertexCount());
+    long[] range = {Long.MAX_VALUE, Long.MIN_VALUE};
+    readEdges(
+        context,
+        0,
+        runCount,
+        edges -> {
+          vertices.addIds(edges.getLowerIds(), edges.getSize());
+          vertices.addIds(edges.getHigherIds(), edges.getSize());
+          for (int row = 0; row < edges.getSize(); row++) {
+            range[0] = Math.min(range[0], edges.getLowerIds()[row]);
+            range[1] = Math.max(range[1], edges.getHigherIds()[row]);
+          }
+        });
+    VertexDomain endpoints = new VertexDomain(range[0], range[1], vertices.countMembers());
+    context.getMemory().releaseTo(allocatedBytes);
+    return endpoints;
   }
 
   /**

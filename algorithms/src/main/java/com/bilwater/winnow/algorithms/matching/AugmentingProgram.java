@@ -25,11 +25,16 @@ import org.jspecify.annotations.Nullable;
  * Adds a round that enlarges the result of a greedy program. Every matched vertex stays matched, so
  * the matching stays maximal.
  *
- * <p>That round shuffles the edges of the smallest ranks in an independent order. If the input has
- * more rows than the sample should have edges, the first round also counts the distinct edges,
- * which gives the fraction of the ranks.
+ * <p>That round shuffles the edges of the smallest ranks in an independent order. The first round
+ * also counts the distinct edges and their endpoints, which gives the fraction of the ranks. So the
+ * added pairs depend on the greedy matching and the set of edges, but on no other row of the input.
  */
 final class AugmentingProgram implements JobProgram {
+  /** Both estimates may err by a third, and the sample is still within the load limit. */
+  private static final double SAMPLE_EDGES_PER_VERTEX = 2.25;
+
+  private static final long MIN_SAMPLE_EDGES = 4096;
+
   private final JobProgram greedy;
   private final Function<ClusterLimits, MatchingPlan> planner;
   private final List<Run> input;
@@ -39,7 +44,7 @@ final class AugmentingProgram implements JobProgram {
   private TaskSizes sizes;
 
   private int countTaskCount;
-  private double edgeCount;
+  private double sampleRate;
   private Step.@Nullable Finish greedyResult;
 
   AugmentingProgram(
@@ -52,15 +57,16 @@ final class AugmentingProgram implements JobProgram {
     this.planner = planner;
     sizes = Objects.requireNonNull(plan.getAugmentingSizes());
     this.input = input;
-    edgeCount = (double) Runs.countRecords(input);
+  }
+
+  /** Returns the expected edges of the added round. */
+  static long getSampleSize(double vertexCount) {
+    return Math.max(MIN_SAMPLE_EDGES, (long) (SAMPLE_EDGES_PER_VERTEX * vertexCount));
   }
 
   @Override
   public Step planFirstStep() {
     Step.Round round = (Step.Round) greedy.planFirstStep();
-    if (edgeCount <= plan.getAugmentingSampleSize()) {
-      return round;
-    }
     TaskSizes scanSizes = plan.getSizes();
     List<TaskPlan> countTasks =
         scanSizes.planMapTasks(
@@ -97,7 +103,6 @@ final class AugmentingProgram implements JobProgram {
             inputs.size(),
             pairs.size(),
             meanWeight > 0 && Double.isFinite(meanWeight) ? meanWeight : 1,
-            countUnmatchedVertices(greedyResult),
             sizes.scanBuffer(),
             sizes.resultPageRows());
     greedyResult.tables().forEach(table -> inputs.addAll(table.runs()));
@@ -111,9 +116,12 @@ final class AugmentingProgram implements JobProgram {
     }
     Step step = greedy.planNextStep(removeCountTasks(mapOutput), reduceOutput);
     if (countTaskCount > 0) {
-      edgeCount =
-          EdgeCountTask.estimateEdgeCount(
-              mapOutput.summaries().reversed().subList(0, countTaskCount));
+      List<byte[]> sketches = mapOutput.summaries().reversed().subList(0, countTaskCount);
+      sampleRate =
+          Math.min(
+              1,
+              getSampleSize(EdgeCountTask.estimateVertexCount(sketches))
+                  / EdgeCountTask.estimateEdgeCount(sketches));
       countTaskCount = 0;
     }
     if (!(step instanceof Step.Finish finish) || isMaximum(finish)) {
@@ -131,10 +139,11 @@ final class AugmentingProgram implements JobProgram {
   }
 
   private Step planAddedRound() {
-    long maxRank = RankOrder.getMaxRank(Math.min(1, plan.getAugmentingSampleSize() / edgeCount));
+    long maxRank = RankOrder.getMaxRank(sampleRate);
     return new Step.Round(
         MatchingPlan.AUGMENT_ROUND,
-        sizes.planFilterTasks(input, new EdgeWindow.RankRange(Long.MIN_VALUE, maxRank, 0), 0, 0),
+        sizes.planFilterTasks(
+            input, new EdgeWindow.RankRange(Long.MIN_VALUE, maxRank, 0), 0, 0, null),
         List.of(),
         List.of());
   }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.matching;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeReader;
 import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
@@ -10,26 +11,42 @@ import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.List;
 
 /**
- * A map task whose summary is a HyperLogLog sketch of its distinct edges, with one byte per
- * register. The estimate is a quarter too low with probability below 1e-15.
+ * A map task whose summary is a HyperLogLog sketch of its distinct edges and one of their
+ * endpoints, with one byte per register. An estimate is a quarter too low, or a third too high,
+ * with probability below 1e-13.
  */
 record EdgeCountTask(MatchingGraph graph, ScanBuffer scanBuffer, TaskSplits splits)
     implements MatchingTask {
   private static final int REGISTER_COUNT = 1024;
+  private static final int VERTEX_HASH_PURPOSE = 5;
 
-  /** Returns the estimate for all {@code sketches} together. It is too high below 3,000. */
-  static double estimateEdgeCount(List<byte[]> sketches) {
+  // The offsets of the sketches in a summary.
+  private static final int EDGE_OFFSET = 0;
+  private static final int VERTEX_OFFSET = REGISTER_COUNT;
+
+  private static final int SUMMARY_BYTES = 2 * REGISTER_COUNT;
+
+  static double estimateEdgeCount(List<byte[]> summaries) {
+    return estimateCount(mergeSketches(summaries), EDGE_OFFSET);
+  }
+
+  static double estimateVertexCount(List<byte[]> summaries) {
+    return estimateCount(mergeSketches(summaries), VERTEX_OFFSET);
+  }
+
+  /** The estimate is too high below 3,000. */
+  private static double estimateCount(byte[] registers, int offset) {
     double harmonicSum = 0;
-    for (byte rank : mergeSketches(sketches)) {
-      harmonicSum += Math.scalb(1.0, -rank);
+    for (int index = offset; index < offset + REGISTER_COUNT; index++) {
+      harmonicSum += Math.scalb(1.0, -registers[index]);
     }
     return (double) REGISTER_COUNT * REGISTER_COUNT / (2 * StrictMath.log(2) * harmonicSum);
   }
 
   private static byte[] mergeSketches(List<byte[]> sketches) {
-    byte[] registers = new byte[REGISTER_COUNT];
+    byte[] registers = new byte[SUMMARY_BYTES];
     for (byte[] sketch : sketches) {
-      for (int index = 0; index < REGISTER_COUNT; index++) {
+      for (int index = 0; index < SUMMARY_BYTES; index++) {
         registers[index] = (byte) Math.max(registers[index], sketch[index]);
       }
     }
@@ -51,7 +68,7 @@ record EdgeCountTask(MatchingGraph graph, ScanBuffer scanBuffer, TaskSplits spli
   }
 
   private byte[] sketchEdges(TaskContext split) {
-    byte[] registers = new byte[REGISTER_COUNT];
+    byte[] registers = new byte[SUMMARY_BYTES];
     EdgeReader edgeReader = new EdgeReader(graph.weighted(), EdgeBatch.MAX_CAPACITY);
     EdgeBatch edges = edgeReader.getEdges();
     RankOrder order = graph.getSampleOrder();
@@ -59,15 +76,26 @@ record EdgeCountTask(MatchingGraph graph, ScanBuffer scanBuffer, TaskSplits spli
       while (edgeReader.readEdges(reader)) {
         graph.weightRange().removeExcludedEdges(edges);
         order.computeRanks(edges, edges.getKeys());
-        addHashes(edges.getKeys(), edges.getSize(), registers);
+        addHashes(edges.getKeys(), edges.getSize(), registers, EDGE_OFFSET);
+        addIds(edges.getLowerIds(), edges.getSize(), registers);
+        addIds(edges.getHigherIds(), edges.getSize(), registers);
       }
     }
     return registers;
   }
 
-  private static void addHashes(long[] hashes, int count, byte[] registers) {
+  /** Replaces {@code ids} with their hashes. */
+  private void addIds(long[] ids, int count, byte[] registers) {
+    long key = Hashing.deriveKey(graph.seed(), VERTEX_HASH_PURPOSE);
     for (int row = 0; row < count; row++) {
-      int index = (int) hashes[row] & (REGISTER_COUNT - 1);
+      ids[row] = Hashing.hashLong(key, ids[row]);
+    }
+    addHashes(ids, count, registers, VERTEX_OFFSET);
+  }
+
+  private static void addHashes(long[] hashes, int count, byte[] registers, int offset) {
+    for (int row = 0; row < count; row++) {
+      int index = offset + ((int) hashes[row] & (REGISTER_COUNT - 1));
       registers[index] =
           (byte) Math.max(registers[index], Long.numberOfLeadingZeros(hashes[row]) + 1);
     }

@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.round.TaskSplits;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A map task: scans a part of the input and shuffles the live edges of {@code window}. Its splits
@@ -21,6 +22,7 @@ import java.util.OptionalLong;
  * @param vertexPartitionCount if positive, the task also shuffles the unmatched vertices that it
  *     sees, in this many partitions, unless it abandons a speculative window
  * @param runCapacity the edges of one split's buffer
+ * @param recount if present, the task also shuffles its state
  */
 record FilterTask(
     MatchingGraph graph,
@@ -30,7 +32,8 @@ record FilterTask(
     ScanBuffer scanBuffer,
     long runCapacity,
     int pageRows,
-    TaskSplits splits)
+    TaskSplits splits,
+    @Nullable EdgeRecount recount)
     implements MatchingTask {
   /** Returns the memory of a task besides its edge buffers, for any {@code matchedCount}. */
   static long getMaxFixedBytes(MatchingGraph graph, ScanBuffer scanBuffer, int splitCount) {
@@ -130,6 +133,9 @@ record FilterTask(
       }
       speculativeEdgeCount = new SortedRunWriter(context, this).writeRun(scanners);
     } while (!scanners.stream().allMatch(SplitScanner::isExhausted));
+    if (recount != null) {
+      recount.writeState(context, scanners.stream().map(SplitScanner::getCounter).toList());
+    }
     for (int partition = 0; partition < vertexPartitionCount && !abandoned; partition++) {
       unmatched.writeState(
           partition, vertexPartitionCount, context.startRun(OutputKind.SHUFFLE_STATE, partition));

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.algorithms.changes.LinkSearch;
+import com.bilwater.winnow.algorithms.graph.DerivedInput;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.data.ColumnType;
@@ -33,17 +34,7 @@ final class MatchingPlan {
   static final String AUGMENT_ROUND = "augment pairs";
   static final int MAX_WINDOW_COUNT = 64;
 
-  private static final int LOAD_EDGES_PER_VERTEX = 4;
-  private static final long MIN_LIGHT_EDGE_LIMIT = 65_536;
-  private static final double SAMPLE_EDGES_PER_VERTEX = 2.25;
-  private static final long MIN_SAMPLE_EDGES = 4096;
   private static final int MAX_ONE_LEVEL_FETCHES = 4000;
-
-  /**
-   * The unseeded vertex count defines the weight order, unless it is below this fraction of the
-   * seeded bound. That is 7 standard errors, so the ids were selected by the fixed hash key.
-   */
-  private static final double MIN_UNSEEDED_COUNT_RATIO = 0.92;
 
   /** Two replicas each of the input, the merged runs and the pairs. */
   private static final int TWO_LEVEL_INPUT_COPIES = 6;
@@ -57,7 +48,7 @@ final class MatchingPlan {
   private final ClusterLimits limits;
   private final long recordCount;
   private final long vertexCount;
-  private final long orderVertexCount;
+  private final GraphCounts counts;
   private final long distinctEdgeCount;
   private final TaskSizes sizes;
   private final @Nullable TaskSizes augmentingSizes;
@@ -68,6 +59,8 @@ final class MatchingPlan {
   private final int roundLimit;
 
   private final @Nullable WeightWindows weightWindows;
+
+  private final @Nullable EdgeRecount recount;
 
   /** The windows if no edge is matched by weight. */
   private final RankPlan rankPlan;
@@ -97,14 +90,12 @@ final class MatchingPlan {
             options.weightRange().includeRoundedLimits(statistics.schema()),
             false);
     vertexCount = graph.domain().maxVertexCount();
-    orderVertexCount =
-        statistics.unseededVertexCount() < MIN_UNSEEDED_COUNT_RATIO * vertexCount
-            ? vertexCount
-            : statistics.unseededVertexCount();
-    distinctEdgeCount = boundDistinctEdges(vertexCount);
-    weightWindows =
-        options.prefersLightEdges() && boundDistinctEdges(orderVertexCount) > getLightEdgeLimit()
-            ? WeightWindows.create(getLightEdgeLimit(), distinctEdgeCount, recordCount)
+    counts = GraphCounts.create(statistics);
+    distinctEdgeCount = counts.boundDistinctEdges();
+    weightWindows = options.prefersLightEdges() ? counts.findWeightWindows() : null;
+    recount =
+        weightWindows != null && DerivedInput.isMarked(spec)
+            ? new EdgeRecount(spec.seed(), counts, statistics.bindings() != null)
             : null;
     search =
         ChangeOptions.hasPrevious(spec) ? LinkSearch.planSearch(spec, statistics, limits) : null;
@@ -124,10 +115,11 @@ final class MatchingPlan {
     loadLimit =
         Math.max(
             limits.taskMemoryBytes() / EdgeBuffer.getEdgeBytes(graph.getBufferDomain()),
-            LOAD_EDGES_PER_VERTEX * Math.max(vertexCount, orderVertexCount));
+            GraphCounts.LOAD_EDGES_PER_VERTEX
+                * Math.max(vertexCount, counts.getOrderVertexCount()));
     long lightEdgeCount =
         Math.max(
-            Math.min(distinctEdgeCount, getLightEdgeLimit()),
+            Math.min(distinctEdgeCount, counts.getLightEdgeLimit()),
             weightWindows == null
                 ? 0
                 : weightWindows.getMaxWindowEdges() + weightWindows.getMaxSampleEdges());
@@ -173,24 +165,15 @@ final class MatchingPlan {
     }
     return TaskSizes.chooseSizes(
         graph.deriveAugmentingGraph(),
-        AugmentTask.getStateBytes(graph.domain()),
+        AugmentTask.getStateBytes(graph),
         recordCount,
         limits,
-        recordCount <= 2 * getAugmentingSampleSize());
+        recordCount <= 2 * AugmentingProgram.getSampleSize((double) vertexCount));
   }
 
   /** Returns the sizes of the round that enlarges the matching, if the job has one. */
   @Nullable TaskSizes getAugmentingSizes() {
     return augmentingSizes;
-  }
-
-  /** Returns the expected edges of that round. A third more are still within the load limit. */
-  long getAugmentingSampleSize() {
-    return Math.max(MIN_SAMPLE_EDGES, (long) (SAMPLE_EDGES_PER_VERTEX * vertexCount));
-  }
-
-  private long boundDistinctEdges(long maxVertexCount) {
-    return (long) Math.min((double) recordCount, maxVertexCount * (maxVertexCount - 1.0) / 2);
   }
 
   /** Returns whether the job runs as a {@link TwoLevelMergeProgram}. */
@@ -235,7 +218,11 @@ final class MatchingPlan {
     if (weightWindows == null) {
       return names;
     }
-    long windowCount = weightWindows.boundWindowCount(weightWindows.getMaxSampleEdges());
+    // A recount may find fewer vertices, and so smaller windows.
+    long windowCount =
+        recount == null
+            ? weightWindows.boundWindowCount(weightWindows.getMaxSampleEdges())
+            : MAX_WINDOW_COUNT;
     if (windowCount < roundLimit) {
       names.removeIf(RANK_ROUND::equals);
     }
@@ -248,9 +235,13 @@ final class MatchingPlan {
     return names;
   }
 
-  /** Returns the most distinct edges that a task of a weight round reads, on any cluster. */
-  private long getLightEdgeLimit() {
-    return Math.max(MIN_LIGHT_EDGE_LIMIT, LOAD_EDGES_PER_VERTEX * orderVertexCount);
+  GraphCounts getCounts() {
+    return counts;
+  }
+
+  /** Returns null unless the windows depend on the counts of a derived input. */
+  @Nullable EdgeRecount getRecount() {
+    return recount;
   }
 
   /** Returns null unless the weight order may need several windows. */
@@ -308,7 +299,9 @@ final class MatchingPlan {
     long pairCount = Math.min(distinctEdgeCount, vertexCount / 2);
     long stateRecords = getStateRecords() + (options.listsUnmatched() ? vertexCount : 0);
     long runCount = sizes.getSplitCount() + recordCount / sizes.runCapacity();
-    long sampleEdges = weightWindows == null ? 0 : weightWindows.getMaxSampleEdges();
+    long sampleEdges = boundSampleEdges();
+    long recountRecords =
+        recount == null ? 0 : (long) sizes.mapTaskCount() * EdgeRecount.MAX_STATE_RECORDS;
     long maxEdgeRecords = 0;
     List<RoundBound> rounds = new ArrayList<>();
     for (String name : listRoundNames()) {
@@ -317,7 +310,9 @@ final class MatchingPlan {
       long windowEdges =
           sampling
               ? sampleEdges
-              : name.equals(LIGHT_ROUND) && weightWindows == null ? getLightEdgeLimit() : loadLimit;
+              : name.equals(LIGHT_ROUND) && weightWindows == null
+                  ? counts.getLightEdgeLimit()
+                  : loadLimit;
       long edgeRecords = (long) Math.min((double) recordCount, (double) runCount * windowEdges);
       maxEdgeRecords = Math.max(maxEdgeRecords, edgeRecords);
       rounds.add(
@@ -325,8 +320,8 @@ final class MatchingPlan {
               ? new RoundBound(
                   name,
                   sizes.getMaxTaskBytes(),
-                  edgeRecords,
-                  edgeRecords,
+                  edgeRecords + recountRecords,
+                  edgeRecords + recountRecords,
                   sampleEdges + WindowLimit.VALUE_COUNT)
               : new RoundBound(
                   name,
@@ -357,7 +352,10 @@ final class MatchingPlan {
       long bufferCount =
           augmentingSizes.getSplitCount() + recordCount / augmentingSizes.runCapacity();
       long edgeRecords =
-          (long) Math.min((double) recordCount, 4.0 / 3 * bufferCount * getAugmentingSampleSize());
+          (long)
+              Math.min(
+                  (double) recordCount,
+                  16.0 / 9 * bufferCount * AugmentingProgram.getSampleSize((double) vertexCount));
       appendRound(
           rounds,
           new RoundBound(
@@ -375,7 +373,7 @@ final class MatchingPlan {
         storedRecords * getMaxRecordBytes()
             + (storedRecords / sizes.resultPageRows() + maxEdgeRecords / pageRows + runCount)
                 * PAGE_HEADER_BYTES
-            + (4 * stateRecords + getVertexShuffleRecords()) * 2 * Long.BYTES;
+            + (4 * stateRecords + getVertexShuffleRecords() + recountRecords) * 2 * Long.BYTES;
     long resultBytes =
         pairCount * getMaxRecordBytes()
             + pairCount / sizes.resultPageRows() * PAGE_HEADER_BYTES
@@ -385,6 +383,17 @@ final class MatchingPlan {
         ? bounds
         : PairSearchProgram.extendBounds(
             bounds, search, weightWindows != null, recordCount, pairCount);
+  }
+
+  private long boundSampleEdges() {
+    if (recount != null) {
+      return Math.min(
+          distinctEdgeCount,
+          (long)
+              RankSchedule.addDeviation(
+                  counts.createDensestWindows().getSampleRate() * distinctEdgeCount));
+    }
+    return weightWindows == null ? 0 : weightWindows.getMaxSampleEdges();
   }
 
   /** Appends {@code last}, which runs in any round but the first if the earlier ones end early. */

@@ -117,12 +117,15 @@ final class MatchingProgram implements JobProgram {
   private Step planRound() {
     WeightWindows sampled = findSampledWindows();
     if (sampled != null) {
-      EdgeWindow ranks =
-          new EdgeWindow.RankRange(
-              Long.MIN_VALUE, RankOrder.getMaxRank(sampled.getSampleRate()), 0);
+      EdgeRecount recount = plan.getRecount();
+      double rate =
+          recount == null
+              ? sampled.getSampleRate()
+              : plan.getCounts().createDensestWindows().getSampleRate();
+      EdgeWindow ranks = new EdgeWindow.RankRange(Long.MIN_VALUE, RankOrder.getMaxRank(rate), 0);
       return new Step.Round(
           MatchingPlan.SAMPLE_ROUND,
-          getSampleSizes().planFilterTasks(input, ranks, 0, 0),
+          getSampleSizes().planFilterTasks(input, ranks, 0, 0, recount),
           List.of(),
           List.of());
     }
@@ -152,7 +155,8 @@ final class MatchingProgram implements JobProgram {
     return new Step.Round(
         name,
         plan.getSizes()
-            .planFilterTasks(edges, window.edges(), countMatchedVertices(), vertexPartitionCount),
+            .planFilterTasks(
+                edges, window.edges(), countMatchedVertices(), vertexPartitionCount, null),
         concatenateRuns(List.of(matchedSets, windowLimit)),
         concatenateRuns(
             List.of(
@@ -182,12 +186,7 @@ final class MatchingProgram implements JobProgram {
     WeightWindows sampled = findSampledWindows();
     if (sampled != null) {
       return List.of(
-          new WeightSampleTask(
-                  getSampleSizes().createMerge(edgeRuns),
-                  sampled.windowSampleCount(),
-                  sizes.scanBuffer(),
-                  sizes.resultPageRows())
-              .createPlan(edgeRuns));
+          planSampleTask(sampled, edgeRuns, mapOutput.getRuns(OutputKind.SHUFFLE_STATE)));
     }
     long runEdges = TaskSizes.countLongestRun(edgeRuns);
     if (window.isSpeculative()) {
@@ -220,8 +219,25 @@ final class MatchingProgram implements JobProgram {
     return tasks;
   }
 
+  private TaskPlan planSampleTask(WeightWindows sampled, List<Run> edgeRuns, List<Run> stateRuns) {
+    TaskSizes sizes = getSampleSizes();
+    WindowMerge merge = sizes.createMerge(edgeRuns);
+    EdgeRecount recount = plan.getRecount();
+    // Only a merge on one thread can end early.
+    return new WeightSampleTask(
+            recount == null ? merge : new WindowMerge(merge.graph(), merge.merger(), 1),
+            plan.getCounts(),
+            recount,
+            sizes.scanBuffer(),
+            sizes.resultPageRows())
+        .createPlan(
+            concatenateRuns(List.of(edgeRuns, stateRuns)),
+            (recount == null ? sampled : plan.getCounts().createDensestWindows())
+                .windowSampleCount());
+  }
+
   GreedyTask createGreedyTask(WindowMerge merge) {
-    WeightWindows weights = plan.getWeightWindows();
+    WeightWindows weights = windows.getWeightWindows();
     return new GreedyTask(
         graph,
         window.edges(),
@@ -264,6 +280,7 @@ final class MatchingProgram implements JobProgram {
     roundCount++;
     if (sampled) {
       sample = records;
+      windows.setCounts(RecordCodec.decode(GraphCounts.class, reduceOutput.summaries().getFirst()));
     } else {
       boolean last = isLastRound();
       if (collectsVertices) {

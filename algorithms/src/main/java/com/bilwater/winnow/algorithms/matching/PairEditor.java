@@ -66,6 +66,9 @@ final class PairEditor {
 
   void flagUnmatchedIds(long[] ids, int count, byte[] flags) {
     numbering.findNumbers(ids, count, lowerNumbers);
+    for (int row = 0; row < count; row++) {
+      lowerNumbers[row] = numbering.isInRange(ids[row]) ? lowerNumbers[row] : 0;
+    }
     table.readMateLinks(lowerNumbers, 0, count, links);
     for (int row = 0; row < count; row++) {
       flags[row] = (byte) (links[row] == NeighborTable.NONE ? 1 : 0);

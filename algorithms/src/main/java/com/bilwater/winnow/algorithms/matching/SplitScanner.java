@@ -9,6 +9,7 @@ import com.bilwater.winnow.algorithms.graph.SortedEdgeSink;
 import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one split of a {@link FilterTask}, one buffer of the window's live edges at a time. */
@@ -22,6 +23,7 @@ final class SplitScanner {
   private final RecordReader reader;
   private final VertexLookup matched;
   private final @Nullable Edge limitEdge;
+  private final EdgeRecount.@Nullable Counter counter;
   private @Nullable VertexCollector unmatched;
   private long speculativeRows;
 
@@ -46,6 +48,8 @@ final class SplitScanner {
     this.matched = matched;
     this.unmatched = unmatched;
     this.limitEdge = limitEdge;
+    EdgeRecount recount = task.recount();
+    counter = recount == null ? null : recount.createCounter();
     order = task.graph().getRankOrder();
     speculativeRows =
         task.window() instanceof EdgeWindow.RankRange range ? range.speculativeRows() : 0;
@@ -71,6 +75,9 @@ final class SplitScanner {
 
   private void filterEdges(EdgeBatch edges) {
     WeightRange weightRange = task.graph().weightRange();
+    if (counter != null) {
+      counter.addEdges(edges);
+    }
     if (unmatched != null) {
       selector.keepLiveEdges(edges, matched, unmatched);
     }
@@ -117,6 +124,10 @@ final class SplitScanner {
 
   boolean isExhausted() {
     return exhausted;
+  }
+
+  EdgeRecount.Counter getCounter() {
+    return Objects.requireNonNull(counter);
   }
 
   EdgeBuffer getBuffer() {

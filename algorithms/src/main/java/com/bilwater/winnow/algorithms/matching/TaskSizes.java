@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The task count and buffer sizes of a matching job. They fit even if every input record reaches
@@ -311,7 +312,11 @@ record TaskSizes(
   }
 
   List<TaskPlan> planFilterTasks(
-      List<Run> input, EdgeWindow window, long matchedCount, int vertexPartitionCount) {
+      List<Run> input,
+      EdgeWindow window,
+      long matchedCount,
+      int vertexPartitionCount,
+      @Nullable EdgeRecount recount) {
     return planMapTasks(
         input,
         (splits, runs) ->
@@ -323,7 +328,8 @@ record TaskSizes(
                     scanBuffer,
                     runCapacity,
                     pageRows,
-                    splits)
+                    splits,
+                    recount)
                 .createPlan(runs));
   }
 

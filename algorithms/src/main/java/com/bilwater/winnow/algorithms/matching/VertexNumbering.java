@@ -17,7 +17,7 @@ final class VertexNumbering {
   /** The hash 0 marks an empty cell, so its id has this number instead of a cell. */
   private static final int ZERO_HASH_NUMBER = 1;
 
-  private final MatchingGraph graph;
+  private final VertexDomain domain;
   private final long hashKey;
   private final long numberCount;
   private final MemorySegment cells;
@@ -26,11 +26,11 @@ final class VertexNumbering {
   /** Keeps the compiler from removing the loads that fill the cache. */
   private long prefetchedBits;
 
-  VertexNumbering(TaskMemory memory, MatchingGraph graph) {
-    this.graph = graph;
-    hashKey = Hashing.deriveKey(graph.seed(), 2);
-    numberCount = countNumbers(graph.domain());
-    cells = memory.allocateBytes("vertex numbers", getRequiredBytes(graph.domain())).fill((byte) 0);
+  VertexNumbering(TaskMemory memory, long seed, VertexDomain domain) {
+    this.domain = domain;
+    hashKey = Hashing.deriveKey(seed, 2);
+    numberCount = countNumbers(domain);
+    cells = memory.allocateBytes("vertex numbers", getRequiredBytes(domain)).fill((byte) 0);
   }
 
   private static long countCells(VertexDomain domain) {
@@ -64,7 +64,10 @@ final class VertexNumbering {
     }
   }
 
-  /** Finds the numbers of {@code count} ids; 0 for one that was not added. */
+  /**
+   * Finds the numbers of {@code count} ids in the range; 0 for one that had to be added but was
+   * not.
+   */
   void findNumbers(long[] ids, int count, int[] numbers) {
     computeHomes(ids, count, numbers);
     for (int index = 0; index < count && needsIds(); index++) {
@@ -72,16 +75,20 @@ final class VertexNumbering {
     }
   }
 
+  boolean isInRange(long id) {
+    return id >= domain.minId() && id <= domain.maxId();
+  }
+
   long getId(int number) {
     return needsIds()
         ? HashInverse.invertHash(hashKey, getCell(number))
-        : graph.domain().minId() + number - 1;
+        : domain.minId() + number - 1;
   }
 
   /** Computes each id's offset, or else the first cell to probe, which it loads into the cache. */
   private void computeHomes(long[] ids, int count, int[] numbers) {
     if (!needsIds()) {
-      long firstId = graph.domain().minId();
+      long firstId = domain.minId();
       for (int index = 0; index < count; index++) {
         numbers[index] = (int) (ids[index] - firstId) + 1;
       }
@@ -111,10 +118,9 @@ final class VertexNumbering {
     long hash = addedHash;
     for (int number = home; hash != 0 && getCell(number) != hash; number = getNextCell(number)) {
       long cell = getCell(number);
-      if (cell == 0 && ++hashCount > graph.domain().maxVertexCount()) {
+      if (cell == 0 && ++hashCount > domain.maxVertexCount()) {
         throw new IllegalStateException(
-            "The input has more than its bound of %d vertices"
-                .formatted(graph.domain().maxVertexCount()));
+            "The input has more than its bound of %d vertices".formatted(domain.maxVertexCount()));
       }
       if (Long.compareUnsigned(cell, hash) < 0) {
         cells.set(JAVA_LONG_UNALIGNED, (long) number * Long.BYTES, hash);

@@ -51,13 +51,23 @@ final class WindowLimit {
       while (edgeReader.readEdges(reader)) {
         filter.accept(edges);
         rowCount += edges.getSize();
-        for (int index = 0; index < edges.getSize(); index++) {
-          if (!isFull() || edges.getKeys()[index] <= lightestEdges.last().key()) {
-            offerEdge(edges.getEdge(index));
-          }
-        }
+        offerEdges(edges);
       }
     }
+    writeLimit(context);
+    return rowCount;
+  }
+
+  void offerEdges(EdgeBatch edges) {
+    for (int index = 0; index < edges.getSize(); index++) {
+      if (!isFull() || edges.getKeys()[index] <= lightestEdges.last().key()) {
+        offerEdge(edges.getEdge(index));
+      }
+    }
+  }
+
+  /** Writes the limit unless too few distinct edges were offered. */
+  void writeLimit(TaskContext context) {
     if (isFull()) {
       Edge limit = lightestEdges.last();
       RecordBatch page = new RecordBatch(VertexSet.ID_TYPES, VALUE_COUNT);
@@ -66,7 +76,6 @@ final class WindowLimit {
       page.setRowCount(VALUE_COUNT);
       context.startRun(OutputKind.ROUND_STATE, PARTITION).writeBatch(page);
     }
-    return rowCount;
   }
 
   private boolean isFull() {

@@ -31,6 +31,9 @@ final class WindowSequence {
 
   private MatchingPlan plan;
 
+  /** Present once the weights are sampled, unless one window holds all edges. */
+  private @Nullable WeightWindows weights;
+
   /** Present once the windows are ranks. */
   private MatchingPlan.@Nullable RankPlan ranks;
 
@@ -47,6 +50,16 @@ final class WindowSequence {
     unmatchedCount = plan.getSizes().graph().domain().maxVertexCount();
     ranks = plan.getOptions().prefersLightEdges() ? null : plan.getRankPlan();
     estimatedLiveEdges = Double.POSITIVE_INFINITY;
+  }
+
+  /** Sets the counts that define the weight windows, before the first one. */
+  void setCounts(GraphCounts counts) {
+    weights = counts.findWeightWindows();
+    unmatchedCount = counts.vertexCount();
+  }
+
+  @Nullable WeightWindows getWeightWindows() {
+    return weights;
   }
 
   /** Returns whether every window so far was one of the weight order. */
@@ -116,7 +129,6 @@ final class WindowSequence {
           edgeCount * (1 - end) / (end - start) * unmatchedFraction * unmatchedFraction;
       return;
     }
-    WeightWindows weights = plan.getWeightWindows();
     if (end < 1
         && !Objects.requireNonNull(weights)
             .continuesByWeight(liveSampleCount, unmatchedCount, roundCount)) {

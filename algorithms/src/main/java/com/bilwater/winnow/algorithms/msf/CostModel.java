@@ -146,18 +146,20 @@ final class CostModel {
           SERVING_FRACTION * requestNanos
               + Math.min(SERVING_FRACTION, 0.5 / limits.machineCount())
                   * (readNanos - requestNanos);
-      for (int count = 2; count <= maxRangeCount; count *= 2) {
-        boolean readsJoinRuns = index == 1 && count == joinRunCount + 1;
+      int joiningRangeCount = index == 1 ? joinRunCount + 1 : 1;
+      for (int count = 2; count <= maxRangeCount; count = getNextCount(count, joiningRangeCount)) {
+        boolean readsJoinRuns = count == joiningRangeCount;
+        boolean parallel = pass.hasParallelRanges(index, limits.slotCount(), count, (long) records);
         RangeModel ranges =
             new RangeModel(
-                records, (double) groups.domain().maxVertexCount(), runCount, readsJoinRuns);
+                records,
+                (double) groups.domain().maxVertexCount(),
+                runCount,
+                readsJoinRuns,
+                parallel);
         // The highest range still reads every edge, which a single thread does from few machines.
         double minNanos =
-            pass.limitThreads(stage.operation(), limits.slotCount(), count, (long) records)
-                        .threadCount()
-                    == 1
-                ? readNanos * (readsJoinRuns ? RangeModel.JOIN_RUN_FRACTION : 1)
-                : 0;
+            parallel ? 0 : readNanos * (readsJoinRuns ? RangeModel.JOIN_RUN_FRACTION : 1);
         double rangeNanos =
             Math.max(minNanos, taskNanos * ranges.estimateTimeFraction(count))
                 * (1
@@ -180,6 +182,12 @@ final class CostModel {
     return pass.withRangeCount(rangeCount)
         .withCost(
             cost + pass.getRoundCount() * (network.estimateRoundNanos() + ROUND_MARGIN_NANOS));
+  }
+
+  /** The compared range counts are the powers of two, and the one that the join runs are for. */
+  private static int getNextCount(int count, int joiningRangeCount) {
+    int power = 2 * Integer.highestOneBit(count);
+    return count < joiningRangeCount ? Math.min(power, joiningRangeCount) : power;
   }
 
   private static double estimateMapOutput(Pass pass) {

@@ -134,10 +134,6 @@ final class ForestTask {
               JoinRuns.readEdges(scanner, merge.merger().pageRows(), split, joiner);
             });
     context.getMemory().releaseTo(allocatedBytes);
-    if (JoinRuns.hasJoinRuns(context)) {
-      // An AscendingJoiner does not maintain the bitmap.
-      components.getFirst().getGiantComponent().startSweep(components.getFirst());
-    }
   }
 
   /** Takes each thread's view of the last forest's components; none if the task does not prune. */

@@ -31,6 +31,9 @@ final class GiantComponent {
   /** The same for a table of at most {@link #MAX_CACHED_SLOTS}. */
   private static final int SWEPT_SLOTS_PER_CACHED_EDGE = 3;
 
+  /** The same for a bitmap with a summary, whose own lookups miss the cache too. */
+  private static final int SWEPT_SLOTS_PER_SUMMARIZED_EDGE = 1;
+
   private static final int MAX_CACHED_SLOTS = 4 << 20;
 
   /** A sweep that adds less than a third of the other slots doubles the interval between sweeps. */
@@ -115,10 +118,12 @@ final class GiantComponent {
 
   /** Returns the missed edges that cost as much as a sweep of {@code otherCount} slots. */
   private long getSweepCost(long otherCount) {
-    return Math.max(getSlotCount() / 8, otherCount)
-        / (getSlotCount() > MAX_CACHED_SLOTS
-            ? SWEPT_SLOTS_PER_MISSED_EDGE
-            : SWEPT_SLOTS_PER_CACHED_EDGE);
+    long sweptSlotCount = Math.max(getSlotCount() / 8, otherCount);
+    if (getSlotCount() <= MAX_CACHED_SLOTS) {
+      return sweptSlotCount / SWEPT_SLOTS_PER_CACHED_EDGE;
+    }
+    return sweptSlotCount
+        / (bitmap.hasSummary() ? SWEPT_SLOTS_PER_SUMMARIZED_EDGE : SWEPT_SLOTS_PER_MISSED_EDGE);
   }
 
   private synchronized void startSweepIfDue(UnionFind components) {
@@ -128,7 +133,7 @@ final class GiantComponent {
   }
 
   /** Starts a sweep, which the next callers of {@link #recordMissedEdges} share. */
-  synchronized void startSweep(UnionFind components) {
+  private void startSweep(UnionFind components) {
     missedCount.set(0);
     if (wordCount == 0 || (isEmpty() && !chooseComponent(components))) {
       return;

@@ -21,6 +21,11 @@ record InputScanner(int readerBytes, long readerRecords, int batchRows) {
   /** A reader of the start of a run prefetches this part of what it expects to read. */
   private static final double PREFETCHED_FRACTION = 0.25;
 
+  /** It prefetches up to this many expected records at once, so a short start takes one request. */
+  private static final long MAX_SHORT_START_RECORDS = 64 * 1024;
+
+  private static final double SHORT_START_MARGIN = 1.15;
+
   long getBufferedRecords() {
     return readerRecords + batchRows;
   }
@@ -88,13 +93,13 @@ record InputScanner(int readerBytes, long readerRecords, int batchRows) {
       double expectedFraction,
       EdgeReader reader,
       Predicate<EdgeBatch> consumer) {
+    double expectedRecords = expectedFraction * context.getInputs().get(index).recordCount();
     long prefetchRecords =
         Math.max(
-            2L * batchRows,
-            (long)
-                (PREFETCHED_FRACTION
-                    * expectedFraction
-                    * context.getInputs().get(index).recordCount()));
+            Math.min(
+                (long) (SHORT_START_MARGIN * expectedRecords) + 2L * batchRows,
+                MAX_SHORT_START_RECORDS),
+            (long) (PREFETCHED_FRACTION * expectedRecords));
     readRuns(context, index, index + 1, Math.min(readerRecords, prefetchRecords), reader, consumer);
   }
 

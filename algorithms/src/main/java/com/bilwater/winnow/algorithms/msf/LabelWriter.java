@@ -51,6 +51,9 @@ final class LabelWriter {
   private int pendingGroupCount;
   private int largestRoot;
 
+  /** The value of most vertices of the largest component, which need no search for their root. */
+  private int commonLink;
+
   /** If present, it has every dense slot outside the largest component. */
   private @Nullable VertexBitmap otherSlots;
 
@@ -63,6 +66,10 @@ final class LabelWriter {
     final int[] roots = new int[MAX_GROUP_SIZE];
 
     final int[] slotValues = new int[MAX_GROUP_SIZE];
+
+    /** The index of each vertex, modulo the group size. */
+    final int[] indexes = new int[MAX_GROUP_SIZE];
+
     final long[] bitmap = new long[MAX_GROUP_SIZE / Integer.SIZE];
     final long[] sparseIds;
     int firstDenseSlot;
@@ -122,7 +129,18 @@ final class LabelWriter {
   }
 
   private void chooseLargestRoot(IntStream sampledSlots) {
-    largestRoot = UnionFind.findMostFrequentRoot(components.findSeenRoots(sampledSlots)).getKey();
+    int[] slots = sampledSlots.toArray();
+    int[] parents =
+        Arrays.stream(slots)
+            .map(slot -> UnionFind.getParent(slot, components.getVertices().getValue(slot)))
+            .toArray();
+    largestRoot =
+        UnionFind.findMostFrequentRoot(components.findSeenRoots(Arrays.stream(slots))).getKey();
+    int commonParent = UnionFind.findMostFrequentRoot(parents).getKey();
+    commonLink =
+        commonParent != UnionFind.NO_ROOT && components.findRoot(commonParent) == largestRoot
+            ? ~commonParent
+            : ~largestRoot;
     GiantComponent giant = components.getGiantComponent();
     if (!giant.isEmpty() && components.findRoot(giant.getMemberSlot()) == largestRoot) {
       otherSlots = giant.getOtherSlots();
@@ -136,6 +154,7 @@ final class LabelWriter {
       components.markVertex(label);
     }
     largestRoot = components.findRoot(Scope.Contraction.LARGEST_LABEL);
+    commonLink = ~largestRoot;
     otherSlots = labels.getRankedTable().getOtherIds();
   }
 
@@ -161,25 +180,41 @@ final class LabelWriter {
   private void findOtherRoots(UnionFind sets, Group group) {
     int count = group.vertexCount;
     if (otherSlots != null) {
-      count = otherSlots.listSetBits(group.firstDenseSlot, count, group.roots);
+      count = otherSlots.listSetBits(group.firstDenseSlot, count, group.indexes);
       if (previousLabels != null) {
         previousLabels.getRankedTable().getOtherLabels(group.firstDenseSlot, count, group.roots);
+      } else {
+        System.arraycopy(group.indexes, 0, group.roots, 0, count);
       }
-    } else if (domain.isDense()) {
-      listSlots(group.firstDenseSlot, group.roots);
     } else {
-      sets.getVertices().getSparseIds(group.roots, count, group.sparseIds);
+      listSlots(0, group.indexes);
+      if (domain.isDense()) {
+        listSlots(group.firstDenseSlot, group.roots);
+      } else {
+        sets.getVertices().getSparseIds(group.roots, count, group.sparseIds);
+      }
     }
     sets.getVertices().getValues(group.roots, count, group.slotValues);
-    sets.findRoots(group.roots, group.slotValues, count);
-    int[] indexes = group.slotValues;
-    if (otherSlots != null) {
-      otherSlots.listSetBits(group.firstDenseSlot, group.vertexCount, indexes);
-    } else {
-      listSlots(0, indexes);
+    if (largestRoot != UnionFind.NO_ROOT) {
+      count = removeCommonLinks(group.roots, group.slotValues, group.indexes, count);
     }
+    sets.findRoots(group.roots, group.slotValues, count);
     Arrays.fill(group.bitmap, 0);
-    group.otherCount = selectOtherRoots(group.roots, indexes, count, group.bitmap);
+    group.otherCount = selectOtherRoots(group.roots, group.indexes, count, group.bitmap);
+  }
+
+  /** Removes the vertices whose value is {@link #commonLink}, and returns the remaining count. */
+  private int removeCommonLinks(int[] slots, int[] slotValues, int[] indexes, int count) {
+    int link = commonLink;
+    int keptCount = 0;
+    for (int index = 0; index < count; index++) {
+      int value = slotValues[index];
+      slots[keptCount] = slots[index];
+      slotValues[keptCount] = value;
+      indexes[keptCount] = indexes[index];
+      keptCount += UnionFind.countDifferent(value, link);
+    }
+    return keptCount;
   }
 
   private static void listSlots(int firstSlot, int[] slots) {

@@ -186,7 +186,7 @@ final class MsfProgram implements JobProgram {
   @Override
   public Optional<ResultTable> findContinuedTable() {
     return program.isPartial() && program.isFinished()
-        ? Optional.of(createTable(prefix.forest()))
+        ? Optional.of(createPrefixTable())
         : Optional.empty();
   }
 
@@ -217,7 +217,16 @@ final class MsfProgram implements JobProgram {
         tasks,
         prefix.labels(),
         concatenateRuns(prefix.forest(), prefix.labels()),
-        List.of(createTable(prefix.forest())));
+        List.of(createPrefixTable()));
+  }
+
+  /** A graph whose prefix has joined most ids of its range is expected to be connected. */
+  private ResultTable createPrefixTable() {
+    Scope.Contraction contraction = prefix.contraction();
+    ResultTable table = createTable(prefix.forest());
+    return contraction != null && ExtensionPlanner.supportsContraction(contraction)
+        ? table.withExpectedRowCount(contraction.domain().getIdCount() - 1)
+        : table;
   }
 
   private static ResultTable createTable(List<Run> forest) {

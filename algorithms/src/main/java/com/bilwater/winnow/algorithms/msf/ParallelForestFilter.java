@@ -68,8 +68,9 @@ final class ParallelForestFilter implements ParallelEdgeSink {
     filters.get(thread).joinEdges(edges);
   }
 
+  /** Searches for roots change only the values of children, and links only those of roots. */
   @Override
-  public void pruneEdges(int thread, EdgeBatch edges) {
+  public void pruneReadEdges(int thread, EdgeBatch edges) {
     filters.get(thread).pruneEdges(edges);
   }
 

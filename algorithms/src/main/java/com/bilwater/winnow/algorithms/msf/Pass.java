@@ -47,6 +47,12 @@ record Pass(
         : operation;
   }
 
+  /** Returns whether each of {@code count} ranges of a stage's merge has several threads. */
+  boolean hasParallelRanges(int stageIndex, long slotCount, int count, long mergedRecords) {
+    Operation merge = stages.get(stageIndex).operation();
+    return limitThreads(merge, slotCount, count, mergedRecords).threadCount() > 1;
+  }
+
   Pass withRangeCount(int count) {
     return new Pass(
         scope, extension, recordCount, stages, maxPageRows, count, minParallelRecords, cost);

@@ -49,8 +49,11 @@ final class PassPlanner {
 
   private static final int MAX_SELECTING_WAVES = 8;
 
-  /** Each range needs a join run from every task, and more would saturate a slow sender's link. */
-  private static final int MAX_JOINING_RANGE_COUNT = 8;
+  /**
+   * Each range needs a join run from every task. Two more ranges would add two thirds to those, and
+   * save a twentieth of the merge.
+   */
+  private static final int MAX_JOINING_RANGE_COUNT = 6;
 
   private static final long MIN_JOINING_RANGE_RECORDS = 1_000_000;
 
@@ -248,19 +251,21 @@ final class PassPlanner {
    */
   private List<Operation.Select> listJoinRunVariants(Operation.Select select, long taskCount) {
     List<Operation.Select> variants = new ArrayList<>(List.of(select));
-    RangeModel ranges =
-        new RangeModel(
-            (double) select.prefixEdgeCount(),
-            (double) singleGroup.domain().maxVertexCount(),
-            (double) taskCount,
-            true);
     long maxRangeCount =
         Math.clamp(
             select.prefixEdgeCount() / MIN_JOINING_RANGE_RECORDS, 2, MAX_JOINING_RANGE_COUNT);
-    for (int rangeCount = 2; taskCount > 1 && rangeCount <= maxRangeCount; rangeCount *= 2) {
+    for (int rangeCount = 2; taskCount > 1 && rangeCount <= maxRangeCount; rangeCount += 2) {
+      RangeModel ranges =
+          new RangeModel(
+              (double) select.prefixEdgeCount(),
+              (double) singleGroup.domain().maxVertexCount(),
+              (double) taskCount,
+              true,
+              select.prefixEdgeCount() >= Pass.DEFAULT_MIN_PARALLEL_RECORDS
+                  && Math.min(limits.getWorkerSlotCount(), limits.slotCount() / rangeCount) > 1);
       Operation.Select variant =
           select.withJoinRuns(
-              Arrays.stream(ranges.estimateEnds(rangeCount), 0, rangeCount - 1)
+              Arrays.stream(ranges.estimateStarts(rangeCount))
                   .mapToObj(end -> end / taskCount)
                   .toList());
       if (rangeCount == 2 || taskCount * variant.countJoinRunEdges() <= recordCount) {

@@ -131,13 +131,14 @@ final class PassProgram {
     previousSummarized = summarized;
     SortedRuns sortedRuns = summarized ? SortedRuns.decodeOutput(output) : null;
     List<Run> runs = output.runs();
-    long plannedRecords = 0;
+    long[] joinRunEnds = {};
     if (sortedRuns != null
         && pass.stages().get(stageIndex).operation() instanceof Operation.Select select) {
       sortedRuns = sortedRuns.selectPrefix(select.prefixEdgeCount());
       runs = sortedRuns.getRuns();
       end = sortedRuns.getEnd();
-      plannedRecords = select.writesJoinRun() ? select.prefixEdgeCount() : 0;
+      long taskCount = output.summaries().size();
+      joinRunEnds = select.joinRunSizes().stream().mapToLong(size -> size * taskCount).toArray();
       extensions = sortedRuns.listExtensions();
       prefixRecords = Runs.countRecords(runs);
     }
@@ -147,14 +148,7 @@ final class PassProgram {
     lastStage = stage.canFinishEarly(stageRecords, runs.size());
     VertexGroups groups = lastStage ? stage.groups().withGroupCount(1) : stage.groups();
     if (lastStage && sortedRuns != null) {
-      // Join runs end at the ranges of a prefix of the planned size.
-      RangeModel model =
-          new RangeModel(
-              (double) Math.max(stageRecords, plannedRecords),
-              (double) pass.getDomain().maxVertexCount(),
-              runs.size(),
-              plannedRecords > 0);
-      return createTasks(groups, TaskInput.splitRanges(sortedRuns, model, pass.rangeCount()));
+      return createTasks(groups, TaskInput.splitRanges(sortedRuns, chooseRangeStarts(joinRunEnds)));
     }
     Map<Integer, List<Run>> partitions = new TreeMap<>();
     for (Run run : runs) {
@@ -169,6 +163,20 @@ final class PassProgram {
     // The largest tasks come first, so that the smallest fill the last wave.
     taskInputs.sort(Comparator.comparingLong(Runs::countRecords).reversed());
     return createWholeRangeTasks(groups, taskInputs);
+  }
+
+  /** Returns the edges before each range but the first. Ranges start where join runs end. */
+  private long[] chooseRangeStarts(long[] joinRunEnds) {
+    if (joinRunEnds.length == pass.rangeCount() - 1) {
+      return joinRunEnds;
+    }
+    return new RangeModel(
+            (double) stageRecords,
+            (double) pass.getDomain().maxVertexCount(),
+            stageInput.size(),
+            joinRunEnds.length > 0,
+            pass.hasParallelRanges(stageIndex, slotCount, pass.rangeCount(), stageRecords))
+        .estimateStarts(pass.rangeCount());
   }
 
   /** Returns whether the latest stage reads the job's input. */

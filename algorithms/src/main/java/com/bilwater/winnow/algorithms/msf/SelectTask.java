@@ -6,6 +6,7 @@ import com.bilwater.winnow.algorithms.graph.ParallelEdgeSink;
 import com.bilwater.winnow.algorithms.graph.ParallelMerge;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.List;
 
@@ -31,25 +32,41 @@ final class SelectTask implements ParallelEdgeSink {
   /** Returns the encoded summary. */
   byte[] selectEdges() {
     VertexDomain domain = task.groups().domain();
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
     List<EdgeSelector> selectors =
         task.splits().runSplits(context, select.getSplitBytes(domain), this::selectSplit);
     output.expectEdges(
         selectors.stream().mapToLong(selector -> selector.getEdges().getSize()).sum());
-    EdgeBuffer edges = mergedEdges;
     if (select.threadCount() == 1) {
       selectors.getFirst().sortEdges(this::writeEdges);
-      edges = selectors.getFirst().getEdges();
     } else {
       ParallelMerge.mergeBuffers(
           context, domain, selectors.stream().map(EdgeSelector::getEdges).toList(), this);
     }
     output.endRun();
-    if (select.writesJoinRun()) {
-      JoinRuns.writeRuns(task, context, edges, select.joinRunSizes(), output.getQuantileStep());
+    byte[] summary =
+        output.encodeSummary(
+            Collections.min(selectors.stream().map(EdgeSelector::getLimit).toList()),
+            selectors.getFirst().sampleInputKeys());
+    if (select.writesJoinRun() && select.threadCount() == 1) {
+      // A selection fills at most half of its buffer.
+      EdgeBuffer edges = selectors.getFirst().getEdges();
+      writeJoinRuns(edges, edges.getFreeMemory());
+    } else if (select.writesJoinRun()) {
+      context.getMemory().releaseTo(allocatedBytes);
+      long scratchBytes = mergedEdges.getSize() * EdgeBuffer.getEdgeBytes(domain);
+      writeJoinRuns(mergedEdges, context.getMemory().allocateBytes("join runs", scratchBytes));
     }
-    return output.encodeSummary(
-        Collections.min(selectors.stream().map(EdgeSelector::getLimit).toList()),
-        selectors.getFirst().sampleInputKeys());
+    return summary;
+  }
+
+  private void writeJoinRuns(EdgeBuffer edges, MemorySegment scratch) {
+    new JoinRunWriter(
+            task.groups().domain(),
+            task.outputPageRows(),
+            () -> context.startRun(task.outputKind(), JoinRuns.PARTITION),
+            context::checkCancellation)
+        .writeRuns(edges, select.joinRunSizes(), output.getQuantileStep(), scratch);
   }
 
   private EdgeSelector selectSplit(TaskContext split) {

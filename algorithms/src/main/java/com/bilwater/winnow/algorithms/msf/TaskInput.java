@@ -15,13 +15,13 @@ import java.util.List;
  * @param precedingRuns edges before {@code start}, which the task joins without sorting them
  */
 record TaskInput(List<Run> runs, List<Run> precedingRuns, Edge start, Edge end) {
-  /** Splits a merge into at most {@code rangeCount} ascending ranges that take equally long. */
-  static List<TaskInput> splitRanges(SortedRuns runs, RangeModel model, int rangeCount) {
+  /** Splits a merge into ascending ranges after about each of {@code edgeCounts} edges. */
+  static List<TaskInput> splitRanges(SortedRuns runs, long[] edgeCounts) {
     List<TaskInput> inputs = new ArrayList<>();
-    long[] ends = model.estimateEnds(rangeCount);
     Edge start = Edge.MIN;
-    for (int range = 0; range < rangeCount; range++) {
-      Edge end = range == rangeCount - 1 ? runs.getEnd() : runs.estimatePosition(ends[range]);
+    for (int range = 0; range <= edgeCounts.length; range++) {
+      Edge end =
+          range == edgeCounts.length ? runs.getEnd() : runs.estimatePosition(edgeCounts[range]);
       List<Run> slices = runs.sliceRange(start, end);
       if (start.compareTo(end) < 0 && !slices.isEmpty()) {
         inputs.add(new TaskInput(slices, runs.sliceBefore(start), start, end));

@@ -24,6 +24,8 @@ final class UnionFind {
   /** Sizes stay below the reservations of a {@link ConcurrentLinker}, and leave room for labels. */
   static final int MAX_SIZE = 1 << 24;
 
+  static final int NO_ROOT = -1;
+
   private final VertexTable vertices;
   private final GiantComponent giantComponent;
   private long seenCount;
@@ -92,10 +94,13 @@ final class UnionFind {
     return slots.filter(slot -> vertices.getValue(slot) != 0).map(this::findRoot).toArray();
   }
 
-  /** Returns the root that first reaches the highest count, and that count; -1 and 0 if none. */
+  /**
+   * Returns the root that first reaches the highest count, and that count; or {@link #NO_ROOT} and
+   * 0.
+   */
   static Map.Entry<Integer, Integer> findMostFrequentRoot(int[] roots) {
     Map<Integer, Integer> counts = new HashMap<>();
-    Map.Entry<Integer, Integer> mode = Map.entry(-1, 0);
+    Map.Entry<Integer, Integer> mode = Map.entry(NO_ROOT, 0);
     for (int root : roots) {
       if (counts.merge(root, 1, Integer::sum) > mode.getValue()) {
         mode = Map.entry(root, mode.getValue() + 1);

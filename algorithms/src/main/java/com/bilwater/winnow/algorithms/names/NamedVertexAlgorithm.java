@@ -323,7 +323,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         statistics.minValues(),
         statistics.maxValues(),
         statistics.unseededVertexCount(),
-        null,
+        hasNames ? DictionaryPlan.getBindings(statistics) : null,
         statistics.omittedRows(),
         0,
         0,

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.pairs;
 
+import com.bilwater.winnow.algorithms.graph.DerivedInput;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobPlan;
@@ -71,7 +72,9 @@ public final class PairWeightAlgorithm extends DelegatingAlgorithm {
             explanation,
             roundCount ->
                 graphAlgorithm.planJob(
-                    spec.withMaxRounds(roundCount), statistics, plan.reserveStorage(limits))));
+                    DerivedInput.markSpec(spec.withMaxRounds(roundCount)),
+                    statistics,
+                    plan.reserveStorage(limits))));
   }
 
   private static @Nullable PairPlan findPlan(
@@ -93,7 +96,8 @@ public final class PairWeightAlgorithm extends DelegatingAlgorithm {
       List<Run> input,
       List<Run> sideInput) {
     PairPlan plan = findPlan(spec, statistics, limits);
-    JobSpec graphSpec = plan == null ? spec : spec.withMaxRounds(spec.maxRounds() - 1);
+    JobSpec graphSpec =
+        plan == null ? spec : DerivedInput.markSpec(spec.withMaxRounds(spec.maxRounds() - 1));
     return new PairProgram(
         plan,
         limits,

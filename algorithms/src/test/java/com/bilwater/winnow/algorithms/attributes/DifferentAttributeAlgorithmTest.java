@@ -62,6 +62,29 @@ class DifferentAttributeAlgorithmTest {
           sources, targets, random.ints(edgeCount, 1, 5000).asDoubleStream().toArray());
     }
 
+    /**
+     * The edges of each source precede those of the next, so a weight window matches few vertices.
+     * Each of the {@code isolatedCount} highest vertices has only an edge within its city.
+     */
+    static Graph createSlowlyShrinkingGraph(int edgeCount, int vertexCount, int isolatedCount) {
+      SplittableRandom random = new SplittableRandom(edgeCount);
+      int sourceCount = vertexCount / 7;
+      int[] sources =
+          IntStream.concat(
+                  IntStream.range(0, edgeCount)
+                      .map(row -> (int) ((long) row * sourceCount / edgeCount)),
+                  IntStream.range(vertexCount, vertexCount + isolatedCount))
+              .toArray();
+      int[] targets =
+          Arrays.stream(sources)
+              .map(
+                  source ->
+                      source < vertexCount ? random.nextInt(sourceCount, vertexCount) : source ^ 1)
+              .toArray();
+      return new Graph(
+          sources, targets, IntStream.range(0, sources.length).asDoubleStream().toArray());
+    }
+
     Graph removeAgreeingEdges() {
       int[] rows =
           IntStream.range(0, sources.length)
@@ -79,8 +102,8 @@ class DifferentAttributeAlgorithmTest {
     LoadedInput loadEdges(IdKind kind, boolean weighted) {
       double[] values = weighted ? weights : null;
       return convertIds(kind, sources) instanceof long[] ids
-          ? LoadedInput.storeUnchanged(
-              JobInput.createEdges(ids, (long[]) convertIds(kind, targets), values))
+          ? LoadedInput.storeWithSketches(
+              JobInput.createEdges(ids, (long[]) convertIds(kind, targets), values), SEED)
           : LoadedInput.encodeStringIds(
               JobInput.createEdges(
                   (String[]) convertIds(kind, sources),
@@ -191,6 +214,89 @@ class DifferentAttributeAlgorithmTest {
     assertThat(outcome.metrics().counts()).containsEntry("vertex_count", vertexCount);
     assertThat(outcome.tables().get("unmatched").getRowCount())
         .isEqualTo(vertexCount - 2L * outcome.getResult().getRowCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DENSE, 700000, 20000, 0, edge_order, weight, 6, false",
+    "DENSE, 700000, 20000, 30000, list_unmatched, true, 5, false",
+    "SPARSE, 700000, 20000, 6000, maximize_pairs, true, 6, false",
+    "ADDRESS, 600000, 9000, 500, pair_weight, max, 6, false",
+    "NAME, 1100000, 20000, 0, max_weight, 1090000, 6, false",
+    "DENSE, 100000, 3000, 1000, edge_order, weight, 4, true"
+  })
+  void fallsBackToRanksAtTheSameEdgeAsThePrefilteredInput(
+      IdKind kind,
+      int edgeCount,
+      int vertexCount,
+      int isolatedCount,
+      String parameter,
+      String value,
+      int maxRounds,
+      boolean exact) {
+    JobOutcome outcome =
+        compareWithPrefilteredInput(
+            Graph.createSlowlyShrinkingGraph(edgeCount, vertexCount, isolatedCount),
+            kind,
+            createSpec("matching", SEED, Map.of(parameter, value)).withMaxRounds(maxRounds));
+
+    assertThat(outcome.metrics().labels()).containsEntry("exact_weight_order", "" + exact);
+    assertThat(outcome.rounds().stream().anyMatch(round -> round.name().equals("match by rank")))
+        .isEqualTo(!exact);
+  }
+
+  /** Many vertices of these sparse graphs, and the extreme ids, have only excluded edges. */
+  @ParameterizedTest
+  @CsvSource({
+    "DENSE, 3000, 0, weight",
+    "DENSE, 60000, 20000, weight",
+    "DENSE, 200000, 20000, random",
+    "SPARSE, 90000, 500, random",
+    "NAME, 70000, 3000, weight"
+  })
+  void maximizesThePairsOfThePrefilteredInput(
+      IdKind kind, int edgeCount, int isolatedCount, String edgeOrder) {
+    SplittableRandom random = new SplittableRandom(edgeCount);
+    int vertexCount = 20_000;
+    int[] sources = random.ints(edgeCount, 0, vertexCount + isolatedCount).toArray();
+    int[] targets =
+        Arrays.stream(sources)
+            .map(source -> source < vertexCount ? random.nextInt(vertexCount) : source ^ 1)
+            .toArray();
+    Graph graph = new Graph(sources, targets, random.doubles(edgeCount).toArray());
+    Map<String, String> parameters =
+        Map.of("edge_order", edgeOrder, "list_unmatched", "true", "maximize_pairs", "true");
+
+    JobOutcome outcome =
+        compareWithPrefilteredInput(graph, kind, createSpec("matching", SEED, parameters));
+
+    assertThat(outcome.rounds().getLast().name())
+        .isEqualTo(kind == IdKind.NAME ? "resolve names" : "augment pairs");
+    assertThat(outcome.tables().get("unmatched").getRowCount())
+        .isEqualTo(
+            IntStream.concat(Arrays.stream(sources), Arrays.stream(targets)).distinct().count()
+                - 2L * outcome.getResult().getRowCount());
+  }
+
+  private static JobOutcome compareWithPrefilteredInput(
+      Graph graph, IdKind kind, JobSpec plainSpec) {
+    JobSpec spec = addOptions(plainSpec);
+    RecordTable table =
+        createTable(
+            kind, IntStream.range(0, Arrays.stream(graph.sources()).max().orElseThrow() + 20_000));
+
+    JobOutcome outcome =
+        runJob(
+            spec,
+            addTable(spec, graph.loadEdges(kind, true), table),
+            createLimits(16, 12 << 20, 0.75));
+
+    JobOutcome expected =
+        runJob(plainSpec, graph.removeAgreeingEdges().loadEdges(kind, true), LARGE);
+    assertThat(outcome.getResult().getRowCount()).isGreaterThan(100);
+    assertThat(outcome.getResult()).isEqualTo(expected.getResult());
+    assertThat(outcome.metrics().labels()).isEqualTo(expected.metrics().labels());
+    return outcome;
   }
 
   @Test

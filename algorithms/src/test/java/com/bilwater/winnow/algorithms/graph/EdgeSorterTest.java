@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +85,22 @@ class EdgeSorterTest {
     assertThat(mergeEdges(edges, DOMAINS.getFirst(), 9000, 4)).isEqualTo(edges);
   }
 
+  @Test
+  void readsTheRunsInTurnWhileTheirBatchesAreEmpty() {
+    EdgeBuffer window =
+        new EdgeBuffer(new CheckedTaskMemory(Arena.ofAuto(), 1 << 20, 1), DOMAINS.getFirst(), 12);
+    List<Integer> readRuns = new ArrayList<>();
+    BlockMerge.RunSource source =
+        run -> {
+          readRuns.add(run);
+          return readRuns.size() > 6 ? null : createBatch(List.of());
+        };
+
+    new BlockMerge(window, 3, 4).mergeEdges(source, createSink(new ArrayList<>()));
+
+    assertThat(readRuns).containsExactly(0, 1, 2, 0, 1, 2, 0, 1, 2);
+  }
+
   /** Distributes sorted {@code edges} over runs of uneven sizes, and merges them. */
   private static List<Edge> mergeEdges(
       List<Edge> edges, VertexDomain domain, int runCount, int slotEdges) {
@@ -95,15 +110,17 @@ class EdgeSorterTest {
     EdgeBuffer window =
         new EdgeBuffer(
             new CheckedTaskMemory(Arena.ofAuto(), 2 << 20, 1), domain, (long) runCount * slotEdges);
-    IntFunction<EdgeBatch> readEdges =
+    BlockMerge.RunSource source =
         run ->
-            createBatch(
-                Stream.generate(runs.get(run)::poll)
-                    .limit(1 + random.nextInt(BlockMerge.getReadEdges(slotEdges)))
-                    .takeWhile(Objects::nonNull)
-                    .toList());
+            runs.get(run).isEmpty()
+                ? null
+                : createBatch(
+                    Stream.generate(runs.get(run)::poll)
+                        .limit(random.nextInt(1 + BlockMerge.getReadEdges(slotEdges)))
+                        .takeWhile(Objects::nonNull)
+                        .toList());
     List<Edge> merged = new ArrayList<>();
-    new BlockMerge(window, runCount, slotEdges).mergeEdges(readEdges, createSink(merged));
+    new BlockMerge(window, runCount, slotEdges).mergeEdges(source, createSink(merged));
     return merged;
   }
 

@@ -10,6 +10,7 @@ import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
+import com.bilwater.winnow.algorithms.testing.ReplanningProgram;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -17,9 +18,6 @@ import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
-import com.bilwater.winnow.core.round.StageOutput;
-import com.bilwater.winnow.core.round.Step;
-import com.bilwater.winnow.core.round.TaskPlan;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.Collections;
 import java.util.List;
@@ -139,27 +137,12 @@ class KMeansReplanTest {
               statistics,
               input,
               sideInput);
-      return new JobProgram() {
-        private int roundCount;
-
-        @Override
-        public Step planFirstStep() {
-          return program.planFirstStep();
-        }
-
-        @Override
-        public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
-          return program.planReduceTasks(mapOutput);
-        }
-
-        @Override
-        public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
-          Step step = program.planNextStep(mapOutput, reduceOutput);
-          return ++roundCount == keptRoundCount
-              ? program.replacePlanner(createPlanner(schedule, SMALL_LIMITS, newReducerCount))
-              : step;
-        }
-      };
+      return new ReplanningProgram(
+          program,
+          (roundCount, step) ->
+              roundCount == keptRoundCount
+                  ? program.replacePlanner(createPlanner(schedule, SMALL_LIMITS, newReducerCount))
+                  : step);
     }
   }
 }

@@ -17,11 +17,11 @@ import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -102,35 +102,16 @@ class PlanCoverageTest {
   }
 
   /** k-means with a {@link WideCostModel}; it records the features of the plans that it runs. */
-  private final class WideAlgorithm implements Algorithm {
+  private final class WideAlgorithm extends DelegatingAlgorithm {
     private final int reducerCount;
 
     WideAlgorithm(int reducerCount) {
+      super(KMeansJobs.ALGORITHM);
       this.reducerCount = reducerCount;
     }
 
     KMeansPlanner createPlanner(Schedule schedule, ClusterLimits limits) {
       return new KMeansPlanner(schedule, limits, new WideCostModel(schedule, limits, reducerCount));
-    }
-
-    @Override
-    public String getType() {
-      return KMeansJobs.ALGORITHM.getType();
-    }
-
-    @Override
-    public int getVersion() {
-      return KMeansJobs.ALGORITHM.getVersion();
-    }
-
-    @Override
-    public InputShape getInputShape() {
-      return InputShape.POINTS;
-    }
-
-    @Override
-    public void validateSpec(JobSpec spec) {
-      KMeansJobs.ALGORITHM.validateSpec(spec);
     }
 
     @Override

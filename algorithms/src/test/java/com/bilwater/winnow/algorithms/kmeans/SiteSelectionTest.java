@@ -23,9 +23,11 @@ import com.bilwater.winnow.core.job.JobSpecBuilder;
 import com.bilwater.winnow.core.round.Admission;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -73,9 +75,9 @@ class SiteSelectionTest {
     return outcome.getResult().getStrings(outcome.getResult().getTypes().size() - 1);
   }
 
-  private static RecordTable convertToPrevious(JobOutcome outcome) {
+  private static RecordTable convertToPrevious(JobOutcome outcome, int dimensionCount) {
     return createSites(
-        KMeansJobs.getCenters(outcome, 2),
+        KMeansJobs.getCenters(outcome, dimensionCount),
         listIds(outcome).toArray(String[]::new),
         _ -> Double.NaN,
         _ -> "");
@@ -198,7 +200,9 @@ class SiteSelectionTest {
 
     JobOutcome second =
         runJob(
-            spec, points, Map.of("candidates", candidates, "previous", convertToPrevious(first)));
+            spec,
+            points,
+            Map.of("candidates", candidates, "previous", convertToPrevious(first, 2)));
 
     RecordTable changes = second.getTable("changes");
     assertEquals(List.of("removed", "added"), changes.getStrings(0));
@@ -207,6 +211,128 @@ class SiteSelectionTest {
     expectedIds.set(7, changes.getString(1, 4));
     assertEquals(expectedIds, listIds(second));
     assertEquals(closedId, changes.getString(0, 4));
+  }
+
+  /** With 60 rows per site, the estimated loads near a swap are often wrong. */
+  @Test
+  void replacesPreviousSitesOnlyForLessCostOrLessOverflow() {
+    int changedCount = 0;
+    for (int seed = 0; seed < 150; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      double[][] all = {random.doubles(620).toArray(), random.doubles(620).toArray()};
+      double[][] points = PointShape.sliceRows(all, 300, 300);
+      RecordTable candidates = createSites(PointShape.sliceRows(all, 600, 20));
+      JobSpec spec = createSpec(5, 63).withMaxRounds(2 + seed % 3);
+      RecordTable previous =
+          convertToPrevious(
+              runJob(spec, PointShape.sliceRows(all, 0, 300), Map.of("candidates", candidates)), 2);
+
+      JobOutcome outcome =
+          runJob(spec, points, Map.of("candidates", candidates, "previous", previous));
+
+      if (outcome.getCount("added_count") > 0) {
+        JobOutcome kept = runJob(spec, points, Map.of("candidates", previous));
+        assertTrue(
+            outcome.getValue("cost") < kept.getValue("cost")
+                || outcome.getValue("overflow_fraction") < kept.getValue("overflow_fraction"),
+            "seed " + seed);
+        changedCount++;
+      }
+    }
+    assertThat(changedCount).isGreaterThan(30);
+  }
+
+  /** In 40 dimensions, a row's nearest open site is often no neighbor of its nearest candidate. */
+  @ParameterizedTest
+  @CsvSource({"13, 0.5, 24, 3", "73, 0.5, 18, 3", "194, 1, 22, 4"})
+  void appliesTheChangeThresholdInManyDimensions(
+      int seed, double threshold, double maxLoad, int roundCount) {
+    SplittableRandom random = new SplittableRandom(seed);
+    double[][] all = new double[40][];
+    Arrays.setAll(all, _ -> random.doubles(720).toArray());
+    double[][] points = PointShape.sliceRows(all, 300, 300);
+    RecordTable candidates = createSites(PointShape.sliceRows(all, 600, 120));
+    JobSpec spec = createSpec(30, maxLoad).withMaxRounds(roundCount);
+    JobOutcome first =
+        runJob(spec, PointShape.sliceRows(all, 0, 300), Map.of("candidates", candidates));
+    RecordTable previous = convertToPrevious(first, all.length);
+    Map<String, RecordTable> sides = Map.of("candidates", candidates, "previous", previous);
+    JobSpec changeSpec = spec.toBuilder().parameter("change_threshold", "" + threshold).build();
+
+    JobOutcome outcome = runJob(changeSpec, points, sides);
+
+    JobOutcome kept = runJob(spec, points, Map.of("candidates", previous));
+    assertTrue(
+        outcome.getValue("overflow_fraction") < kept.getValue("overflow_fraction")
+            || kept.getValue("cost") - outcome.getValue("cost")
+                >= threshold * computeRemovedCost(points, first, outcome));
+    assertEquals(
+        outcome.tables(),
+        runJob(changeSpec, JobInput.createPoints(points, null, false), sides, MANY_WORKERS)
+            .tables());
+  }
+
+  /** Many rows have several nearest sites, and the previous centers are not in candidate order. */
+  @Test
+  void appliesTheChangeThresholdOnAnIntegerGrid() {
+    int seed = 34;
+    SplittableRandom random = new SplittableRandom(seed);
+    double[][] all = new double[4][];
+    Arrays.setAll(all, _ -> random.ints(600, 0, 5).asDoubleStream().toArray());
+    double[][] points = PointShape.sliceRows(all, 300, 300);
+    int[] nodes = random.ints(0, 625).distinct().limit(120).toArray();
+    RecordTable candidates = createGridSites(nodes, IntStream.range(0, 120).boxed().toList());
+    JobSpec spec = createSpec(30, 14).withMaxRounds(3);
+    JobOutcome first =
+        runJob(spec, PointShape.sliceRows(all, 0, 300), Map.of("candidates", candidates));
+    List<Integer> previousSites = new ArrayList<>();
+    listIds(first)
+        .forEach(id -> previousSites.add(Integer.valueOf(id.substring("site-".length()))));
+    Collections.shuffle(previousSites, new Random(seed));
+    RecordTable previous = createGridSites(nodes, previousSites);
+    Map<String, RecordTable> sides = Map.of("candidates", candidates, "previous", previous);
+    JobSpec changeSpec = spec.toBuilder().parameter("change_threshold", "1").build();
+
+    JobOutcome outcome = runJob(changeSpec, points, sides);
+
+    KMeansJobs.assertValidResult(outcome, points, null, 30);
+    JobOutcome kept = runJob(spec, points, Map.of("candidates", previous));
+    assertTrue(
+        outcome.getValue("overflow_fraction") < kept.getValue("overflow_fraction")
+            || kept.getValue("cost") - outcome.getValue("cost")
+                >= computeRemovedCost(points, kept, outcome));
+    assertEquals(
+        outcome.tables(),
+        runJob(changeSpec, JobInput.createPoints(points, null, false), sides, MANY_WORKERS)
+            .tables());
+  }
+
+  /** Returns {@code sites}, where the coordinates of site i are the base-5 digits of node i. */
+  private static RecordTable createGridSites(int[] nodes, List<Integer> sites) {
+    double[][] positions =
+        IntStream.of(1, 5, 25, 125)
+            .mapToObj(
+                stride ->
+                    sites.stream()
+                        .mapToInt(site -> nodes[site] / stride % 5)
+                        .asDoubleStream()
+                        .toArray())
+            .toArray(double[][]::new);
+    String[] ids = sites.stream().map(site -> "site-" + site).toArray(String[]::new);
+    return createSites(positions, ids, _ -> Double.NaN, _ -> "");
+  }
+
+  /** Returns the cost of the rows whose nearest site in {@code before} is not in {@code after}. */
+  private static double computeRemovedCost(double[][] points, JobOutcome before, JobOutcome after) {
+    double[][] centers = KMeansJobs.getCenters(before, points.length);
+    double cost = 0;
+    for (int row = 0; row < points[0].length; row++) {
+      int center = SequentialKMeans.findNearest(points, row, centers);
+      if (!listIds(after).contains(listIds(before).get(center))) {
+        cost += SequentialKMeans.computeSquaredDistance(points, row, centers, center);
+      }
+    }
+    return cost;
   }
 
   @ParameterizedTest

@@ -45,9 +45,11 @@ class TaskInputTest {
             .selectPrefix(12L * STEP * RUN_COUNT);
 
     RangeModel model =
-        new RangeModel(12.0 * STEP * RUN_COUNT, 4.0 * STEP * RUN_COUNT, RUN_COUNT, false);
+        new RangeModel(12.0 * STEP * RUN_COUNT, 4.0 * STEP * RUN_COUNT, RUN_COUNT, false, false);
 
-    List<TaskInput> ranges = TaskInput.splitRanges(prefix, model, RANGE_COUNT);
+    long[] expectedCounts = model.estimateStarts(RANGE_COUNT);
+
+    List<TaskInput> ranges = TaskInput.splitRanges(prefix, expectedCounts);
 
     List<Long> ends =
         ranges.stream()
@@ -55,8 +57,8 @@ class TaskInputTest {
             .toList();
     assertThat(ends).hasSize(RANGE_COUNT).isSorted();
     assertThat(ranges.getLast().end()).isEqualTo(prefix.getEnd());
-    long[] expectedCounts = model.estimateEnds(RANGE_COUNT);
-    for (int range = 0; range < RANGE_COUNT; range++) {
+    assertThat(ends.getLast()).isCloseTo(12L * STEP, within(STEP / 32L));
+    for (int range = 0; range < RANGE_COUNT - 1; range++) {
       assertThat(ends.get(range)).isCloseTo(expectedCounts[range] / RUN_COUNT, within(STEP / 32L));
     }
     assertThat(ends.getLast() - ends.get(RANGE_COUNT - 2)).isBetween(STEP / 8L, STEP / 3L);

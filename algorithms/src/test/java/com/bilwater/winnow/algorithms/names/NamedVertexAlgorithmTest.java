@@ -465,7 +465,8 @@ class NamedVertexAlgorithmTest {
             OmittedRows.NONE,
             0,
             0,
-            0);
+            0,
+            Map.of());
     JobPlan plan =
         Admission.admitJob(
             new NamedVertexAlgorithm(new MatchingAlgorithm()),

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -97,7 +98,8 @@ public record JobInput(InputSchema schema, RecordTable records) {
         OmittedRows.NONE,
         0,
         findMinMagnitude(),
-        0);
+        0,
+        Map.of());
   }
 
   private double findMinMagnitude() {

@@ -94,6 +94,24 @@ public record LoadedInput(
     return new LoadedInput(List.of(new Task(input.records(), null)), input.computeStatistics());
   }
 
+  /**
+   * Returns integer edges with the vertex counts that loading estimates for a job with {@code
+   * seed}.
+   */
+  public static LoadedInput storeWithSketches(JobInput input, long seed) {
+    InputStatisticsCollector statistics =
+        new InputStatisticsCollector(input.schema(), new SketchOptions(seed, true));
+    int rowCount = input.records().getRowCount();
+    RecordBatch batch = new RecordBatch(input.records().getTypes(), 300);
+    for (int start = 0; start < rowCount; start += batch.getCapacity()) {
+      input.records().copyRows(start, Math.min(batch.getCapacity(), rowCount - start), batch);
+      statistics.addBatch(batch);
+    }
+    return new LoadedInput(
+        List.of(new Task(input.records(), null)),
+        statistics.getStatistics(input.computeStatistics().byteCount()));
+  }
+
   /** Loads string ids as {@code taskCount} tasks with the smallest name cache do. */
   public static LoadedInput encodeStringIds(
       JobInput input, long seed, int hashBits, int taskCount) {

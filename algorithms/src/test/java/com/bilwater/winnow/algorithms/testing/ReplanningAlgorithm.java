@@ -10,9 +10,7 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
-import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
-import com.bilwater.winnow.core.round.TaskPlan;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.Collections;
 import java.util.List;
@@ -75,26 +73,11 @@ public final class ReplanningAlgorithm extends DelegatingAlgorithm {
       List<Run> input,
       List<Run> sideInput) {
     JobProgram program = super.createProgram(spec, statistics, limits, input, sideInput);
-    return new JobProgram() {
-      private int roundCount;
-
-      @Override
-      public Step planFirstStep() {
-        return program.planFirstStep();
-      }
-
-      @Override
-      public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
-        return program.planReduceTasks(mapOutput);
-      }
-
-      @Override
-      public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
-        Step step = program.planNextStep(mapOutput, reduceOutput);
-        return ++roundCount >= keptRoundCount && step instanceof Step.Round
-            ? program.replanRounds(newLimits).orElseThrow(RoundsDiscardedException::new)
-            : step;
-      }
-    };
+    return new ReplanningProgram(
+        program,
+        (roundCount, step) ->
+            roundCount >= keptRoundCount && step instanceof Step.Round
+                ? program.replanRounds(newLimits).orElseThrow(RoundsDiscardedException::new)
+                : step);
   }
 }

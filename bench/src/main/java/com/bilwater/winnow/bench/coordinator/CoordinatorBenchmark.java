@@ -53,6 +53,7 @@ public final class CoordinatorBenchmark {
       long startNanos = System.nanoTime();
       SimulatedFleet fleet = benchmark.startFleet(workerCount, tlsEnabled, resources);
       System.out.printf("fleet start: %.1f s%n", getSecondsSince(startNanos));
+      long firstVersion = fleet.fetchMembershipVersion();
       Duration steadyDuration =
           Duration.ofSeconds(arguments.length > 5 ? Long.parseLong(arguments[5]) : 10);
       benchmark.measureHeartbeats(steadyDuration);
@@ -61,7 +62,9 @@ public final class CoordinatorBenchmark {
         benchmark.measureHeartbeats(steadyDuration);
         benchmark.measureFailover(index % 2 == 0 ? "KILL" : "STOP", fleet);
       }
-      System.out.println("live workers declared down: " + fleet.countDeclaredDown(workerCount));
+      // A worker that is declared down registers again, which makes two changes.
+      long downCount = (fleet.fetchMembershipVersion() - firstVersion) / 2;
+      System.out.println("live workers declared down: " + downCount);
     } finally {
       cluster.stopNodes(Duration.ZERO);
     }

@@ -211,11 +211,11 @@ final class SimulatedFleet implements AutoCloseable {
     return reply;
   }
 
-  /** Each worker that is declared down and registers again adds 2 to the membership version. */
-  long countDeclaredDown(int totalWorkerCount) throws InterruptedException {
+  /** Returns the leader's membership version, which every join and every failure raises by 1. */
+  long fetchMembershipVersion() throws InterruptedException {
     workers.getFirst().membership.getView();
     waitForHeartbeats();
-    return (membershipVersion.get() - totalWorkerCount) / 2;
+    return membershipVersion.get();
   }
 
   /** Waits until every worker has had a heartbeat answered since this call. */

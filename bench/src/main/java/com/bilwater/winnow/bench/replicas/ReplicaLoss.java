@@ -108,14 +108,14 @@ public final class ReplicaLoss {
 
   private static void printCreationTime(List<WorkerInfo> fleet) {
     List<Long> durations = new ArrayList<>();
-    int groupCount = 0;
+    int cellCount = 0;
     for (int index = 0; index < TIMING_COUNT; index++) {
       long startNanos = System.nanoTime();
-      groupCount = Topology.create(fleet).getGroupCount();
+      cellCount = Topology.create(fleet).listCells().size();
       durations.add(System.nanoTime() - startNanos);
     }
     System.out.printf(
-        "Topology.create for %d machines in %d groups: median %.2f ms%n",
-        fleet.size(), groupCount, durations.stream().sorted().toList().get(TIMING_COUNT / 2) / 1e6);
+        "Topology.create for %d machines in %d cells: median %.2f ms%n",
+        fleet.size(), cellCount, durations.stream().sorted().toList().get(TIMING_COUNT / 2) / 1e6);
   }
 }

@@ -47,7 +47,17 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code winnow batch}: submits the jobs together, and downloads each result once it exists. */
-@Command(name = "batch", description = "Run all the jobs of a manifest and download their results.")
+@Command(
+    name = "batch",
+    description = "Run all the jobs of a manifest and download their results.",
+    footer = {
+      "%nA manifest has up to 1,000 jobs, of which 128 are active at a time. A job's name is a file"
+          + " name of up to 200 bytes, and its paths are relative to the manifest. An unknown key"
+          + " or a repeated name is a usage error, and nothing is then submitted.",
+      "%nEvery job runs, even if others fail. The exit status is the first of 5, 1 and 3 that"
+          + " applies to one of the jobs. With --json, the document has 'jobs' and"
+          + " 'makespan_seconds', the time from the first submission to the last download."
+    })
 public final class BatchCommand implements Callable<Integer> {
   /** Bounds the downloads and the separate submissions of one batch. */
   private static final int MAX_CONCURRENT_JOBS = 128;

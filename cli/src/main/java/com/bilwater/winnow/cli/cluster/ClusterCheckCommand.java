@@ -13,7 +13,13 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "check",
     description =
-        "Verify and repair the results, and wait until every accepted input is replicated.")
+        "Verify and repair the results, and wait until every accepted input is replicated.",
+    footer = {
+      "%nIt reads every replica of every result, accepted input and manifest, and replaces the"
+          + " damaged ones. It exits with status 0 only if all results have their full replication,"
+          + " and every accepted job has its input on 2 machines. Otherwise it lists the jobs that"
+          + " are under-replicated or lost."
+    })
 public final class ClusterCheckCommand implements Callable<Integer> {
   private static final int POLL_MILLIS = 250;
 

@@ -82,7 +82,14 @@ public final class ClusterCommand {
     System.out.println("Stopped " + runningCount + " nodes; their data remains in " + directory);
   }
 
-  @Command(name = "backup", description = "Save the catalog of jobs, results and workers.")
+  @Command(
+      name = "backup",
+      description = "Save the catalog of jobs, results and workers.",
+      footer = {
+        "%nFILE is replaced only by a download that matches its checksum. The command does not"
+            + " replace a backup of another catalog, one with changes that the coordinators lack,"
+            + " or a file that it cannot read. It fails while the cluster has stopped for a loss."
+      })
   void saveBackup(
       @Parameters(paramLabel = "FILE", description = "The input of 'winnow coordinator --restore'.")
           Path file,
@@ -135,7 +142,15 @@ public final class ClusterCommand {
 
   @Command(
       name = "drain",
-      description = "Move work and blocks off workers, and wait until they can be stopped.")
+      description = "Move work and blocks off workers, and wait until they can be stopped.",
+      footer = {
+        "%nA worker is DRAINED when no result or unfinished job has a block on it, it runs nothing,"
+            + " and every job from before the drain has finished.",
+        "%nA draining worker gets no new work, also after a restart, with three exceptions. It"
+            + " loads its own worker:// parts until it is removed. A job from before the drain uses"
+            + " it after 3 s without enough workers or disk space. It hosts the drivers of accepted"
+            + " jobs if no other worker is up."
+      })
   int drainWorkers(
       @Mixin WorkerOptions workers,
       @Option(
@@ -182,7 +197,10 @@ public final class ClusterCommand {
     printStatus(connection.createClient().updateWorkers("undrain", workers.getSelector()), output);
   }
 
-  @Command(name = "remove", description = "Remove drained or dead workers from the membership.")
+  @Command(
+      name = "remove",
+      description = "Remove drained or dead workers from the membership.",
+      footer = {"%nA removed worker joins again when it is restarted."})
   void removeWorkers(
       @Mixin WorkerOptions workers,
       @Mixin ConnectionOptions connection,

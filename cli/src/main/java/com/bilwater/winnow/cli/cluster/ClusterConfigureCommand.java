@@ -20,7 +20,12 @@ import picocli.CommandLine.Option;
 /** {@code winnow cluster configure}. */
 @Command(
     name = "configure",
-    description = "Change the settings that all coordinators share, or show them.")
+    description = "Change the settings that all coordinators share, or show them.",
+    footer = {
+      "%nA change applies at once, but jobs keep the input fraction of their submission. Update the"
+          + " coordinators' configuration files afterwards: one that starts with another value"
+          + " exits with status 2."
+    })
 final class ClusterConfigureCommand implements Callable<Integer> {
   @Option(
       names = "--max-input-fraction",
@@ -38,7 +43,7 @@ final class ClusterConfigureCommand implements Callable<Integer> {
   @Option(
       names = "--max-retained-jobs",
       paramLabel = "N",
-      description = "Beyond this count, the oldest finished jobs are deleted.")
+      description = "Beyond this count, the oldest results are deleted.")
   private @Nullable Integer maxRetainedJobs;
 
   @Option(

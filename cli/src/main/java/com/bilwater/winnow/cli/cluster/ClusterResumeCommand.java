@@ -14,7 +14,13 @@ import picocli.CommandLine.Option;
 /** {@code winnow cluster resume}. */
 @Command(
     name = "resume",
-    description = "Continue after a restart, without coordinators that are absent or empty.")
+    description = "Continue after a restart, without coordinators that are absent or empty.",
+    footer = {
+      "%nIt is refused unless --without names exactly the coordinators that are unreachable,"
+          + " incomplete or on another log. It changes nothing on a cluster that can elect a"
+          + " leader, so it is safe to repeat. A command that times out can still take effect,"
+          + " until one of its coordinators restarts or another command replaces it."
+    })
 final class ClusterResumeCommand implements Callable<Integer> {
   @Option(
       names = "--without",

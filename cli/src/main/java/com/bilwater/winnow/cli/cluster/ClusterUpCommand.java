@@ -29,7 +29,16 @@ import picocli.CommandLine.Parameters;
 /** {@code winnow cluster up}. */
 @Command(
     name = "up",
-    description = "Start a local cluster, or restart the nodes of an existing one that are down.")
+    description = "Start a local cluster, or restart the nodes of an existing one that are down.",
+    footer = {
+      "%nEach node is a process on loopback, and each worker counts as its own machine."
+          + " Coordinators get --memory, but between 256m and 1g. The workers may read any file"
+          + " that the user can, and any s3:// location, unless --worker-option sets input-roots"
+          + " and output-roots. --worker-option warm-up=false starts faster.",
+      "%nOn an existing directory, it can add workers and replace node options; the other options"
+          + " are fixed. The directory holds cluster.json, credentials/, data/NODE/, logs/NODE.log"
+          + " and pids/NODE.pid."
+    })
 final class ClusterUpCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "DIRECTORY",

@@ -34,7 +34,14 @@ import picocli.CommandLine.Parameters;
 /** {@code winnow explain}. */
 @Command(
     name = "explain",
-    description = "Show the critical path of a job, or of the job that ended a batch.")
+    description = "Show the critical path of a job, or of the job that ended a batch.",
+    footer = {
+      "%nThe steps follow each other from the submission to the job's end, without the download."
+          + " Each has an activity: queueing (for input, a driver or a core), loading, computing,"
+          + " replicating (while no task was left), publishing (digests, an export and the last log"
+          + " entry) or recovering (a new driver, and the time that the previous one had not"
+          + " committed). A second table lists the first 16 causes of repeated tasks."
+    })
 public final class ExplainCommand implements Callable<Integer> {
   @Parameters(paramLabel = "JOB", arity = "0..1", description = "The job id.")
   private @Nullable String jobId;

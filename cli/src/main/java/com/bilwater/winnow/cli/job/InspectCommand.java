@@ -36,7 +36,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code winnow inspect}. */
-@Command(name = "inspect", description = "Show how an input will be read, without a cluster.")
+@Command(
+    name = "inspect",
+    description = "Show how an input will be read, without a cluster.",
+    footer = {
+      "%nIt exits with status 3 if the input would be refused. If it has read all records, it also"
+          + " compares them with --min-records, --max-invalid-fraction and --k. It reads no side"
+          + " input, and 'winnow plan' checks the limits that depend on the cluster."
+    })
 public final class InspectCommand implements Callable<Integer> {
   private static final int PREVIEW_ROW_COUNT = 5;
   private static final long SAMPLE_RECORD_COUNT = 1_000_000;

@@ -248,7 +248,7 @@ public final class JobText {
 
   private static String formatRerunCauses(JobStatus job) {
     RerunCauses causes = job.rerunCauses();
-    return (causes == null || job.rerunTaskCount() == 0
+    return (job.rerunTaskCount() == 0
             ? ""
             : " (%d failed, %d lost, %d slow, %d after a driver change)"
                 .formatted(

@@ -26,6 +26,7 @@ import com.bilwater.winnow.core.statistics.DistinctCountSketch;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.OmittedRows;
+import com.bilwater.winnow.core.statistics.SideTable;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.server.driver.input.UploadCap;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
@@ -33,7 +34,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,10 +48,17 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "plan",
     description =
-        "Show the rounds and bounds of a job of a given size, or why it would be refused.")
+        "Show the rounds and bounds of a job of a given size, or why it would be refused.",
+    footer = {
+      "%nIt runs the cluster's own admission. Loading only estimates the number of sparse or string"
+          + " ids, so for those it adds 9.5%% to --vertices. --id-type string plans for names of 32"
+          + " bytes. An upload counts against the input fraction as a third copy; with --json,"
+          + " min_upload_input_fraction is the smallest fraction for that.",
+      "%nSide inputs are not read. --previous and --initial-centers are assumed to be as large as a"
+          + " result, and ids and attributes to have 32 bytes."
+    })
 public final class PlanCommand implements Callable<Integer> {
   private static final int DEFAULT_MAX_CORE_COUNT = 16;
-  private static final int NAME_BYTES = 32;
 
   private record Report(
       int plannedRounds,
@@ -58,6 +68,7 @@ public final class PlanCommand implements Callable<Integer> {
       double minUploadInputFraction,
       long storedRecords,
       long diskBytes,
+      Map<String, Long> sideInputRows,
       List<RoundBound> rounds) {}
 
   @Parameters(
@@ -114,32 +125,30 @@ public final class PlanCommand implements Callable<Integer> {
       description = "The cores of each worker. Default: what --memory can keep busy, up to 16.")
   private @Nullable Integer coreCount;
 
+  @Mixin private final AssumedSideInputs sideInputs = new AssumedSideInputs();
   @Mixin private final JobOptions job = new JobOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() {
-    requireRange("--records", recordCount, 0, 1L << 46);
-    requireRange("--workers", workerCount, 2, 1_000_000);
-    requireRange("--dimensions", dimensionCount, 1, InputLimits.MAX_DIMENSION_COUNT);
+    UsageException.requireRange("--records", recordCount, 0, 1L << 46);
+    UsageException.requireRange("--workers", workerCount, 2, 1_000_000);
+    UsageException.requireRange("--dimensions", dimensionCount, 1, InputLimits.MAX_DIMENSION_COUNT);
     Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(type);
     JobSpec spec = job.createSpec(type, "input", Path.of(""));
-    for (String name : spec.sideInputs().keySet()) {
-      if (!name.equals(JobSpec.DEFAULT_SIDE_INPUT)) {
-        throw new UsageException(
-            "plan reads no file, so it cannot bound a job with %s; remove the option"
-                .formatted(SideDeclaration.formatOption(name)));
-      }
-    }
     InputStatistics statistics =
         algorithm.getInputShape() == InputShape.EDGES
             ? describeGraph(spec.inputOptions())
             : describePoints(spec.inputOptions());
+    Map<String, SideTable> tables =
+        sideInputs.describeTables(algorithm, spec, statistics, getVertexCount());
+    Map<String, Long> sideInputRows = new TreeMap<>();
+    tables.forEach((name, table) -> sideInputRows.put(name, table.recordCount()));
     ClusterLimits limits = createLimits(spec).withExtraInputCopies(spec.countExtraInputReplicas());
     JobPlan plan = new JobPlan(List.of(), 0, 0, 0);
     Reason reason = null;
     try {
-      plan = Admission.admitJob(algorithm, spec, statistics, limits);
+      plan = Admission.admitJob(algorithm, spec, statistics.withSideTables(tables), limits);
     } catch (WinnowException refusal) {
       reason = refusal.getReason();
     }
@@ -152,6 +161,7 @@ public final class PlanCommand implements Callable<Integer> {
             UploadCap.findMinFraction(recordCount, workerCount),
             plan.storedRecords(),
             plan.diskBytes(),
+            sideInputRows,
             plan.rounds());
     output.printResult(report, () -> formatReport(report));
     return reason == null ? ExitStatus.SUCCESS : ExitStatus.REFUSED;
@@ -162,7 +172,7 @@ public final class PlanCommand implements Callable<Integer> {
         coreCount == null
             ? MemoryBudget.getDefaultCoreCount(memoryBytes, DEFAULT_MAX_CORE_COUNT)
             : coreCount;
-    requireRange("--cores", cores, 1, 1_024);
+    UsageException.requireRange("--cores", cores, 1, 1_024);
     long taskMemoryBytes = MemoryBudget.create(memoryBytes, cores, tls).taskMemoryBytes();
     double fraction =
         Objects.requireNonNullElse(
@@ -180,9 +190,13 @@ public final class PlanCommand implements Callable<Integer> {
         : limits.withTaskMemory(Math.min(spec.taskMemoryBytes(), taskMemoryBytes));
   }
 
+  private long getVertexCount() {
+    return vertexCount == null ? 2 * recordCount : vertexCount;
+  }
+
   private InputStatistics describeGraph(InputOptions options) {
-    long vertices = vertexCount == null ? 2 * recordCount : vertexCount;
-    requireRange("--vertices", vertices, Math.min(1, recordCount), 1L << 47);
+    long vertices = getVertexCount();
+    UsageException.requireRange("--vertices", vertices, Math.min(1, recordCount), 1L << 47);
     ColumnType idType =
         "string".equalsIgnoreCase(options.idType()) ? ColumnType.STRING : ColumnType.INT64;
     List<Column> columns =
@@ -207,12 +221,14 @@ public final class PlanCommand implements Callable<Integer> {
         0,
         // At worst, every endpoint stores its name.
         idType == ColumnType.STRING
-            ? new InputStatistics.Bindings(2 * recordCount, 2 * recordCount * NAME_BYTES)
+            ? new InputStatistics.Bindings(
+                2 * recordCount, 2 * recordCount * AssumedSideInputs.TEXT_BYTES)
             : null,
         OmittedRows.NONE,
         0,
         0,
-        0);
+        0,
+        Map.of());
   }
 
   private InputStatistics describePoints(InputOptions options) {
@@ -237,21 +253,24 @@ public final class PlanCommand implements Callable<Integer> {
         0,
         null,
         OmittedRows.NONE,
-        hasStringIds ? recordCount * NAME_BYTES : 0,
+        hasStringIds ? recordCount * AssumedSideInputs.TEXT_BYTES : 0,
         0,
-        0);
-  }
-
-  private static void requireRange(String option, long value, long minimum, long maximum) {
-    if (value < minimum || value > maximum) {
-      throw new UsageException(
-          "%s is %d but must be from %d to %d".formatted(option, value, minimum, maximum));
-    }
+        0,
+        Map.of());
   }
 
   private static String formatReport(Report report) {
+    StringBuilder assumptions = new StringBuilder();
+    report
+        .sideInputRows()
+        .forEach(
+            (name, rowCount) ->
+                assumptions.append(
+                    "%s is not read, and is assumed to have %s rows.%n"
+                        .formatted(
+                            SideDeclaration.formatOption(name), Units.formatCount(rowCount))));
     if (report.reason() != null) {
-      return "Refused. " + JobText.formatReason(report.reason());
+      return assumptions + "Refused. " + JobText.formatReason(report.reason());
     }
     TextTable table =
         new TextTable(
@@ -266,16 +285,17 @@ public final class PlanCommand implements Callable<Integer> {
                     round.taskRecords(),
                     round.shuffleRecords(),
                     round.outputRecords()));
-    return "Accepted with task memory %s and input fraction %s. Upper bounds: %d round(s), %s of disk in all.%s%n%n%s"
-        .formatted(
-            Units.formatSize(report.taskMemoryBytes()),
-            Units.formatDecimal(report.maxInputFraction(), 3),
-            report.plannedRounds(),
-            Units.formatSize(report.diskBytes()),
-            report.minUploadInputFraction() <= report.maxInputFraction()
-                ? ""
-                : "%nThe workers must be able to read the input. An upload is a third copy, and needs --max-input-fraction %s."
-                    .formatted(report.minUploadInputFraction()),
-            table);
+    return assumptions
+        + "Accepted with task memory %s and input fraction %s. Upper bounds: %d round(s), %s of disk in all.%s%n%n%s"
+            .formatted(
+                Units.formatSize(report.taskMemoryBytes()),
+                Units.formatDecimal(report.maxInputFraction(), 3),
+                report.plannedRounds(),
+                Units.formatSize(report.diskBytes()),
+                report.minUploadInputFraction() <= report.maxInputFraction()
+                    ? ""
+                    : "%nThe workers must be able to read the input. An upload is a third copy, and needs --max-input-fraction %s."
+                        .formatted(report.minUploadInputFraction()),
+                table);
   }
 }

@@ -24,7 +24,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code winnow run}. */
-@Command(name = "run", description = "Run one job and download its result.")
+@Command(
+    name = "run",
+    description = "Run one job and download its result.",
+    footer = {
+      "%nWithout a cluster, run and batch start a temporary one under TMPDIR, and remove it on"
+          + " exit. After SIGKILL its nodes stop, but its directory stays. On any other cluster,"
+          + " interrupting a command leaves its jobs running."
+    })
 public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--output",

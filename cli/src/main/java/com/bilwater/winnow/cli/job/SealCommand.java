@@ -32,7 +32,11 @@ import picocli.CommandLine.Parameters;
 /** {@code winnow seal}. */
 @Command(
     name = "seal",
-    description = "Record the version and the parts of a complete export in its _SUCCESS.")
+    description = "Record the version and the parts of a complete export in its _SUCCESS.",
+    footer = {
+      "%nIt needs no cluster, replaces any other content of _SUCCESS, and refuses a directory with"
+          + " _temporary."
+    })
 public final class SealCommand implements Callable<Integer> {
   private static final Pattern SHARD = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
 

@@ -4,6 +4,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.options.Algorithms;
 import com.bilwater.winnow.cli.options.BatchManifest;
+import com.bilwater.winnow.core.memory.JvmHugePages;
 import com.bilwater.winnow.core.memory.JvmImagePages;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
@@ -62,6 +63,7 @@ public final class NodeMain {
       WorkerNode node = WorkerNode.start(configuration, algorithms);
       if (configuration.createMemoryBudget().reserveScarce()) {
         JvmImagePages.releasePages();
+        JvmHugePages.collapseResidentPages();
       }
       Runtime.getRuntime().addShutdownHook(new Thread(node::announceShutdown, "shutdown"));
       node.awaitTermination();

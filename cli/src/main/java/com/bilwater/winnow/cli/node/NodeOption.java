@@ -44,7 +44,7 @@ public enum NodeOption {
       NodeRole.COORDINATOR,
       "N",
       null,
-      "Beyond this count, the oldest finished jobs are deleted. Default: the cluster's, initially"
+      "Beyond this count, the oldest results are deleted. Default: the cluster's, initially"
           + " 1000."),
   WORKER_TIMEOUT(
       NodeRole.COORDINATOR,

@@ -23,6 +23,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 
 /** Reads a manifest by converting each job's keys to command-line options. */
@@ -159,9 +160,20 @@ public final class BatchManifest {
   }
 
   private List<String> listKeys() {
-    return parser.getCommandSpec().optionsMap().keySet().stream()
-        .map(option -> option.substring(2).replace('-', '_'))
+    return parser.getCommandSpec().options().stream()
+        .map(BatchManifest::getKey)
+        .distinct()
         .toList();
+  }
+
+  /** Returns the options that a manifest's job can have. */
+  public static List<OptionSpec> listOptions() {
+    return new BatchManifest(Path.of("")).parser.getCommandSpec().options();
+  }
+
+  /** Returns the manifest key of {@code option}. */
+  public static String getKey(OptionSpec option) {
+    return option.longestName().substring(2).replace('-', '_');
   }
 
   /** An array repeats its option, an object gives KEY=VALUE pairs, and null omits the option. */

@@ -38,7 +38,9 @@ public final class JobOptions {
   @Option(
       names = "--max-input-fraction",
       paramLabel = "F",
-      description = "The largest fraction of the input on one machine. Default: the cluster's.")
+      description =
+          "The largest fraction of the input on one machine. Default and upper limit: the"
+              + " cluster's.")
   private @Nullable Double maxInputFraction;
 
   @Option(
@@ -50,7 +52,7 @@ public final class JobOptions {
   @Option(
       names = "--priority",
       paramLabel = "N",
-      description = "Higher values run first. Default: 0.")
+      description = "Higher values run first, and take cores from running tasks. Default: 0.")
   private int priority;
 
   @Option(

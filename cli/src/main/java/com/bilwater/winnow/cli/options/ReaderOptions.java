@@ -41,13 +41,17 @@ public final class ReaderOptions {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "The input format. Default: detected.")
+      description =
+          "text, csv, tsv, rfc4180, konect, dimacs, matrix-market, counted-edges,"
+              + " networkx, parquet or jsonl. Default: detected.")
   private @Nullable String format;
 
   @Option(
       names = "--delimiter",
       paramLabel = "DELIMITER",
-      description = "The field separator. Default: detected.")
+      description =
+          "The field separator: one character, or tab, comma, semicolon, pipe or space. Default:"
+              + " detected.")
   private @Nullable String delimiter;
 
   @Option(
@@ -101,6 +105,14 @@ public final class ReaderOptions {
           "Read only the rows that meet this condition, with =, !=, <, <=, > or >=. Repeatable.")
   private @Nullable List<String> where;
 
+  @Option(
+      names = "--null-markers",
+      paramLabel = "null|text",
+      description =
+          "How --where reads NULL, NA and the like in delimited text. Default: as null, but NA, N/A"
+              + " and None are refused.")
+  private @Nullable String nullMarkers;
+
   public InputOptions toInputOptions() {
     return InputOptions.builder()
         .format(format)
@@ -117,6 +129,7 @@ public final class ReaderOptions {
         .idColumn(idColumn)
         .snapshot(snapshot)
         .where(where == null ? null : List.copyOf(where))
+        .nullMarkers(nullMarkers)
         .build();
   }
 }

@@ -87,7 +87,7 @@ public final class BatchDirectory implements BatchOutput {
         for (Path file : possibleCentersByJobName.getOrDefault(job.name(), List.of())) {
           restoreFile(file);
         }
-        if (!resolvedInputs.hasUnresolvedSideInput(job)) {
+        if (!resolvedInputs.hasUnresolvedResultInput(job)) {
           possibleCentersByJobName.remove(job.name());
           saveEarlierFiles(job);
         }
@@ -146,7 +146,7 @@ public final class BatchDirectory implements BatchOutput {
     previous.saveFiles(List.of(manifestFile));
     for (JobSpec job : jobs) {
       restoreRenamedFiles(job);
-      if (inputs.hasUnresolvedSideInput(job)) {
+      if (inputs.hasUnresolvedResultInput(job)) {
         recordResultVersion(job);
         List<Path> files = listEarlierFiles(job).stream().filter(Files::isRegularFile).toList();
         possibleCentersByJobName.put(job.name(), files);
@@ -166,7 +166,7 @@ public final class BatchDirectory implements BatchOutput {
       Path file = path.resolve(name);
       if (Files.exists(getRenamedFile(file))
           && (job.name().equals(writtenFiles.findJobName(getRenamedFile(file)))
-              || inputs.hasUnresolvedSideInput(job)
+              || inputs.hasUnresolvedResultInput(job)
               || inputs.containsLocation(file.toString()))) {
         restoreFile(file);
       }

@@ -27,10 +27,11 @@ public final class JobInputs {
   private final List<Reader> readers = new CopyOnWriteArrayList<>();
   private final BiPredicate<InputMatcher, Set<String>> selector;
 
-  /** {@code sideInputName} is null for the main input. */
-  private record Reader(JobSpec job, @Nullable String sideInputName, InputMatcher matcher) {
-    boolean isSideInput() {
-      return sideInputName != null;
+  /** {@code resultName} names a side input that is an earlier result, and is null for others. */
+  private record Reader(
+      JobSpec job, String input, @Nullable String resultName, InputMatcher matcher) {
+    boolean readsEarlierResult() {
+      return resultName != null;
     }
   }
 
@@ -55,13 +56,17 @@ public final class JobInputs {
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     for (JobSpec job : jobs) {
       readers.add(
-          new Reader(job, null, Objects.requireNonNull(matchersByLocation.get(job.input()))));
+          new Reader(
+              job, job.input(), null, Objects.requireNonNull(matchersByLocation.get(job.input()))));
       job.getSideInputs()
           .forEach(
               (name, location) ->
                   readers.add(
                       new Reader(
-                          job, name, Objects.requireNonNull(matchersByLocation.get(location)))));
+                          job,
+                          location,
+                          JobSpec.isEarlierResult(name) ? name : null,
+                          Objects.requireNonNull(matchersByLocation.get(location)))));
     }
   }
 
@@ -71,7 +76,7 @@ public final class JobInputs {
         List.of(
             JobSpec.builder(job.type(), job.inputLocation())
                 .name(job.name())
-                .sideInputs(job.getSideInputs())
+                .sideInputs(job.sideInputLocations())
                 .build()),
         InputMatcher::createWithTimeout,
         InputMatcher::canSelect);
@@ -96,18 +101,22 @@ public final class JobInputs {
     return !listReaders(location).isEmpty();
   }
 
-  /** Returns whether a job reads {@code location}, except as the side input of {@code jobName}. */
+  /**
+   * Returns whether a job reads {@code location}, except as the earlier result of {@code jobName}.
+   */
   boolean hasOtherReader(String location, @Nullable String jobName) {
     return listReaders(location).stream()
-        .anyMatch(reader -> !reader.isSideInput() || !reader.job().name().equals(jobName));
+        .anyMatch(reader -> !reader.readsEarlierResult() || !reader.job().name().equals(jobName));
   }
 
-  /** Such a side input may be the job's own earlier result. */
-  boolean hasUnresolvedSideInput(JobSpec job) {
+  /** Such an earlier result may be the job's own. */
+  boolean hasUnresolvedResultInput(JobSpec job) {
     return readers.stream()
         .anyMatch(
             reader ->
-                reader.isSideInput() && !reader.matcher().isResolved() && reader.job().equals(job));
+                reader.readsEarlierResult()
+                    && !reader.matcher().isResolved()
+                    && reader.job().equals(job));
   }
 
   /** Returns {@code files} without the existing ones that a job reads. */
@@ -145,19 +154,21 @@ public final class JobInputs {
     }
   }
 
-  /** Throws if a job reads {@code location}, except as the side input of {@code allowedReader}. */
+  /**
+   * Throws if a job reads {@code location}, except as the earlier result of {@code allowedReader}.
+   */
   void requireUnread(String location, @Nullable JobSpec allowedReader) {
     for (Reader reader : listReaders(location)) {
-      String sideInputName = reader.sideInputName();
-      if (sideInputName == null) {
+      String resultName = reader.resultName();
+      if (resultName == null) {
         throw new UsageException(
             "Output %s is an input of job '%s', which reads %s; choose another --output"
-                .formatted(location, reader.job().name(), reader.job().input()));
+                .formatted(location, reader.job().name(), reader.input()));
       }
       if (!reader.job().equals(allowedReader)) {
         throw new UsageException(
             "Output %s may be replaced before job '%s' has read it as its %s; give that job a copy, or choose another --output"
-                .formatted(location, reader.job().name(), sideInputName.replace('_', ' ')));
+                .formatted(location, reader.job().name(), resultName.replace('_', ' ')));
       }
     }
   }

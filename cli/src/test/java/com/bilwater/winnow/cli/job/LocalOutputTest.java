@@ -123,6 +123,36 @@ class LocalOutputTest {
     assertThat(runBatch("1", baseline, CACHES)).isEqualTo(ExitStatus.USAGE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"kmeans, candidates, k, 2", "matching, vertex-table, different, city"})
+  void refusesAnOutputThatIsASideInputButNoEarlierResult(
+      String type, String option, String parameter, String value) throws Exception {
+    Path file = Files.writeString(getFile("sites.csv"), "sites");
+    String job =
+        "%s --input DIR/input --%s DIR/out/sites.csv --%s %s"
+            .formatted(type, option, parameter, value);
+    String entry =
+        "'name': 'sites', 'type': '%s', 'input': 'input', '%s': 'out/sites.csv', '%s': '%s'"
+            .formatted(type, option, parameter, value);
+
+    assertThat(cluster.runCommand("submit " + job)).isZero();
+    assertThat(cluster.runCommand("run " + job + " --output " + file)).isEqualTo(ExitStatus.USAGE);
+    assertThat(cluster.runCommand("result 1 --output " + file)).isEqualTo(ExitStatus.USAGE);
+    assertThat(runBatch("1", entry)).isEqualTo(ExitStatus.USAGE);
+    WinnowClient client = cluster.createClient();
+    assertThatThrownBy(() -> client.downloadResult(client.getJob("1"), file))
+        .hasMessageContaining("is an input of job 1");
+    assertThat(file).hasContent("sites");
+    assertThat(runBatch("2", entry.replace("'name': 'sites'", "'name': 'other'"))).isZero();
+  }
+
+  @Test
+  void replacesTheJobsOwnPreviousResult() throws IOException {
+    Files.writeString(getFile("forest.csv"), "earlier");
+    assertThat(runBatch("1", FOREST + ", 'previous': 'out/forest.csv'")).isZero();
+    assertThat(getFile("forest.csv")).hasContent("result of 1/forest");
+  }
+
   @Test
   void keepsTheLastResultUntilItsJobSucceedsAgain() throws IOException {
     assertThat(runBatch("1", COMPONENTS)).isZero();

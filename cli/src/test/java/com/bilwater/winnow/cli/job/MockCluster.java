@@ -203,19 +203,27 @@ final class MockCluster implements AutoCloseable {
     job.put("type", spec.type());
     job.put("request_id", requestId);
     job.put("input_location", spec.input());
-    job.put("side_input_location", spec.sideInput());
+    job.put("side_input_locations", spec.getSideInputs());
     job.put("batch_id", requestId.split("/", 2)[0]);
     job.put("state", submissionState);
     job.put("rounds", List.of());
     if (submissionState == JobState.SUCCEEDED) {
-      List<Map<String, String>> tables =
+      List<Map<String, Object>> tables =
           Stream.concat(
                   Stream.of(ResultTable.PRIMARY_NAME),
                   Algorithms.createRegistry()
                       .getAlgorithm(spec.type())
                       .listExtraTables(spec)
                       .stream())
-              .map(name -> Map.of("name", name, "digest", computeDigest(name + " of " + requestId)))
+              .map(
+                  name ->
+                      Map.of(
+                          "name",
+                          name,
+                          "digest",
+                          computeDigest(name + " of " + requestId),
+                          "segment_byte_counts",
+                          List.of()))
               .toList();
       String digest = computeDigest("result of " + requestId);
       job.put("result", Map.of("record_count", 1, "digest", digest, "tables", tables));

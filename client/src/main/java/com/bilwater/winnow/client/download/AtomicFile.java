@@ -112,6 +112,14 @@ public final class AtomicFile implements AutoCloseable {
     return temporaryFile;
   }
 
+  /**
+   * Extends the empty file to {@code byteCount} bytes. Direct writes within its length take a fifth
+   * less time than those that extend it; see journal/msf-pruned-reads.md.
+   */
+  void extendFile(long byteCount) {
+    writeBytes(ByteBuffer.allocate(1), byteCount - 1);
+  }
+
   public void truncate() throws IOException {
     channel.truncate(0);
   }

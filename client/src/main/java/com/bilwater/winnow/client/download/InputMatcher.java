@@ -3,6 +3,7 @@ package com.bilwater.winnow.client.download;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.FileLookup;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.stores.listing.InputSelection;
@@ -182,20 +183,25 @@ public final class InputMatcher {
   }
 
   /**
-   * Throws {@code INVALID_PARAMETER} if the input of {@code job} selects one of {@code
-   * outputFiles}, or may have done so through a link that was replaced since.
+   * Throws {@code INVALID_PARAMETER} if an input of {@code job} other than an earlier result
+   * selects one of {@code outputFiles}, or if its main input may have done so through a link that
+   * was replaced since.
    */
   public static void requireOutsideInput(JobStatus job, List<Path> outputFiles) throws IOException {
-    String input = job.inputLocation();
-    InputMatcher matcher = createWithTimeout(input);
-    for (Path file : outputFiles) {
-      if (matcher.canSelect(listAliases(file.toString()))) {
-        throw new WinnowException(
-            ErrorCode.INVALID_PARAMETER,
-            "%s is an input of job %s, which reads %s; choose another output file"
-                .formatted(file, job.id(), input));
+    for (String input :
+        JobSpec.listProtectedLocations(job.inputLocation(), job.sideInputLocations())) {
+      InputMatcher matcher = createWithTimeout(input);
+      for (Path file : outputFiles) {
+        if (matcher.canSelect(listAliases(file.toString()))) {
+          throw new WinnowException(
+              ErrorCode.INVALID_PARAMETER,
+              "%s is an input of job %s, which reads %s; choose another output file"
+                  .formatted(file, job.id(), input));
+        }
+        if (input.equals(job.inputLocation())) {
+          matcher.requireNoFormerTarget(job, file);
+        }
       }
-      matcher.requireNoFormerTarget(job, file);
     }
   }
 

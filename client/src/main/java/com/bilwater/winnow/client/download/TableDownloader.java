@@ -43,7 +43,7 @@ public final class TableDownloader {
   private static final int MAX_SEGMENT_THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
-  private record Segment(int index, long offset, long byteCount, boolean last) {}
+  private record Segment(int index, long offset, long byteCount, boolean wholeTable) {}
 
   private final CoordinatorConnection coordinators;
   private final HttpTransport transport;
@@ -92,6 +92,9 @@ public final class TableDownloader {
         table.segmentByteCounts().isEmpty()
             ? List.of(table.byteCount())
             : table.segmentByteCounts();
+    if (byteCounts.size() > 1) {
+      file.extendFile(byteCounts.stream().mapToLong(Long::longValue).sum());
+    }
     int threadCount = Math.min(byteCounts.size(), MAX_SEGMENT_THREADS);
     ExecutorService threads =
         Executors.newFixedThreadPool(
@@ -101,8 +104,7 @@ public final class TableDownloader {
       List<Future<String>> digests = new ArrayList<>();
       long offset = 0;
       for (long byteCount : byteCounts) {
-        Segment segment =
-            new Segment(digests.size(), offset, byteCount, digests.size() + 1 == byteCounts.size());
+        Segment segment = new Segment(digests.size(), offset, byteCount, byteCounts.size() == 1);
         digests.add(completions.submit(() -> writeSegment(download, segment, threadCount, file)));
         offset += byteCount;
       }
@@ -123,7 +125,7 @@ public final class TableDownloader {
     }
   }
 
-  /** Returns the segment's digest; or none, if its bytes do not end where the next one starts. */
+  /** Returns the segment's digest; or none, if its bytes do not fill its part of the file. */
   private static String writeSegment(
       RangeDownload download, Segment segment, int threadCount, AtomicFile file)
       throws IOException, InterruptedException {
@@ -140,7 +142,7 @@ public final class TableDownloader {
       download.readParts(parts, threadCount, memory, digest, rows -> rows.text().writeTo(sink));
       sink.finishWrites();
     }
-    return segment.last() || digest.getByteCount() == segment.byteCount()
+    return segment.wholeTable() || digest.getByteCount() == segment.byteCount()
         ? digest.finishDigest()
         : "";
   }

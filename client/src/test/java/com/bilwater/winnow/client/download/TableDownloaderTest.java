@@ -194,6 +194,18 @@ class TableDownloaderTest {
     assertThat(directory.resolve("result.csv")).doesNotExist();
   }
 
+  @Test
+  void rejectsALastSegmentThatWouldLeaveZerosInTheFile() throws Exception {
+    rowCount = 8007;
+    startWorker(TableDownloaderTest::sendWholeBody);
+    String digest = divideIntoSegments();
+    segmentByteCounts = new ArrayList<>(segmentByteCounts);
+    segmentByteCounts.add(segmentByteCounts.removeLast() + 1);
+    assertThatThrownBy(() -> downloadFile("result.csv", digest))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_LOST);
+    assertThat(directory.resolve("result.csv")).doesNotExist();
+  }
+
   /** Returns the digest of the table in segments of 7 parts. */
   private String divideIntoSegments() {
     segmentRowCount = 7 * getPartRowCount();
@@ -249,7 +261,13 @@ class TableDownloaderTest {
             List.of(URI.create(workerUrls.getFirst())), transport, Duration.ofMinutes(1));
     JobStatus.Table table =
         new JobStatus.Table(
-            "result", rowCount, formatCsv(0, rowCount).length, digest, segmentByteCounts, null);
+            "result",
+            rowCount,
+            formatCsv(0, rowCount).length,
+            digest,
+            segmentByteCounts,
+            null,
+            null);
     new TableDownloader(coordinators, transport, true)
         .downloadTable("7", table, directory.resolve(fileName));
     return directory.resolve(fileName);

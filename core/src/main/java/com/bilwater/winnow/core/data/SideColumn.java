@@ -36,6 +36,15 @@ public record SideColumn(Kind kind, List<String> names, boolean optional) {
     return new SideColumn(Kind.TEXT, List.of(names), false);
   }
 
+  /** Returns the stored type, where vertex ids have {@code idType}. */
+  public ColumnType getType(ColumnType idType) {
+    return switch (kind) {
+      case COORDINATES, NUMBER -> ColumnType.FLOAT64;
+      case TEXT -> ColumnType.STRING;
+      case VERTEX -> idType;
+    };
+  }
+
   /** Returns this number or text column as an optional one. */
   public SideColumn toOptional() {
     if (kind != Kind.NUMBER && kind != Kind.TEXT) {

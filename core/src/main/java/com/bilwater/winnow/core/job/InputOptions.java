@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the version of a Delta table or the snapshot id of an Iceberg table; null for the
  *     current one
  * @param where the {@link RowCondition}s that a row must all meet
+ * @param nullMarkers {@code null} or {@code text}: how {@code where} reads such as NULL and NA in
+ *     delimited text
  */
 public record InputOptions(
     @Nullable String format,
@@ -38,39 +40,9 @@ public record InputOptions(
     @Nullable Double maxInvalidFraction,
     @Nullable String idColumn,
     @Nullable String snapshot,
-    @Nullable List<String> where) {
+    @Nullable List<String> where,
+    @Nullable String nullMarkers) {
   public static final InputOptions DEFAULTS = builder().build();
-
-  /** Creates options without a snapshot or a condition. */
-  public InputOptions(
-      @Nullable String format,
-      @Nullable String delimiter,
-      @Nullable Boolean header,
-      @Nullable List<String> columns,
-      @Nullable String weightColumn,
-      @Nullable String idType,
-      @Nullable String metric,
-      @Nullable String workerParts,
-      @Nullable String quoting,
-      @Nullable String decimalMark,
-      @Nullable Double maxInvalidFraction,
-      @Nullable String idColumn) {
-    this(
-        format,
-        delimiter,
-        header,
-        columns,
-        weightColumn,
-        idType,
-        metric,
-        workerParts,
-        quoting,
-        decimalMark,
-        maxInvalidFraction,
-        idColumn,
-        null,
-        null);
-  }
 
   /** Returns the snapshot and the parsed conditions, or refuses the job. */
   public FileSelection parseSelection() {
@@ -79,11 +51,17 @@ public record InputOptions(
         "--snapshot",
         "'" + snapshot + "'",
         "the version of a Delta table or the snapshot id of an Iceberg table");
+    ParameterChecks.requireValid(
+        nullMarkers == null || nullMarkers.matches("(?i)null|text"),
+        "--null-markers",
+        "'" + nullMarkers + "'",
+        "null or text");
     return new FileSelection(
         snapshot,
         Objects.requireNonNullElse(where, List.<String>of()).stream()
             .map(RowCondition::parseCondition)
-            .toList());
+            .toList(),
+        nullMarkers);
   }
 
   /** Returns a builder that starts from the defaults. */

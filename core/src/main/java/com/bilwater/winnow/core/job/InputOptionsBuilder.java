@@ -19,6 +19,7 @@ public final class InputOptionsBuilder {
   private @Nullable String idColumn;
   private @Nullable String snapshot;
   private @Nullable List<String> where;
+  private @Nullable String nullMarkers;
 
   InputOptionsBuilder() {}
 
@@ -37,6 +38,7 @@ public final class InputOptionsBuilder {
     idColumn = options.idColumn();
     snapshot = options.snapshot();
     where = options.where();
+    nullMarkers = options.nullMarkers();
   }
 
   /** Sets the format, such as {@code parquet}. */
@@ -123,6 +125,15 @@ public final class InputOptionsBuilder {
     return this;
   }
 
+  /**
+   * Sets whether conditions read such as NULL and NA in delimited text as {@code null} or {@code
+   * text}.
+   */
+  public InputOptionsBuilder nullMarkers(@Nullable String nullMarkers) {
+    this.nullMarkers = nullMarkers;
+    return this;
+  }
+
   /** Returns the options. */
   public InputOptions build() {
     return new InputOptions(
@@ -139,6 +150,7 @@ public final class InputOptionsBuilder {
         maxInvalidFraction,
         idColumn,
         snapshot,
-        where);
+        where,
+        nullMarkers);
   }
 }

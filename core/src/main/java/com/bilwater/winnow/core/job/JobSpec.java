@@ -59,6 +59,8 @@ public record JobSpec(
    */
   public static final String DEFAULT_SIDE_INPUT = "initial_centers";
 
+  public static final String PREVIOUS_SIDE_INPUT = "previous";
+
   public static final int DEFAULT_MAX_ROUNDS = 6;
   public static final int DEFAULT_INPUT_REPLICAS = 2;
 
@@ -89,6 +91,24 @@ public record JobSpec(
   /** Returns the locations of the input and of the side inputs. */
   public List<String> listInputLocations() {
     return Stream.concat(Stream.of(input), getSideInputs().values().stream()).toList();
+  }
+
+  /**
+   * Returns whether the side input {@code name} is an earlier result, which the job's own primary
+   * table may therefore replace. No output may replace any other input.
+   */
+  public static boolean isEarlierResult(String name) {
+    return name.equals(DEFAULT_SIDE_INPUT) || name.equals(PREVIOUS_SIDE_INPUT);
+  }
+
+  /** Returns {@code input}, and the locations of the side inputs that are no earlier result. */
+  public static List<String> listProtectedLocations(String input, Map<String, String> sideInputs) {
+    return Stream.concat(
+            Stream.of(input),
+            sideInputs.entrySet().stream()
+                .filter(side -> !isEarlierResult(side.getKey()))
+                .map(Map.Entry::getValue))
+        .toList();
   }
 
   /** Returns a builder that starts from this job. */

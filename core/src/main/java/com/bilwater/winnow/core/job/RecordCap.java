@@ -64,6 +64,14 @@ public record RecordCap(
         Math.max(requiredRecords, (long) (machineCount * (double) (storedRecords - block))));
   }
 
+  /**
+   * Returns the limit for a block of the input on machines that store {@code storedRecords} each. A
+   * small cluster may have no empty machine for the copy of a block that fills one.
+   */
+  public static long getMaxInputBlockRecords(long storedRecords, int machineCount) {
+    return machineCount > NetworkModel.CONNECTED_PEER_COUNT ? storedRecords : storedRecords / 2;
+  }
+
   /** Returns the cap for an input of {@code recordCount} records. */
   public static RecordCap create(double fraction, long recordCount, int machineCount) {
     return create(fraction, recordCount, machineCount, 0);

@@ -2,6 +2,7 @@ package com.bilwater.winnow.core.memory;
 
 import static com.bilwater.winnow.core.system.NativeFunctions.LINUX;
 import static com.bilwater.winnow.core.system.NativeFunctions.linkFunction;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -10,6 +11,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.List;
 
 /**
  * Anonymous mappings in the global scope, whose accesses need no liveness check. On Linux they are
@@ -18,11 +20,12 @@ import java.lang.invoke.MethodHandle;
  */
 public final class NativeMemory {
   private static final long PAGE_BYTES = 4 << 10;
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int PROT_READ_WRITE = 0x3;
   private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_COLLAPSE = 25;
 
   private NativeMemory() {}
 
@@ -77,6 +80,28 @@ public final class NativeMemory {
 
   static void discardPages(MemorySegment segment) {
     adviseKernel(segment, MADV_DONTNEED);
+  }
+
+  /** Asks for a huge page in place of each of {@code ranges} that is wholly resident. */
+  static void collapseResidentPages(List<MemorySegment> ranges) {
+    MethodHandle mincore =
+        linkFunction("mincore", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment flags = arena.allocate(HUGE_PAGE_BYTES / PAGE_BYTES);
+      for (MemorySegment range : ranges) {
+        // With larger base pages, the last flags stay 0.
+        boolean resident =
+            (int) mincore.invokeExact(range.address(), range.byteSize(), flags.address()) == 0;
+        for (long index = 0; resident && index < flags.byteSize(); index++) {
+          resident = (flags.get(JAVA_BYTE, index) & 1) != 0;
+        }
+        if (resident) {
+          adviseKernel(range, MADV_COLLAPSE);
+        }
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call mincore", e);
+    }
   }
 
   private static void unmapPages(long address, long length) {

@@ -7,8 +7,8 @@ import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /**
- * The header and checksum of a page, the unit of encoding and verification. docs/storage.md has the
- * layout.
+ * The header and checksum of a page, the unit of encoding and verification. docs/stored-formats.md
+ * has the layout.
  *
  * <p>The stored checksum is the CRC32C of the rest of the page, XOR a salt. Storage derives the
  * salt from the page's address, so an intact page at the wrong address fails verification too.

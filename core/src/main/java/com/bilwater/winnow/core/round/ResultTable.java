@@ -7,9 +7,22 @@ import java.util.List;
  * A downloadable table: the concatenation of {@code runs}, which are round outputs.
  *
  * @param name {@link #PRIMARY_NAME} for a job's first table
+ * @param expectedRowCount for the start of a table, the likely row count of the complete one, or 0.
+ *     The digest's segments depend on it, so the engine hashes the start of a long table only if it
+ *     is set. A wrong value costs only that work.
  */
-public record ResultTable(String name, List<Column> columns, List<Run> runs) {
+public record ResultTable(
+    String name, List<Column> columns, List<Run> runs, long expectedRowCount) {
   public static final String PRIMARY_NAME = "result";
+
+  /** Creates a complete table, or the start of one whose row count is unknown. */
+  public ResultTable(String name, List<Column> columns, List<Run> runs) {
+    this(name, columns, runs, 0);
+  }
+
+  public ResultTable withExpectedRowCount(long rowCount) {
+    return new ResultTable(name, columns, runs, rowCount);
+  }
 
   /**
    * Returns the path or URL of a table, given that of the primary table: NAME.csv becomes

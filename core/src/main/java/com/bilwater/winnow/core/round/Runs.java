@@ -108,13 +108,20 @@ public final class Runs {
    * record counts differ by at most 1.
    */
   public static List<List<Run>> splitInOrder(List<Run> runs, int groupCount) {
+    return splitInOrder(runs, groupCount, countRecords(runs));
+  }
+
+  /**
+   * Returns the groups of {@link #splitInOrder(List, int)} for {@code totalCount} records that
+   * start with {@code runs}, without the records that follow those.
+   */
+  public static List<List<Run>> splitInOrder(List<Run> runs, int groupCount, long totalCount) {
     LocalRuns remaining = new LocalRuns(0);
     runs.forEach(remaining::addRun);
     List<List<Run>> groups = new ArrayList<>();
     for (int index = 0; index < groupCount; index++) {
       groups.add(new ArrayList<>());
-      remaining.moveRecords(
-          Math.ceilDiv(remaining.recordCount, groupCount - index), groups.getLast());
+      remaining.moveRecords(Math.ceilDiv(totalCount - index, groupCount), groups.getLast());
     }
     return groups;
   }

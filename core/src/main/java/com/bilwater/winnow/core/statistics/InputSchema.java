@@ -119,7 +119,7 @@ public record InputSchema(
   }
 
   /** Returns the declaration of a named column of a side input, and otherwise null. */
-  private @Nullable SideColumn findSideColumn(int column) {
+  public @Nullable SideColumn findSideColumn(int column) {
     return side == null || column < getValueColumnCount()
         ? null
         : side.listNamedColumns().get(column - getValueColumnCount());

@@ -86,46 +86,37 @@ public record InputStatistics(
         OmittedRows.NONE,
         0,
         0,
-        0);
-  }
-
-  /** Creates the statistics of a job without {@link #sideTables}. */
-  public InputStatistics(
-      InputSchema schema,
-      long recordCount,
-      long byteCount,
-      long minId,
-      long maxId,
-      long maxVertexCount,
-      List<Double> minValues,
-      List<Double> maxValues,
-      long unseededVertexCount,
-      @Nullable Bindings bindings,
-      @Nullable OmittedRows omittedRows,
-      long rowIdBytes,
-      double minMagnitude,
-      double maxSideMagnitude) {
-    this(
-        schema,
-        recordCount,
-        byteCount,
-        minId,
-        maxId,
-        maxVertexCount,
-        minValues,
-        maxValues,
-        unseededVertexCount,
-        bindings,
-        omittedRows,
-        rowIdBytes,
-        minMagnitude,
-        maxSideMagnitude,
+        0,
         Map.of());
   }
 
   /** Returns these statistics with another range of ids and other vertex counts. */
   public InputStatistics withVertices(
       long minId, long maxId, long maxVertexCount, long unseededVertexCount) {
+    return createCopy(
+        minId, maxId, maxVertexCount, unseededVertexCount, maxSideMagnitude, sideTables);
+  }
+
+  /** Returns these statistics with other side inputs. */
+  public InputStatistics withSideTables(Map<String, SideTable> tablesByName) {
+    double magnitude =
+        tablesByName.values().stream().mapToDouble(SideTable::getMaxMagnitude).max().orElse(0);
+    return createCopy(
+        minId,
+        maxId,
+        maxVertexCount,
+        unseededVertexCount,
+        magnitude,
+        Collections.unmodifiableMap(new TreeMap<>(tablesByName)));
+  }
+
+  private InputStatistics createCopy(
+      long minId,
+      long maxId,
+      long maxVertexCount,
+      long unseededVertexCount,
+      double maxSideMagnitude,
+      Map<String, SideTable> sideTables) {
     return new InputStatistics(
         schema,
         recordCount,
@@ -142,28 +133,6 @@ public record InputStatistics(
         minMagnitude,
         maxSideMagnitude,
         sideTables);
-  }
-
-  /** Returns these statistics with other side inputs. */
-  public InputStatistics withSideTables(Map<String, SideTable> tablesByName) {
-    double magnitude =
-        tablesByName.values().stream().mapToDouble(SideTable::getMaxMagnitude).max().orElse(0);
-    return new InputStatistics(
-        schema,
-        recordCount,
-        byteCount,
-        minId,
-        maxId,
-        maxVertexCount,
-        minValues,
-        maxValues,
-        unseededVertexCount,
-        bindings,
-        omittedRows,
-        rowIdBytes,
-        minMagnitude,
-        magnitude,
-        Collections.unmodifiableMap(new TreeMap<>(tablesByName)));
   }
 
   /** Returns the rows of the source files, skipped ones included. */

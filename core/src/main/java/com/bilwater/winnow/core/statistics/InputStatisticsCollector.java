@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -312,7 +313,8 @@ public final class InputStatisticsCollector {
         omittedRows,
         rowIdBytes,
         Double.isFinite(minMagnitude) ? minMagnitude : 0,
-        0);
+        0,
+        Map.of());
   }
 
   private long boundVertexCount(DistinctCountSketch sketch) {

@@ -6,28 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 class MemoryAccountTest {
-  private final MemoryAccount parent = new MemoryAccount("heap", 100);
-  private final MemoryAccount first = parent.createChild("first", 70);
-  private final MemoryAccount second = parent.createChild("second", 70);
+  private final MemoryAccount account = new MemoryAccount("frames", 100);
 
   @Test
-  void enforcesTheLimitsOfChildAndParent() {
-    assertThat(first.tryReserve(71)).isFalse();
-    assertThat(first.tryReserve(70)).isTrue();
-    assertThat(second.tryReserve(31)).isFalse();
-    assertThat(second.getReservedBytes()).isZero();
+  void enforcesItsLimit() {
+    assertThat(account.tryReserve(101)).isFalse();
+    assertThat(account.tryReserve(70)).isTrue();
+    assertThat(account.tryReserve(31)).isFalse();
 
-    first.releaseBytes(40);
+    account.releaseBytes(40);
 
-    assertThat(second.tryReserve(70)).isTrue();
-    assertThat(parent.getReservedBytes()).isEqualTo(100);
+    assertThat(account.tryReserve(70)).isTrue();
+    assertThat(account.tryReserve(1)).isFalse();
   }
 
   @Test
   void rejectsReleaseOfUnreservedBytes() {
-    assertThat(first.tryReserve(10)).isTrue();
+    assertThat(account.tryReserve(10)).isTrue();
 
-    assertThatThrownBy(() -> second.releaseBytes(10)).hasMessageContaining("heap/second");
-    assertThat(parent.getReservedBytes()).isEqualTo(10);
+    assertThatThrownBy(() -> account.releaseBytes(11)).hasMessageContaining("frames");
+    assertThat(account.tryReserve(91)).isFalse();
+    assertThat(account.tryReserve(90)).isTrue();
   }
 }

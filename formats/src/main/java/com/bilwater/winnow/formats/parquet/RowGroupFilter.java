@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.parquet;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.MissingValues;
 import com.bilwater.winnow.formats.schema.RowSelection;
@@ -29,13 +30,24 @@ import org.apache.parquet.format.Type;
 final class RowGroupFilter implements RecordWriter {
   private static final int MAX_TESTED_VALUE_BYTES = 64 << 10;
 
-  private record FieldTest(int field, ValuePredicate predicate) {}
+  private record FieldTest(RowSelection.FieldCondition source, ValuePredicate predicate) {
+    boolean mayMatchGroup(ParquetFooter.RowGroupMetadata group) {
+      ChunkMetadata chunk = group.chunks().get(source.field());
+      return predicate.mayMatchBounds(chunk.minValue(), chunk.maxValue());
+    }
+  }
+
+  @FunctionalInterface
+  private interface MatchConsumer {
+    void acceptRow(int row, boolean matches);
+  }
 
   private final OpenFile file;
   private final List<ParquetColumn> columns;
   private final ColumnSelection selection;
   private final RecordWriter writer;
   private final List<FieldTest> tests = new ArrayList<>();
+  private final List<FieldTest> conflicts = new ArrayList<>();
   private final ColumnReader.SplitState split;
   private final RecordBatch output;
   private final int[] acceptedRows;
@@ -58,24 +70,28 @@ final class RowGroupFilter implements RecordWriter {
     this.selection = selection;
     this.writer = writer;
     for (RowSelection.FieldCondition entry : conditions) {
-      ParquetColumn column = columns.get(entry.field());
-      tests.add(
-          new FieldTest(
-              entry.field(),
-              column
-                  .createPredicate(entry.condition())
-                  .orElseThrow(
-                      () ->
-                          InputErrors.createInvalidParameter(
-                              "%s: %s cannot be applied, because %s"
-                                  .formatted(
-                                      file.getLocation(),
-                                      entry.condition().formatOption(),
-                                      column.describeType())))));
+      tests.add(new FieldTest(entry, createPredicate(entry, entry.condition())));
+      RowCondition conflict = entry.conflict();
+      if (conflict != null) {
+        conflicts.add(new FieldTest(entry, createPredicate(entry, conflict)));
+      }
     }
     split = new ColumnReader.SplitState(file, MAX_TESTED_VALUE_BYTES);
     output = new RecordBatch(selection.schema().getTypes());
     acceptedRows = new int[output.getCapacity()];
+  }
+
+  private ValuePredicate createPredicate(
+      RowSelection.FieldCondition entry, RowCondition condition) {
+    ParquetColumn column = columns.get(entry.field());
+    return column
+        .createPredicate(condition)
+        .orElseThrow(
+            () ->
+                InputErrors.createInvalidParameter(
+                    "%s: %s cannot be applied, because %s"
+                        .formatted(
+                            file.getLocation(), condition.formatOption(), column.describeType())));
   }
 
   /**
@@ -84,11 +100,22 @@ final class RowGroupFilter implements RecordWriter {
    */
   Optional<MemorySegment> selectRows(
       ParquetFooter.RowGroupMetadata group, MemorySegment workspace) {
-    for (FieldTest test : tests) {
-      ChunkMetadata chunk = group.chunks().get(test.field);
-      if (!test.predicate.mayMatchBounds(chunk.minValue(), chunk.maxValue())) {
-        return Optional.empty();
+    for (FieldTest conflict : conflicts) {
+      if (conflict.mayMatchGroup(group)) {
+        testValues(
+            conflict,
+            group,
+            workspace,
+            (_, matches) -> {
+              if (matches) {
+                throw InputErrors.createAmbiguous(
+                    file.getLocation(), conflict.source.describeConflict());
+              }
+            });
       }
+    }
+    if (!tests.stream().allMatch(test -> test.mayMatchGroup(group))) {
+      return Optional.empty();
     }
     if (group.rowCount() > workspace.byteSize() * Byte.SIZE / 4) {
       throw InputErrors.createLimitExceeded(
@@ -102,8 +129,7 @@ final class RowGroupFilter implements RecordWriter {
     nextRow = 0;
     MemorySegment remainder = workspace.asSlice(mask.byteSize());
     for (FieldTest test : tests) {
-      SelectedChunk chunk = SelectedChunk.selectLeaf(file, columns, test.field, group);
-      chunk.readValues(split, group.rowCount(), new Tester(chunk, test.predicate), remainder);
+      testValues(test, group, remainder, this::markRow);
     }
     for (long row = 0; row < group.rowCount(); row++) {
       if (!isRejected(row)) {
@@ -111,6 +137,16 @@ final class RowGroupFilter implements RecordWriter {
       }
     }
     return Optional.empty();
+  }
+
+  private void testValues(
+      FieldTest test,
+      ParquetFooter.RowGroupMetadata group,
+      MemorySegment workspace,
+      MatchConsumer consumer) {
+    SelectedChunk chunk = SelectedChunk.selectLeaf(file, columns, test.source.field(), group);
+    chunk.readValues(
+        split, group.rowCount(), new Tester(chunk, test.predicate, consumer), workspace);
   }
 
   private boolean isRejected(long row) {
@@ -195,15 +231,17 @@ final class RowGroupFilter implements RecordWriter {
     }
   }
 
-  /** Rejects the rows whose value in one column fails a condition. */
-  private final class Tester implements ValueSink {
+  /** Reports whether each value of one column meets a condition. */
+  private static final class Tester implements ValueSink {
     private static final long JULIAN_DAY_OF_1970 = 2_440_588;
 
     private final ParquetColumn column;
     private final ValuePredicate predicate;
     private final ValueConverter formatter;
+    private final MatchConsumer consumer;
 
-    Tester(SelectedChunk chunk, ValuePredicate predicate) {
+    Tester(SelectedChunk chunk, ValuePredicate predicate, MatchConsumer consumer) {
+      this.consumer = consumer;
       column = chunk.column();
       this.predicate = predicate;
       formatter = ValueConverter.createFormatter(chunk);
@@ -216,7 +254,7 @@ final class RowGroupFilter implements RecordWriter {
 
     @Override
     public void storeNull(int row) {
-      markRow(row, false);
+      consumer.acceptRow(row, false);
     }
 
     @Override
@@ -224,7 +262,7 @@ final class RowGroupFilter implements RecordWriter {
       Type type = column.isUnsigned() ? Type.BYTE_ARRAY : column.getType();
       for (int index = 0; index < count; index++) {
         long word = words[index];
-        markRow(
+        consumer.acceptRow(
             startRow + index,
             switch (type) {
               case INT32 -> predicate.matchesInteger((word << Integer.SIZE) >> Integer.SIZE);
@@ -241,15 +279,15 @@ final class RowGroupFilter implements RecordWriter {
     public boolean storeBinary(byte[] bytes, int length, int row) {
       if (column.getType() == Type.INT96) {
         ByteBuffer time = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-        markRow(
+        consumer.acceptRow(
             row,
             predicate.matchesInteger(
                 time.getLong() / 1000
                     + TimeUnit.DAYS.toMicros(time.getInt() - JULIAN_DAY_OF_1970)));
       } else if (column.isDecimal() || column.isUuid()) {
-        markRow(row, predicate.matchesText(formatter.formatBinary(bytes, length)));
+        consumer.acceptRow(row, predicate.matchesText(formatter.formatBinary(bytes, length)));
       } else {
-        markRow(row, predicate.matchesText(bytes, 0, length));
+        consumer.acceptRow(row, predicate.matchesText(bytes, 0, length));
       }
       return true;
     }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.input.TableSnapshot;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.stores.source.InputErrors;
@@ -51,7 +52,9 @@ public record InputRequest(
   }
 
   public RowSelection getRowSelection() {
-    return new RowSelection(options.parseSelection().conditions(), table);
+    FileSelection selection = options.parseSelection();
+    return new RowSelection(
+        selection.conditions(), table, NullMarkers.parseOption(selection.nullMarkers()));
   }
 
   private static void checkChoice(String option, @Nullable String value, List<String> choices) {

@@ -4,11 +4,14 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.TableSnapshot;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.stores.source.InputErrors;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -20,23 +23,48 @@ import org.jspecify.annotations.Nullable;
  *
  * @param table null unless the input is a table
  */
-public record RowSelection(List<RowCondition> conditions, @Nullable TableSnapshot table) {
-  public static final RowSelection ALL = new RowSelection(List.of(), null);
+public record RowSelection(
+    List<RowCondition> conditions, @Nullable TableSnapshot table, NullMarkers nullMarkers) {
+  public static final RowSelection ALL = new RowSelection(List.of(), null, NullMarkers.DETECT);
 
-  /** A condition on the 0-based {@code field} of a file. */
-  public record FieldCondition(int field, RowCondition condition) {}
+  /**
+   * A condition on the 0-based {@code field} of a file.
+   *
+   * @param conflict if a directory has the field's name, matches the values that differ from the
+   *     directory's. Files were skipped by such directories, so those values refuse the job
+   */
+  public record FieldCondition(int field, RowCondition condition, @Nullable RowCondition conflict) {
+    public String describeConflict() {
+      return "%s may mean the file's column or the directory %s=%s, and their values differ; rename one of them"
+          .formatted(
+              condition.formatOption(),
+              condition.column(),
+              Objects.requireNonNull(conflict).value());
+    }
+  }
 
   /**
    * Returns false if a {@code KEY=VALUE} directory of {@code location} fails one of {@code
-   * conditions}.
+   * conditions}. An ambiguous marker is text, because writers have another name for a null
+   * partition.
    */
-  public static boolean matchesPath(String location, List<RowCondition> conditions) {
+  public static boolean matchesPath(
+      String location, List<RowCondition> conditions, NullMarkers nullMarkers) {
     return conditions.stream()
         .allMatch(
             condition ->
                 findPartitionValue(location, condition)
-                    .map(value -> new ValuePredicate(condition, (byte) '.').matchesText(value))
+                    .map(value -> matchesPartition(value, condition, nullMarkers))
                     .orElse(true));
+  }
+
+  private static boolean matchesPartition(
+      String value, RowCondition condition, NullMarkers nullMarkers) {
+    ValuePredicate predicate = new ValuePredicate(condition, (byte) '.');
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    return predicate.matchesText(bytes, 0, bytes.length)
+        && !(predicate.matchesUnnamedWords()
+            && nullMarkers.classifyField(bytes, 0, bytes.length) == NullMarkers.NULL);
   }
 
   private static Optional<String> findPartitionValue(String location, RowCondition condition) {
@@ -47,20 +75,20 @@ public record RowSelection(List<RowCondition> conditions, @Nullable TableSnapsho
   }
 
   /**
-   * Returns the {@code parts} whose paths match {@code conditions}, or refuses the input at {@code
+   * Returns the {@code parts} whose paths match {@code selection}, or refuses the input at {@code
    * location} if there is none.
    */
   public static <T> List<T> prunePartitions(
-      String location,
-      List<T> parts,
-      Function<T, InputFile> toFile,
-      List<RowCondition> conditions) {
-    if (conditions.isEmpty()) {
+      String location, List<T> parts, Function<T, InputFile> toFile, FileSelection selection) {
+    if (selection.conditions().isEmpty()) {
       return parts;
     }
+    NullMarkers nullMarkers = NullMarkers.parseOption(selection.nullMarkers());
     List<T> selected =
         parts.stream()
-            .filter(part -> matchesPath(toFile.apply(part).location(), conditions))
+            .filter(
+                part ->
+                    matchesPath(toFile.apply(part).location(), selection.conditions(), nullMarkers))
             .toList();
     if (selected.isEmpty()) {
       throw new WinnowException(
@@ -80,9 +108,11 @@ public record RowSelection(List<RowCondition> conditions, @Nullable TableSnapsho
     for (RowCondition condition : conditions) {
       int field = findField(location, fieldNames, condition);
       if (field >= 0) {
-        bound.add(new FieldCondition(field, condition));
+        bound.add(new FieldCondition(field, condition, createConflict(location, condition)));
       } else if (findPartitionValue(location, condition).isPresent()) {
-        matches &= matchesPath(location, List.of(condition));
+        matches &=
+            matchesPath(
+                location, List.of(condition), table == null ? nullMarkers : NullMarkers.TEXT);
       } else if (table != null) {
         matches = false;
       } else {
@@ -94,6 +124,16 @@ public record RowSelection(List<RowCondition> conditions, @Nullable TableSnapsho
       }
     }
     return matches ? Optional.of(bound) : Optional.empty();
+  }
+
+  /** The files of a table are skipped by its metadata, which agrees with their rows. */
+  private @Nullable RowCondition createConflict(String location, RowCondition condition) {
+    return findPartitionValue(location, condition)
+        .filter(value -> table == null && !value.isEmpty())
+        .map(
+            value ->
+                new RowCondition(condition.column(), RowCondition.Operator.NOT_EQUAL, value, false))
+        .orElse(null);
   }
 
   /** Returns the index in {@code names} that {@code condition} names, or -1. */

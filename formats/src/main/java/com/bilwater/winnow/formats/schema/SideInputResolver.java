@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -18,6 +19,11 @@ import java.util.stream.Stream;
  */
 final class SideInputResolver {
   private static final String COUNT_NAME = "point_count";
+  private static final String CHANGE_NAME = "change";
+
+  /** The first columns of the table of changes of a graph job, and of a k-means job. */
+  private static final List<List<String>> CHANGE_COLUMNS =
+      List.of(List.of(CHANGE_NAME, "source", "target"), List.of(CHANGE_NAME, "center"));
 
   private final FieldTable table;
   private final InputRequest request;
@@ -71,17 +77,22 @@ final class SideInputResolver {
 
   ColumnSelection resolveColumns() {
     List<SideColumn> namedColumns = side.declaration().listNamedColumns();
+    if (namedColumns.stream().noneMatch(column -> column.names().contains(CHANGE_NAME))) {
+      requireNoChangeTable();
+    }
     List<Integer> namedFields = namedColumns.stream().map(this::findNamedField).toList();
     List<Integer> fields =
         new ArrayList<>(coordinates.isEmpty() ? List.of() : findCoordinates(namedFields));
     List<Column> columns = new ArrayList<>(coordinates);
+    ColumnType idType =
+        side.mainHasRecords() ? mainSelection.schema().getTypes().getFirst() : ColumnType.STRING;
     for (int index = 0; index < namedColumns.size(); index++) {
       SideColumn declared = namedColumns.get(index);
       String name = declared.names().getFirst();
       int field = namedFields.get(index);
       fields.add(field == FieldTable.ABSENT ? table.addAbsentField(name) : field);
       table.checkSingleValue(fields.getLast());
-      columns.add(new Column(name, chooseType(declared)));
+      columns.add(new Column(name, declared.getType(idType)));
     }
     return table.createSelection(
         InputSchema.createSideSchema(
@@ -91,13 +102,19 @@ final class SideInputResolver {
         fields);
   }
 
-  private ColumnType chooseType(SideColumn column) {
-    return switch (column.kind()) {
-      case COORDINATES, NUMBER -> ColumnType.FLOAT64;
-      case TEXT -> ColumnType.STRING;
-      case VERTEX ->
-          side.mainHasRecords() ? mainSelection.schema().getTypes().getFirst() : ColumnType.STRING;
-    };
+  /** A table of changes has the columns of its result, but only the added and the removed rows. */
+  private void requireNoChangeTable() {
+    List<String> names =
+        listNames(table.listStoredFields()).stream()
+            .map(name -> name.toLowerCase(Locale.ROOT))
+            .toList();
+    if (CHANGE_COLUMNS.stream().anyMatch(names::containsAll)) {
+      throw InputErrors.createMalformed(
+          table.getLocation(),
+          "the file has %s, so it lists the changes of a result; pass the result itself as %s, such as NAME.csv for NAME.changes.csv"
+              .formatted(
+                  table.describeFields(), SideDeclaration.formatOption(side.declaration().name())));
+    }
   }
 
   /**

@@ -112,6 +112,11 @@ public final class ValuePredicate {
     }
   }
 
+  /** Returns whether the condition can accept a word that it does not name, such as NULL. */
+  public boolean matchesUnnamedWords() {
+    return !numeric && seconds == null && condition.operator() != RowCondition.Operator.EQUAL;
+  }
+
   private boolean testsOrder() {
     return condition.operator().acceptsOrder(-1) != condition.operator().acceptsOrder(1);
   }

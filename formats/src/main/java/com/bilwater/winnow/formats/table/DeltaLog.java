@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.formats.parquet.StringLeafReader;
+import com.bilwater.winnow.formats.schema.NullMarkers;
 import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.stores.source.InputErrors;
@@ -44,6 +45,11 @@ final class DeltaLog {
       Pattern.compile(
           "([0-9]{20})\\.checkpoint(?:\\.[0-9]{10}\\.([0-9]{10})\\.parquet|\\.parquet|\\.[-0-9a-fA-F]{36}\\.(?:json|parquet))");
 
+  private static final Pattern STAGED_COMMIT = Pattern.compile("([0-9]{20})\\.[^/]+\\.json");
+
+  /** Where a commit coordinator keeps the commits that it has not copied into the log yet. */
+  private static final Pattern STAGING_DIRECTORY = Pattern.compile("(_(?:staged_)?commits)/?");
+
   /** The reader features that change nothing here, or that are checked where a file uses them. */
   private static final Set<String> READER_FEATURES =
       Set.of(
@@ -71,6 +77,7 @@ final class DeltaLog {
   /** The files of the newest complete checkpoint up to the selected version. */
   private List<String> checkpointNames = List.of();
 
+  private final List<String> stagingDirectories = new ArrayList<>();
   private long checkpointVersion = -1;
   private long latestVersion = -1;
   private boolean protocolChecked;
@@ -104,6 +111,9 @@ final class DeltaLog {
     if (log.schema == null || !log.protocolChecked) {
       throw new JsonParseException("the log has no metaData or no protocol action");
     }
+    if (selection.snapshotId() == null) {
+      log.stagingDirectories.forEach(log::requireNoLaterCommit);
+    }
     TableSnapshot snapshot =
         log.schema.createSnapshot(version, files.getLocation(), selection.conditions());
     log.collectsFiles = true;
@@ -118,7 +128,10 @@ final class DeltaLog {
         name -> {
           Matcher commit = COMMIT.matcher(name);
           Matcher checkpoint = CHECKPOINT.matcher(name);
-          if (commit.matches()) {
+          Matcher staging = STAGING_DIRECTORY.matcher(name);
+          if (staging.matches()) {
+            stagingDirectories.add(directory + staging.group(1) + "/");
+          } else if (commit.matches()) {
             latestVersion = Math.max(latestVersion, Long.parseLong(commit.group(1)));
           } else if (checkpoint.matches()) {
             long version = Long.parseLong(checkpoint.group(1));
@@ -138,6 +151,21 @@ final class DeltaLog {
           }
         });
     latestVersion = Math.max(latestVersion, checkpointVersion);
+  }
+
+  /** Coordinated commits are only a writer feature, so the protocol does not refuse them. */
+  private void requireNoLaterCommit(String stagingDirectory) {
+    files.visitNames(
+        stagingDirectory,
+        name -> {
+          Matcher commit = STAGED_COMMIT.matcher(name);
+          if (commit.matches() && Long.parseLong(commit.group(1)) > latestVersion) {
+            throw InputErrors.createAmbiguous(
+                files.getLocation(),
+                "the Delta log ends at version %d, and only the table's commit coordinator knows whether %s is committed. Pass --snapshot %1$d to read the log as it is, or submit the job again when the coordinator has backfilled the commit"
+                    .formatted(latestVersion, stagingDirectory + name));
+          }
+        });
   }
 
   private void replayLog(long version) {
@@ -306,7 +334,9 @@ final class DeltaLog {
   private boolean isSelected(String location) {
     return !decidedLocations.contains(location)
         && RowSelection.matchesPath(
-            location, Objects.requireNonNull(schema).selectPartitionConditions(conditions));
+            location,
+            Objects.requireNonNull(schema).selectPartitionConditions(conditions),
+            NullMarkers.TEXT);
   }
 
   private void addFile(String path, long sizeBytes, boolean hasDeletionVector) {

@@ -19,23 +19,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Reads the metadata file, the manifest list and the manifests of one snapshot of an Iceberg table.
  */
 final class IcebergTable {
-  private static final Pattern METADATA_NAME =
-      Pattern.compile("(?:v([0-9]{1,18})|([0-9]{1,18})-.*?)(\\.gz)?\\.metadata\\.json(\\.gz)?");
-  private static final String METADATA_DIRECTORY = "metadata/";
   private static final int MAX_FORMAT_VERSION = 3;
   private static final Long DELETED_STATUS = 2L;
   private static final Long EQUALITY_DELETES = 2L;
@@ -64,44 +56,30 @@ final class IcebergTable {
 
   /** Adds the data files to {@code files}. Returns nothing if the input has no Iceberg metadata. */
   static Optional<TableSnapshot> readSnapshot(TableFiles files, FileSelection selection) {
-    Optional<String> location =
-        TableFormats.ICEBERG_METADATA_SUFFIX.matcher(files.getLocation()).find()
-            ? Optional.of(files.getLocation())
-            : findLatestMetadata(files);
-    return location.map(metadata -> new IcebergTable(files, metadata).readFiles(selection));
-  }
-
-  /**
-   * Returns the metadata file with the highest version. A failed commit leaves a second file of its
-   * version, and so does the first commit of a new table in the same directory. Only the catalog
-   * can tell those apart.
-   */
-  private static Optional<String> findLatestMetadata(TableFiles files) {
-    String directory = files.getRoot() + METADATA_DIRECTORY;
-    NavigableMap<Long, List<String>> namesByVersion = new TreeMap<>();
-    files.visitNames(
-        directory,
-        name -> {
-          Matcher metadata = METADATA_NAME.matcher(name);
-          if (metadata.matches()) {
-            namesByVersion
-                .computeIfAbsent(
-                    Long.parseLong(metadata.group(metadata.group(1) == null ? 2 : 1)),
-                    _ -> new ArrayList<>())
-                .add(name);
-            namesByVersion.subMap(1L, Math.max(1, namesByVersion.lastKey())).clear();
-          }
-        });
-    for (List<String> names : namesByVersion.values()) {
-      if (names.size() > 1) {
-        throw InputErrors.createAmbiguous(
-            directory,
-            "%s have the same version; pass the metadata file that the table's catalog names as --input"
-                .formatted(String.join(" and ", new TreeSet<>(names))));
+    if (TableFormats.ICEBERG_METADATA_SUFFIX.matcher(files.getLocation()).find()) {
+      return Optional.of(new IcebergTable(files, files.getLocation()).readFiles(selection, true));
+    }
+    IcebergVersions versions = new IcebergVersions(files);
+    if (versions.isEmpty()) {
+      return Optional.empty();
+    }
+    String current = versions.findCurrentFile();
+    if (current != null) {
+      return Optional.of(new IcebergTable(files, current).readFiles(selection, true));
+    }
+    String id = selection.snapshotId();
+    if (id == null) {
+      throw versions.createRefusal();
+    }
+    // A snapshot is immutable, so every metadata file that lists it gives the same data files.
+    for (String candidate : versions.listCandidates()) {
+      IcebergTable table = new IcebergTable(files, candidate);
+      if (table.findElement("snapshots", "snapshot-id", id).isPresent()) {
+        return Optional.of(table.readFiles(selection, false));
       }
     }
-    return Optional.ofNullable(namesByVersion.lastEntry())
-        .map(entry -> directory + entry.getValue().getFirst());
+    throw InputErrors.createInvalidParameter(
+        "%s has no snapshot %s in its latest metadata files".formatted(files.getLocation(), id));
   }
 
   @FunctionalInterface
@@ -146,7 +124,8 @@ final class IcebergTable {
     return matches.stream().findFirst();
   }
 
-  private TableSnapshot readFiles(FileSelection selection) {
+  /** Only a {@code committed} metadata file may give its current snapshot a later schema. */
+  private TableSnapshot readFiles(FileSelection selection, boolean committed) {
     int formatVersion = requireMember(header, "format-version").getAsInt();
     if (formatVersion > MAX_FORMAT_VERSION) {
       throw files.createUnsupported(
@@ -168,7 +147,7 @@ final class IcebergTable {
                                 .formatted(metadataLocation, id, currentId)));
     JsonElement schemaJson =
         findMember(snapshot, "schema-id")
-            .filter(_ -> !id.equals(currentId))
+            .filter(_ -> !committed || !id.equals(currentId))
             .or(() -> findMember(header, "current-schema-id"))
             .flatMap(schemaId -> findElement("schemas", "schema-id", schemaId.getAsString()))
             .orElseGet(() -> requireMember(header, "schema"));
@@ -239,8 +218,8 @@ final class IcebergTable {
   private String resolveUri(String uri) {
     String directory = metadataLocation.substring(0, metadataLocation.lastIndexOf('/') + 1);
     String originalRoot = requireString(header, "location").replaceFirst("/?$", "/");
-    return uri.startsWith(originalRoot) && directory.endsWith("/" + METADATA_DIRECTORY)
-        ? directory.substring(0, directory.length() - METADATA_DIRECTORY.length())
+    return uri.startsWith(originalRoot) && directory.endsWith("/" + IcebergVersions.DIRECTORY)
+        ? directory.substring(0, directory.length() - IcebergVersions.DIRECTORY.length())
             + uri.substring(originalRoot.length())
         : files.convertUri(uri);
   }

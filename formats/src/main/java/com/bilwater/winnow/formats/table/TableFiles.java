@@ -90,6 +90,10 @@ final class TableFiles {
     store.getMetadataStore(directory).visitNames(directory, visitor);
   }
 
+  boolean hasFile(String fileLocation) {
+    return store.getMetadataStore(fileLocation).findFile(fileLocation).isPresent();
+  }
+
   private InputFile requireFile(String fileLocation) {
     return store
         .getMetadataStore(fileLocation)

@@ -49,7 +49,7 @@ public final class TableStore implements InputStore {
         ExportLister.listExport(tables, location, Long.MAX_VALUE, requirement).files();
     return new Listing(
         tables.snapshot == null
-            ? RowSelection.prunePartitions(location, files, file -> file, selection.conditions())
+            ? RowSelection.prunePartitions(location, files, file -> file, selection)
             : files,
         tables.snapshot);
   }

@@ -2,11 +2,14 @@ package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.DigitGrouping;
+import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.MissingValues;
+import com.bilwater.winnow.formats.schema.NullMarkers;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.schema.ValueRange;
@@ -22,6 +25,10 @@ final class FieldParser {
   private final TextDialect dialect;
   private final ValueParser values;
   private final boolean idTypeInferred;
+
+  /** Whether the column is a side input's text, such as an attribute, in a format without nulls. */
+  private final boolean readsNullMarkers;
+
   private final int nameLength;
   private final long minId;
   private final long maxId;
@@ -36,6 +43,11 @@ final class FieldParser {
     idTypeInferred =
         selection.evidence().idTypeInferred() && !dialect.format().hasNumberedVertices();
     values = new ValueParser(selection.schema(), column, dialect.getDecimalPoint(), idTypeInferred);
+    SideColumn declared = selection.schema().findSideColumn(column);
+    readsNullMarkers =
+        declared != null
+            && declared.kind() == SideColumn.Kind.TEXT
+            && dialect.format() != InputFormat.JSON_LINES;
     long vertexCount = selection.schema().declaredVertexCount();
     minId = vertexCount == 0 ? Long.MIN_VALUE : 0;
     maxId = vertexCount == 0 ? Long.MAX_VALUE : vertexCount;
@@ -55,8 +67,15 @@ final class FieldParser {
 
   /** Stores the value in {@code row} of {@code batch}; returns false if it is invalid. */
   boolean storeValue(byte[] bytes, int start, int end, RecordBatch batch, int row) {
-    return values.storeValue(bytes, start, end, batch, row)
+    return !isNull(bytes, start, end)
+        && values.storeValue(bytes, start, end, batch, row)
         && findValueOutOfRange(batch, row, row + 1) > row;
+  }
+
+  private boolean isNull(byte[] bytes, int start, int end) {
+    return readsNullMarkers
+        && start < end
+        && NullMarkers.DETECT.classifyField(bytes, start, end) == NullMarkers.NULL;
   }
 
   /**
@@ -98,6 +117,9 @@ final class FieldParser {
           subject + "is missing; fill in the empty field or remove the row" + MissingValues.REMEDY);
     }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (isNull(bytes, 0, bytes.length)) {
+      return new LineException(subject + "stands for a null; fill it in or remove the row");
+    }
     if (values.isAmbiguousId(bytes, 0, bytes.length)) {
       return new LineException(ErrorCode.INPUT_AMBIGUOUS, subject + values.describeAmbiguousId());
     }

@@ -104,8 +104,8 @@ public final class JsonLines {
 
   /**
    * Returns the sample as a table, whose columns are the fields in the order of their first
-   * occurrence, followed by the names of {@code --columns} and the optional columns of a side input
-   * that only objects after the sample may have.
+   * occurrence, followed by the names of {@code --columns} and {@code --where} and the optional
+   * columns of a side input that only objects after the sample may have.
    */
   public static HeaderDetector.Table readTable(
       TextFile text, TextSample sample, InputRequest request) {
@@ -133,7 +133,12 @@ public final class JsonLines {
         names.add(column.names().getFirst());
       }
     }
-    for (String name : request.getRequestedColumns()) {
+    List<String> requestedNames = new ArrayList<>(request.getRequestedColumns());
+    request
+        .getRowSelection()
+        .conditions()
+        .forEach(condition -> requestedNames.add(condition.column()));
+    for (String name : requestedNames) {
       if (!sample.complete()
           && !NumberParser.isCount(name)
           && Stream.concat(

@@ -1,11 +1,19 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.RowCondition;
+import com.bilwater.winnow.formats.schema.InputFormat;
+import com.bilwater.winnow.formats.schema.NullMarkers;
 import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.schema.ValuePredicate;
+import com.bilwater.winnow.stores.source.InputErrors;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +24,21 @@ final class RowFilter {
   private final boolean matchesPath;
   private final int[] fields;
   private final ValuePredicate[] predicates;
+  private final NullMarkers nullMarkers;
+
+  /** The conditions that a spelling of null may pass as a word. */
+  private final RowSelection.FieldCondition[] wordConditions;
+
+  private final List<Conflict> conflicts = new ArrayList<>();
   private long rejectedCount;
 
-  private RowFilter(Optional<List<RowSelection.FieldCondition>> bound, TextDialect dialect) {
+  private record Conflict(RowSelection.FieldCondition source, ValuePredicate predicate) {}
+
+  private RowFilter(
+      Optional<List<RowSelection.FieldCondition>> bound,
+      NullMarkers nullMarkers,
+      TextDialect dialect) {
+    this.nullMarkers = dialect.format() == InputFormat.JSON_LINES ? NullMarkers.TEXT : nullMarkers;
     matchesPath = bound.isPresent();
     List<RowSelection.FieldCondition> conditions = bound.orElse(List.of());
     fields = conditions.stream().mapToInt(RowSelection.FieldCondition::field).toArray();
@@ -26,25 +46,75 @@ final class RowFilter {
         conditions.stream()
             .map(entry -> new ValuePredicate(entry.condition(), dialect.getDecimalPoint()))
             .toArray(ValuePredicate[]::new);
+    wordConditions =
+        IntStream.range(0, fields.length)
+            .filter(index -> predicates[index].matchesUnnamedWords())
+            .mapToObj(conditions::get)
+            .toArray(RowSelection.FieldCondition[]::new);
+    for (RowSelection.FieldCondition entry : conditions) {
+      RowCondition conflict = entry.conflict();
+      if (conflict != null) {
+        conflicts.add(new Conflict(entry, new ValuePredicate(conflict, dialect.getDecimalPoint())));
+      }
+    }
   }
 
   /** Returns null if every row of the file at {@code location} matches. */
   static @Nullable RowFilter createFilter(
       String location, RowSelection rows, List<String> fieldNames, TextDialect dialect) {
-    RowFilter filter = new RowFilter(rows.bindConditions(location, fieldNames), dialect);
+    RowFilter filter =
+        new RowFilter(rows.bindConditions(location, fieldNames), rows.nullMarkers(), dialect);
     return filter.matchesPath && filter.fields.length == 0 ? null : filter;
   }
 
   /** Tests a row whose fields are in {@code values}, and counts it if it is rejected. */
   boolean acceptRow(byte[] values, IntUnaryOperator startOffsets, IntUnaryOperator endOffsets) {
+    for (int index = 0; index < conflicts.size(); index++) {
+      Conflict conflict = conflicts.get(index);
+      int field = conflict.source().field();
+      if (conflict
+          .predicate()
+          .matchesText(values, startOffsets.applyAsInt(field), endOffsets.applyAsInt(field))) {
+        throw new LineException(ErrorCode.INPUT_AMBIGUOUS, conflict.source().describeConflict());
+      }
+    }
     boolean matches = matchesPath;
     for (int index = 0; matches && index < fields.length; index++) {
       matches =
           predicates[index].matchesText(
               values, startOffsets.applyAsInt(fields[index]), endOffsets.applyAsInt(fields[index]));
     }
+    matches = matches && !hasNullWord(values, startOffsets, endOffsets);
     rejectedCount += matches ? 0 : 1;
     return matches;
+  }
+
+  /** Refuses an ambiguous marker only if its reading decides whether the row is selected. */
+  private boolean hasNullWord(
+      byte[] values, IntUnaryOperator startOffsets, IntUnaryOperator endOffsets) {
+    LineException ambiguity = null;
+    for (RowSelection.FieldCondition entry : wordConditions) {
+      int start = startOffsets.applyAsInt(entry.field());
+      int end = endOffsets.applyAsInt(entry.field());
+      NullMarkers reading = nullMarkers.classifyField(values, start, end);
+      if (reading == NullMarkers.NULL) {
+        return true;
+      }
+      if (reading == NullMarkers.DETECT) {
+        ambiguity =
+            new LineException(
+                ErrorCode.INPUT_AMBIGUOUS,
+                "%s selects the value %s if it is text, but not if it is a null; pass --null-markers text or --null-markers null"
+                    .formatted(
+                        entry.condition().formatOption(),
+                        InputErrors.quoteText(
+                            new String(values, start, end - start, StandardCharsets.UTF_8))));
+      }
+    }
+    if (ambiguity != null) {
+      throw ambiguity;
+    }
+    return false;
   }
 
   boolean readsField(int field) {

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.protocol.api;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +19,6 @@ public record InputReport(
     @Nullable String metric,
     List<String> notes,
     @Nullable String snapshotId) {
-  public InputReport {
-    // A status file of an earlier release has no notes.
-    notes = Objects.requireNonNullElse(notes, List.of());
-  }
-
   public InputReport(
       List<String> columns,
       int fileCount,

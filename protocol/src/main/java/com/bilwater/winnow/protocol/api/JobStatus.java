@@ -2,19 +2,16 @@ package com.bilwater.winnow.protocol.api;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A job as clients see it.
  *
  * @param id the decimal job id
- * @param rerunCauses null from a cluster before release 4.0.0
  * @param adoptedTaskCount the tasks that a successor driver took over instead of running them
  * @param progress null once the job has finished
  * @param batchId B if the request id is {@code B/NAME} with the job's name, as in a batch
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     and while a wait of unknown duration blocks it
  * @param late whether it takes or took much longer than its previous run
  * @param inputWaitSeconds the part of {@code loadSeconds} in which it waited for its input
- * @param sideInputLocations all side inputs by name; null from a cluster before release 4.0.0
+ * @param sideInputLocations all side inputs by name
  */
 public record JobStatus(
     String id,
@@ -35,7 +32,7 @@ public record JobStatus(
     long taskCount,
     long rerunTaskCount,
     long speculativeTaskCount,
-    @Nullable RerunCauses rerunCauses,
+    RerunCauses rerunCauses,
     long adoptedTaskCount,
     double loadSeconds,
     double computeSeconds,
@@ -55,18 +52,7 @@ public record JobStatus(
     double inputWaitSeconds,
     String inputLocation,
     @Nullable String sideInputLocation,
-    @Nullable Map<String, String> sideInputLocations) {
-  /** Returns the locations of the side inputs by name. */
-  public Map<String, String> getSideInputs() {
-    return Objects.requireNonNullElseGet(
-        sideInputLocations,
-        () ->
-            JobSpec.builder(type, inputLocation)
-                .sideInput(sideInputLocation)
-                .build()
-                .getSideInputs());
-  }
-
+    Map<String, String> sideInputLocations) {
   /** Returns whether the job succeeded, but a block of its result has no replica left. */
   public boolean isResultLost() {
     return state == JobState.SUCCEEDED && reason != null && reason.code() == ErrorCode.RESULT_LOST;
@@ -164,21 +150,5 @@ public record JobStatus(
       String digest,
       List<Long> segmentByteCounts,
       @Nullable String location,
-      @Nullable String immutableLocation) {
-    public Table {
-      // JSON may omit the member.
-      segmentByteCounts = Objects.requireNonNullElse(segmentByteCounts, List.of());
-    }
-
-    /** Creates a table without an immutable location. */
-    public Table(
-        String name,
-        long recordCount,
-        long byteCount,
-        String digest,
-        List<Long> segmentByteCounts,
-        @Nullable String location) {
-      this(name, recordCount, byteCount, digest, segmentByteCounts, location, null);
-    }
-  }
+      @Nullable String immutableLocation) {}
 }

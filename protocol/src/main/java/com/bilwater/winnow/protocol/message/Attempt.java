@@ -36,6 +36,9 @@ public record Attempt(
     @Nullable Provenance provenance,
     long shareGroupId,
     boolean evictable) {
+  /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
+  public static final long NARROW_STAGE_URGENCY = 1L << 56;
+
   /** An attempt that has run for less time can always be evicted, because little is lost. */
   public static final long MAX_REPEATED_EVICTION_MILLIS = 2_000;
 

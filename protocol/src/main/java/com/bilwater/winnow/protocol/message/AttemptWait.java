@@ -12,7 +12,4 @@ public sealed interface AttemptWait {
    * @param failures what the reader found at the holders of that block
    */
   record ForRun(Run run, int sequence, List<ReplicaFailure> failures) implements AttemptWait {}
-
-  /** A load task needs a larger input-fraction cap. */
-  record ForCap() implements AttemptWait {}
 }

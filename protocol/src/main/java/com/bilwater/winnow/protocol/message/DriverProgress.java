@@ -25,6 +25,12 @@ public record DriverProgress(
     long inputBytes,
     @Nullable ReplicaReport replicaReport,
     @Nullable Shortage shortage) {
+  /** Returns the progress of a driver that has not reported any. */
+  public static DriverProgress createInitial(JobAssignment assignment) {
+    return new DriverProgress(
+        assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters(), 0, null, null);
+  }
+
   /** What a driver may find on another side of a network partition. */
   public enum Shortage {
     /** A replica of a block that the job cannot recompute, for several seconds. */

@@ -13,14 +13,15 @@ public sealed interface ListingMessage extends Message {
    */
   record Query(Holder driver, JobLease lease, long queryId, TaskWork.ListInput work) {}
 
-  /** A call to the lister, which adds {@code query} to its next {@link ListLocations}. */
-  record RequestListing(Query query) implements ListingMessage {}
+  /**
+   * A call to the lister, which adds {@code query} to its next {@link ListLocations}.
+   *
+   * @param quietMillis how long the lister should wait for the queries of other drivers
+   */
+  record RequestListing(Query query, int quietMillis) implements ListingMessage {}
 
-  /** One-way, to every worker, which reports {@link Listings}. */
+  /** One-way, to every worker, which reports a {@link WorkerListing} to each query's driver. */
   record ListLocations(List<Query> queries) implements ListingMessage {}
-
-  /** Has a {@link WorkerListing} for the driver of each query that has ended. */
-  record Listings(List<RelayMessage.Envelope> envelopes) implements ListingMessage {}
 
   /** A driver's direct call for a {@link WorkerListing} of at most {@code maxByteCount}. */
   record FetchListing(Query query, int maxByteCount) implements ListingMessage {}

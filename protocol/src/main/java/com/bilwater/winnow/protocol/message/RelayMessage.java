@@ -53,4 +53,12 @@ public sealed interface RelayMessage extends Message {
    * @param maxDelayMillis how long each relay may hold them, in order to add others
    */
   record Gather(Route route, int maxDelayMillis, List<byte[]> payloads) implements RelayMessage {}
+
+  /**
+   * Reports for several origins, sent to the last address of another origin's route. That worker
+   * sends each one directly to its recipients, in a {@link Gather}.
+   *
+   * @param maxDelayMillis how long it may hold them, in order to add others
+   */
+  record Distribute(int maxDelayMillis, List<Envelope> envelopes) implements RelayMessage {}
 }

@@ -12,19 +12,27 @@ public record TaskKey(long high, long low) {
 
   /** Returns the key of {@code value} within this key. Each record class has its own key space. */
   public <T extends Record> TaskKey deriveKey(Class<T> type, T value) {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("The JDK has no SHA-256", e);
-    }
+    MessageDigest digest = createDigest();
     digest.update(
         ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
             .putLong(high)
             .putLong(low)
             .putInt(type.getName().hashCode())
             .flip());
-    ByteBuffer hash = ByteBuffer.wrap(digest.digest(RecordCodec.encode(type, value)));
+    return fromHash(digest.digest(RecordCodec.encode(type, value)));
+  }
+
+  /** Returns a SHA-256, for a value with too many parts to derive a key for each. */
+  public static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK has no SHA-256", e);
+    }
+  }
+
+  public static TaskKey fromHash(byte[] sha256) {
+    ByteBuffer hash = ByteBuffer.wrap(sha256);
     return new TaskKey(hash.getLong(), hash.getLong());
   }
 }

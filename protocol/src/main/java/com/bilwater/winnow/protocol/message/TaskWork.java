@@ -198,8 +198,12 @@ public sealed interface TaskWork {
   record CountRecords(Inspection inspection, List<SourceSplit> splits, long maxRecords)
       implements TaskWork {}
 
-  /** The summary of {@link CountRecords}. */
-  record RecordCount(long recordCount) {}
+  /**
+   * The summary of {@link CountRecords}.
+   *
+   * @param byteCount the size of the splits that it has read, the last of them perhaps in part
+   */
+  record RecordCount(long recordCount, long byteCount) {}
 
   /** Parses the start of {@code source} without storing it. The summary is a {@link FileSample}. */
   record SampleFile(Inspection inspection, SourceFile source) implements TaskWork {}

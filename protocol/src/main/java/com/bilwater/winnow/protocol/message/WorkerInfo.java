@@ -133,6 +133,18 @@ public record WorkerInfo(
   /** Returns this worker with the components that the catalog maintains. */
   public WorkerInfo withCatalogState(
       State newState, @Nullable Long newDrainJobId, List<DiskChange> newDiskChanges) {
+    return createCopy(newState, newDrainJobId, newDiskChanges, zone);
+  }
+
+  public WorkerInfo withZone(String newZone) {
+    return createCopy(state, drainJobId, diskChanges, newZone);
+  }
+
+  private WorkerInfo createCopy(
+      State newState,
+      @Nullable Long newDrainJobId,
+      List<DiskChange> newDiskChanges,
+      String newZone) {
     return new WorkerInfo(
         id,
         incarnation,
@@ -146,23 +158,6 @@ public record WorkerInfo(
         newState,
         newDrainJobId,
         newDiskChanges,
-        zone);
-  }
-
-  public WorkerInfo withZone(String newZone) {
-    return new WorkerInfo(
-        id,
-        incarnation,
-        address,
-        httpUrl,
-        machineId,
-        rack,
-        slotCount,
-        taskMemoryBytes,
-        diskBytes,
-        state,
-        drainJobId,
-        diskChanges,
         newZone);
   }
 

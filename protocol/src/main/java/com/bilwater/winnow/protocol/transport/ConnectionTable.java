@@ -102,6 +102,12 @@ final class ConnectionTable {
     return created;
   }
 
+  /** Returns whether the only connection to {@code address} is a bulk one. */
+  boolean hasOnlyBulkConnection(String address) {
+    return !connectionsByRoute.containsKey(new Route(address, false))
+        && connectionsByRoute.containsKey(new Route(address, true));
+  }
+
   /**
    * Fails a connection that {@link #getConnection} has returned after {@link #close}. The caller
    * has put its request on it, which so fails in the usual way.

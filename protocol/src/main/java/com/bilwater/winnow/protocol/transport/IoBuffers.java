@@ -1,8 +1,8 @@
 package com.bilwater.winnow.protocol.transport;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * What one thread needs for one non-blocking read or write. Connections own no buffers, and the
@@ -12,7 +12,8 @@ final class IoBuffers implements AutoCloseable {
   /** Holds the largest page, with the frames around it, as TLS records. */
   static final int WIRE_BYTES = 292 << 10;
 
-  private static final Deque<IoBuffers> POOL = new ConcurrentLinkedDeque<>();
+  /** Guarded by its monitor. In C1 code a concurrent deque takes several microseconds per call. */
+  private static final Deque<IoBuffers> POOL = new ArrayDeque<>();
 
   final ByteBuffer wire = ByteBuffer.allocateDirect(WIRE_BYTES);
 
@@ -26,12 +27,17 @@ final class IoBuffers implements AutoCloseable {
   private IoBuffers() {}
 
   static IoBuffers borrowBuffers() {
-    IoBuffers buffers = POOL.pollFirst();
+    IoBuffers buffers;
+    synchronized (POOL) {
+      buffers = POOL.pollFirst();
+    }
     return buffers == null ? new IoBuffers() : buffers;
   }
 
   @Override
   public void close() {
-    POOL.addFirst(this);
+    synchronized (POOL) {
+      POOL.addFirst(this);
+    }
   }
 }

@@ -86,10 +86,15 @@ final class MultiplexedClient<M> implements RpcClient<M> {
     byte[] bytes = RecordCodec.encode(messageType, request);
     WireStream.checkMessageSize(bytes);
     RequestTypes.countRequest(NodeCounter.SENT_REQUESTS, request);
-    WireStream stream = createStream(address, expectedBytes > MAX_CONTROL_STREAM_BYTES, priority);
+    WireStream stream = createStream(address, isBulk(address, expectedBytes), priority);
     EncodedStream<M> encoded = new EncodedStream<>(messageType, stream);
     stream.open(StreamKind.APPLICATION, bytes, encoded.wrapHandler(handler));
     return encoded;
+  }
+
+  /** A small stream is not worth a second handshake with the same peer. */
+  private boolean isBulk(String address, long expectedBytes) {
+    return expectedBytes > MAX_CONTROL_STREAM_BYTES || table.hasOnlyBulkConnection(address);
   }
 
   private WireStream createStream(String address, boolean bulk, StreamPriority priority) {
@@ -110,7 +115,7 @@ final class MultiplexedClient<M> implements RpcClient<M> {
 
   @Override
   public void openConnection(String address, long expectedBytes) {
-    table.failIfClosed(table.getConnection(address, expectedBytes > MAX_CONTROL_STREAM_BYTES));
+    table.failIfClosed(table.getConnection(address, isBulk(address, expectedBytes)));
   }
 
   @Override

@@ -119,15 +119,6 @@ final class WireStream implements MessageStream<byte[]> {
     }
   }
 
-  /** Returns the failure of the connection, if that has closed the stream. */
-  @Nullable TransportException getFailure() {
-    return failure;
-  }
-
-  boolean isConnectionEstablished() {
-    return connection.isEstablished();
-  }
-
   int getId() {
     return id;
   }

@@ -179,6 +179,17 @@ class StreamTest {
   }
 
   @Test
+  void opensNoControlConnectionForASmallStreamBesideABulkOne() throws Exception {
+    for (long expectedBytes : new long[] {1 << 20, 0}) {
+      End opened = openStream("write", expectedBytes);
+      second.accepted.take().stream.endStream("stored");
+      assertThat(opened.events.take()).isEqualTo("stored");
+    }
+
+    assertThat(second.server.getConnectionCount()).isOne();
+  }
+
+  @Test
   void keepsOneOfTwoSimultaneousConnectionsAndLosesNothing() throws Exception {
     first.client.sendMessage(second.address, "one");
     second.client.sendMessage(first.address, "two");

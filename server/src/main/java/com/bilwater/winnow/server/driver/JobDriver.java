@@ -70,12 +70,6 @@ public final class JobDriver {
   /** Empty once the load phase owns it. */
   private UploadOffer offer;
 
-  /** Creates a driver with the default settings. */
-  public JobDriver(
-      JobAssignment assignment, AlgorithmRegistry algorithms, DriverEnvironment environment) {
-    this(assignment, algorithms, environment, DriverSettings.DEFAULTS);
-  }
-
   public JobDriver(
       JobAssignment assignment,
       AlgorithmRegistry algorithms,

@@ -31,6 +31,9 @@ public record ClusterView(
   /** The leader truncates the suspects to this many. */
   public static final int MAX_SUSPECT_COUNT = 256;
 
+  /** The largest sample of idle workers. */
+  public static final int MAX_IDLE_COUNT = 32;
+
   /** Returns false if the leader knows that the two workers cannot reach each other. */
   public boolean isReachable(WorkerInfo worker, WorkerInfo other) {
     return BrokenPath.isReachable(brokenPaths, worker, other);

@@ -37,10 +37,6 @@ public final class ShareTable {
     return requireNonNull(entriesByWorkerId.remove(workerId)).boundRecords;
   }
 
-  public int countWorkers() {
-    return entriesByWorkerId.size();
-  }
-
   public long getBound(String workerId) {
     return getEntry(workerId).boundRecords;
   }

@@ -11,8 +11,9 @@ package com.bilwater.winnow.server.policy;
  * @param workerTimeoutMillis the cluster's {@code worker-timeout}
  * @param workerCount the workers that are not down
  * @param maxWorkersPerHost the most of those that share a computer
- * @param fleetDelayMillis by how much the heartbeats of most workers were recently delayed. A delay
- *     that most workers share is overload, and replacing their drivers would add to it.
+ * @param fleetDelayMillis by how much the heartbeats of most workers, or the leader itself, were
+ *     recently delayed. A delay that most workers share is overload, and replacing their drivers
+ *     would add to it.
  */
 public record Timeouts(
     long workerTimeoutMillis, int workerCount, int maxWorkersPerHost, long fleetDelayMillis) {
@@ -136,24 +137,41 @@ public record Timeouts(
         MIN_OVERDUE_MILLIS + (long) (OVERDUE_LATENCY_FACTOR * meanLatencyMillis));
   }
 
-  /** Returns the time between two heartbeats. Hosts of drivers keep the full rate. */
+  /**
+   * Returns the time between two heartbeats. The hosts of drivers are few, so theirs does not grow
+   * with a very large fleet, and neither does the time to replace a driver.
+   */
   public int getHeartbeatIntervalMillis(boolean driverHost) {
-    int baseMillis =
-        Math.max(
-            workerCount * 1_000 / MAX_HEARTBEATS_PER_SECOND,
-            Math.clamp(
-                maxWorkersPerHost * 1_000L / MAX_HEARTBEATS_PER_HOST_SECOND,
-                MIN_INTERVAL_MILLIS,
-                FULL_RATE_INTERVAL_MILLIS));
+    int baseMillis = getBaseIntervalMillis();
     return driverHost
-        ? baseMillis
+        ? Math.min(baseMillis, FULL_RATE_INTERVAL_MILLIS)
         : baseMillis + Math.clamp(2L * (baseMillis - FULL_RATE_INTERVAL_MILLIS), 0, baseMillis);
+  }
+
+  /** Returns the interval at which the whole fleet would send the full rate of heartbeats. */
+  public int getBaseIntervalMillis() {
+    return Math.max(
+        workerCount * 1_000 / MAX_HEARTBEATS_PER_SECOND,
+        Math.clamp(
+            maxWorkersPerHost * 1_000L / MAX_HEARTBEATS_PER_HOST_SECOND,
+            MIN_INTERVAL_MILLIS,
+            FULL_RATE_INTERVAL_MILLIS));
   }
 
   /** Returns the longest time between two heartbeats of a worker that nothing delays. */
   public long getMaxHeartbeatGapMillis(boolean driverHost) {
-    long skippedMillis = Math.min(getHeartbeatIntervalMillis(true), FULL_RATE_INTERVAL_MILLIS);
+    long skippedMillis = getHeartbeatIntervalMillis(true);
     return getHeartbeatIntervalMillis(driverHost) + skippedMillis;
+  }
+
+  /**
+   * Returns the time between two heartbeats beyond which the second counts as delayed. A worker
+   * with work omits none, and its delay must not hide in the interval that an idle one omits.
+   */
+  public long getPunctualGapMillis(boolean driverHost, boolean hasWork) {
+    return hasWork
+        ? getHeartbeatIntervalMillis(driverHost) + MIN_INTERVAL_MILLIS
+        : getMaxHeartbeatGapMillis(driverHost);
   }
 
   /** Returns the silence after which a worker is suspect, and is probed. */
@@ -208,7 +226,7 @@ public record Timeouts(
     return extendForOverload(
         Math.max(
             (fleetJoining ? JOIN_TIMEOUT_FACTOR : 1) * workerTimeoutMillis,
-            (heard ? 15L : 30L) * getHeartbeatIntervalMillis(true)));
+            (heard ? 15L : 30L) * getBaseIntervalMillis()));
   }
 
   /**

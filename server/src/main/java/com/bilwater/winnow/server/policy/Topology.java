@@ -14,8 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the machines into cells, which hold the replicas of each other's blocks, and consecutive
- * cells into groups.
+ * Divides the machines into cells, which hold the replicas of each other's blocks.
  *
  * <p>The layout is a pure function of the members' ids, machines, racks and zones. It ignores their
  * states, so a failure moves nothing, but a join or a removal changes the cells. The machines of
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class Topology {
   /** The machines that do not fill a cell enlarge others, and a smaller cluster is one cell. */
   public static final int MACHINES_PER_CELL = 4;
-
-  public static final int CELLS_PER_GROUP = 8;
 
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
@@ -87,7 +84,7 @@ public final class Topology {
 
   /**
    * Returns the distance between the cells of consecutive machines. It is coprime to {@code
-   * cellCount}, so every cell is visited in turn, and scatters a small zone over all groups.
+   * cellCount}, so every cell is visited in turn, and scatters a small zone over the ring.
    */
   private static long chooseStride(int cellCount) {
     long stride = Math.max(1, Math.round(cellCount * GOLDEN_RATIO_FRACTION));
@@ -145,28 +142,6 @@ public final class Topology {
   /** Returns the cells in ring order. */
   public List<List<WorkerInfo>> listCells() {
     return cells;
-  }
-
-  /** Returns the workers of each group, cell by cell. Takes O(n) time. */
-  public List<List<WorkerInfo>> listGroups() {
-    List<List<WorkerInfo>> groups = new ArrayList<>(getGroupCount());
-    for (int start = 0; start < cells.size(); start += CELLS_PER_GROUP) {
-      groups.add(
-          cells.subList(start, Math.min(cells.size(), start + CELLS_PER_GROUP)).stream()
-              .flatMap(List::stream)
-              .toList());
-    }
-    return groups;
-  }
-
-  public int getGroupCount() {
-    return Math.ceilDiv(cells.size(), CELLS_PER_GROUP);
-  }
-
-  /** Returns the index in {@link #listGroups} of the group of {@code workerId}, or -1. */
-  public int findGroupIndex(String workerId) {
-    Position position = positionsById.get(workerId);
-    return position == null ? -1 : position.cellIndex() / CELLS_PER_GROUP;
   }
 
   /** Returns whether at least two named zones can store replicas. */

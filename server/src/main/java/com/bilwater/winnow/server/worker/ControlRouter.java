@@ -59,8 +59,8 @@ public final class ControlRouter {
   /** Returns the reply to a call. */
   public CompletableFuture<Message> startCall(ListingMessage request) {
     return switch (request) {
-      case ListingMessage.RequestListing(ListingMessage.Query query) ->
-          CompletableFuture.completedFuture(lister.addQuery(query));
+      case ListingMessage.RequestListing(ListingMessage.Query query, int quietMillis) ->
+          CompletableFuture.completedFuture(lister.addQuery(query, quietMillis));
       case ListingMessage.FetchListing fetch -> listings.fetchListing(fetch);
       default ->
           CompletableFuture.completedFuture(
@@ -73,7 +73,6 @@ public final class ControlRouter {
       case DriverMessage.Report report -> node.postReport(report, encodedBytes);
       case TaskMessage.RunStage request -> stages.handleMessage(request, route);
       case ListingMessage.ListLocations request -> listings.listLocations(request, route);
-      case ListingMessage.Listings answers -> lister.forwardListings(answers);
       default -> throw createUnexpected(message);
     }
   }

@@ -241,7 +241,8 @@ public final class WorkerNode implements AutoCloseable {
     return start(configuration, algorithms, RelayLimits.DEFAULTS);
   }
 
-  static WorkerNode start(
+  /** Starts a worker whose drivers use relays beyond {@code relayLimits}. */
+  public static WorkerNode start(
       WorkerConfiguration configuration, AlgorithmRegistry algorithms, RelayLimits relayLimits)
       throws IOException {
     ResourceStack resources = new ResourceStack();

@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.http.Metric;
 import com.bilwater.winnow.server.http.MetricsPage;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.driverhost.DriverHost;
@@ -152,40 +153,26 @@ final class WorkerReporter implements MembershipAgent.Participant {
     TaskLoad load = tasks.getLoad();
     MetricsPage page = new MetricsPage();
     page.addNodeCounters();
-    addGauge(page, "running_tasks", "Attempts that are running.", load.runningCount());
-    addGauge(page, "queued_tasks", "Attempts that wait for a core or memory.", load.queuedCount());
-    addGauge(page, "drivers", "Job drivers on this worker.", drivers.getProgress().size());
-    addGauge(page, "memory_budget_bytes", "Limit on resident memory.", memoryBudgetBytes);
-    addGauge(page, "peak_resident_bytes", "VmHWM.", ProcessMemory.readPeakResidentBytes());
-    addGauge(page, "task_memory_bytes", "Largest task reservation.", worker.taskMemoryBytes());
-    addGauge(page, "reserved_memory_bytes", "Memory reserved by tasks.", load.reservedBytes());
-    addGauge(page, "stored_bytes", "Size of the stored blocks.", storage.getStoredBytes());
-    addGauge(page, "free_disk_bytes", "Space left for blocks.", storage.getFreeBytes());
-    addGauge(page, "connections", "Open connections to the node port.", connectionCount);
-    addGauge(page, "slow", "1 if the process stalled recently.", health.isStalled() ? 1 : 0);
-    addGauge(
-        page,
-        "degraded",
-        "1 if the leader has excluded this worker.",
-        health.isDegraded(worker.address()) ? 1 : 0);
-    page.addGauge(
-        "winnow_worker_disk_probe_seconds",
-        "Duration of the latest disk probe.",
-        (double) health.getDiskReport().probeMillis() / 1e3);
+    page.addSample(Metric.WORKER_RUNNING_TASKS, load.runningCount());
+    page.addSample(Metric.WORKER_QUEUED_TASKS, load.queuedCount());
+    page.addSample(Metric.WORKER_DRIVERS, drivers.getProgress().size());
+    page.addSample(Metric.WORKER_MEMORY_BUDGET_BYTES, (double) memoryBudgetBytes);
+    page.addSample(
+        Metric.WORKER_PEAK_RESIDENT_BYTES, (double) ProcessMemory.readPeakResidentBytes());
+    page.addSample(Metric.WORKER_TASK_MEMORY_BYTES, (double) worker.taskMemoryBytes());
+    page.addSample(Metric.WORKER_RESERVED_MEMORY_BYTES, (double) load.reservedBytes());
+    page.addSample(Metric.WORKER_STORED_BYTES, (double) storage.getStoredBytes());
+    page.addSample(Metric.WORKER_FREE_DISK_BYTES, (double) storage.getFreeBytes());
+    page.addSample(Metric.WORKER_CONNECTIONS, connectionCount);
+    page.addSample(Metric.WORKER_SLOW, health.isStalled() ? 1 : 0);
+    page.addSample(Metric.WORKER_DEGRADED, health.isDegraded(worker.address()) ? 1 : 0);
+    page.addSample(
+        Metric.WORKER_DISK_PROBE_SECONDS, (double) health.getDiskReport().probeMillis() / 1e3);
     tasks
         .getOutcomeCounts()
         .forEach(
             (outcome, count) ->
-                page.addCounter(
-                    "winnow_worker_attempts_total",
-                    "Finished attempts, by SUCCEEDED or reason code.",
-                    count.doubleValue(),
-                    "outcome",
-                    outcome));
+                page.addSample(Metric.WORKER_ATTEMPTS_TOTAL, count.doubleValue(), outcome));
     return page;
-  }
-
-  private static void addGauge(MetricsPage page, String name, String help, long value) {
-    page.addGauge("winnow_worker_" + name, help, (double) value);
   }
 }

@@ -92,5 +92,6 @@ class TimeoutsTest {
     assertThat(timeouts.getLatenessMillis(false)).isEqualTo(latenessMillis);
     assertThat(timeouts.getDownMillis(true, false)).isEqualTo(downMillis);
     assertThat(timeouts.getProbeMillis()).isEqualTo(1_000);
+    assertThat(timeouts.getLatenessMillis(true)).isEqualTo(Math.min(latenessMillis, 2_300));
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.policy;
 
 import static com.bilwater.winnow.server.policy.Fleets.createFleet;
 import static com.bilwater.winnow.server.policy.Fleets.createWorker;
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -24,11 +25,12 @@ class TopologyTest {
       assertThat(cell.stream().map(WorkerInfo::zone).distinct()).hasSize(3);
       assertThat(topology.listCell(cell.getLast().id())).isEqualTo(cell);
     }
-    List<List<WorkerInfo>> groups = topology.listGroups();
-    assertThat(groups.stream().mapToInt(List::size).sum()).isEqualTo(machineCount);
-    for (WorkerInfo worker : fleet) {
-      assertThat(groups.get(topology.findGroupIndex(worker.id()))).contains(worker);
-    }
+    assertThat(
+            topology.listCells().stream()
+                .flatMap(List::stream)
+                .sorted(comparing(WorkerInfo::id))
+                .toList())
+        .isEqualTo(fleet.stream().sorted(comparing(WorkerInfo::id)).toList());
   }
 
   @Test
@@ -69,10 +71,10 @@ class TopologyTest {
   }
 
   @Test
-  void emptyClusterHasNoGroups() {
+  void emptyClusterHasNoCells() {
     Topology topology = Topology.create(List.of());
 
-    assertThat(topology.listGroups()).isEmpty();
+    assertThat(topology.listCells()).isEmpty();
     assertThat(topology.listCell("unknown")).isEmpty();
   }
 }

@@ -71,7 +71,7 @@ class BatchListingTest extends ScriptedScenario {
   void callsTheWorkersWhoseAnswersAreLost() {
     cluster.network.delayRule =
         (source, _, message) ->
-            message instanceof ListingMessage.Listings && source.endsWith("7") ? 60_000 : 0;
+            message instanceof RelayMessage.Distribute && source.endsWith("7") ? 60_000 : 0;
     submitBatch(200);
 
     assertJobsSucceedWithin(10_000);

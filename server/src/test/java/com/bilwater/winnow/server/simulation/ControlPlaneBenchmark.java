@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
+import com.bilwater.winnow.server.driver.input.WidthPolicy;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ import org.junit.jupiter.api.Test;
 class ControlPlaneBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int ROUND_COUNT = 6;
+
+  /** The heap of a worker of 256 MiB, whose driver decides the default width. */
+  private static final long SMALL_HEAP_BYTES = 40 << 20;
 
   /** The CPU time of one component's events, including the encoding of the messages they send. */
   private static final class CpuTimer {
@@ -71,7 +75,11 @@ class ControlPlaneBenchmark {
     int workerCount = Integer.getInteger("simulation.workerCount", 1000);
     int workersPerMachine = Integer.getInteger("simulation.workersPerMachine", 1);
     int slotCount = Integer.getInteger("simulation.slotCount", 1);
-    int taskCount = Integer.getInteger("simulation.taskCount", workerCount);
+    int taskCount =
+        Integer.getInteger(
+            "simulation.taskCount",
+            Math.min(workerCount, WidthPolicy.computeMaxSlotCount(workerCount, SMALL_HEAP_BYTES)));
+    int partCount = Integer.getInteger("simulation.partCount", taskCount);
     long rowCount = Long.getLong("simulation.rowCount", 1_000_000_000);
     JobShape shape =
         new JobShape(
@@ -81,7 +89,7 @@ class ControlPlaneBenchmark {
             2,
             true,
             64,
-            Math.max(1, workerCount * slotCount / taskCount));
+            Math.clamp(workerCount * slotCount / taskCount, 1, slotCount));
     EventLoop loop = new EventLoop(1);
     SimulatedCluster cluster =
         new SimulatedCluster(
@@ -118,7 +126,7 @@ class ControlPlaneBenchmark {
     long startMillis = loop.getTimeMillis();
     cluster.submitJob(
         shape,
-        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, workerCount),
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, partCount),
         Integer.getInteger("simulation.fractionPercent", 2 * workersPerMachine) / 100.0,
         0);
     loop.runUntil(() -> cluster.catalog.getJobs().stream().anyMatch(JobEntry::isFinished), 600_000);
@@ -183,6 +191,8 @@ class ControlPlaneBenchmark {
   }
 
   private static long measureUsedHeap() {
+    // With a single collection, the difference of two measurements was sometimes 0.
+    System.gc();
     System.gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }

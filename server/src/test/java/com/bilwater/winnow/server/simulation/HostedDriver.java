@@ -37,19 +37,7 @@ final class HostedDriver implements DriverEnvironment {
   HostedDriver(SimulatedWorker host, JobAssignment assignment) {
     this.host = host;
     this.assignment = assignment;
-    progress =
-        new DriverProgress(
-            assignment.lease(),
-            "starting",
-            0,
-            0,
-            null,
-            false,
-            0,
-            assignment.counters(),
-            0,
-            null,
-            null);
+    progress = DriverProgress.createInitial(assignment);
   }
 
   boolean isStarted() {

@@ -2,26 +2,58 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.simulation.SimulatedInput.Location;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The tasks before the first round, on 200 workers at an input fraction of 0.1. */
+/** The tasks before the first round, on 200 workers, by default at an input fraction of 0.1. */
 class LoadStagesTest extends ScriptedScenario {
   private void runJob(Location location, long rowCount, int partCount) {
+    runJob(location, rowCount, partCount, 0.1);
+  }
+
+  private void runJob(Location location, long rowCount, int partCount, double fraction) {
     startCluster(new SimulatedCluster.Topology(200, 1, 4, 1, LARGE_DISK_BYTES));
     job =
         cluster.submitJob(
             new JobShape(1, 16, 4, 10, false, 8),
             new SimulatedInput(cluster, location, rowCount, partCount, 16),
-            0.1,
+            fraction,
             0);
     assertJobSucceeds();
+  }
+
+  @Test
+  void firstBlocksOfASmallClusterAnticipateTheFinalCap() {
+    int machineCount = 16;
+    double fraction = 0.75;
+    long rowCount = 12_000_000;
+    startCluster(new SimulatedCluster.Topology(machineCount, 1, 0, 1, LARGE_DISK_BYTES));
+    job =
+        cluster.submitJob(
+            new JobShape(1, 16, 1, 1, false, 8),
+            new SimulatedInput(cluster, SimulatedInput.Location.SHARED, rowCount, 200, 21),
+            fraction,
+            0);
+    assertJobSucceeds();
+
+    long finalBlockRecords = RecordCap.create(fraction, rowCount, machineCount).blockRecords();
+    assertThat(getStartedAttempts())
+        .filteredOn(attempt -> attempt.work() instanceof TaskWork.LoadInput)
+        .isNotEmpty()
+        .allSatisfy(
+            attempt ->
+                assertThat(attempt.grant().maxBlockRecords())
+                    .isBetween(finalBlockRecords / 2, finalBlockRecords));
   }
 
   @ParameterizedTest
@@ -66,18 +98,53 @@ class LoadStagesTest extends ScriptedScenario {
   void loadTasksStoreMostRecordsOnTheirOwnMachines() {
     runJob(Location.SHARED, 1_000_000, 1);
 
-    assertThat(
-            sentMessages.stream()
-                .map(SentMessage::message)
-                .takeWhile(message -> !startsRound(message)))
-        .isNotEmpty()
-        .filteredOn(BlockMessage.OpenWrite.class::isInstance)
+    assertThat(countRemoteInputWrites())
         .as("of about 75 blocks, those of writers that the copies of others have filled")
-        .hasSizeLessThan(10);
+        .isLessThan(10);
   }
 
-  private static boolean startsRound(Message message) {
+  @Test
+  void countsWholeSplitsThatFillMuchOfAShare() {
+    runJob(Location.SHARED, 600_000_000, 1, 0.02);
+
+    assertThat(listWorks(TaskWork.CountRecords.class))
+        .isNotEmpty()
+        .allMatch(count -> count.maxRecords() == Long.MAX_VALUE);
+    assertThat(countRemoteInputWrites())
+        .as("remote writes, which are about 600 after counts of each split's first rows")
+        .isLessThan(150);
+  }
+
+  @Test
+  void countsFewOfTheSplitsThatFillLittleOfAShare() {
+    runJob(Location.SHARED, 600_000_000, 1, 0.1);
+
+    assertThat(listWorks(TaskWork.CountRecords.class))
+        .isNotEmpty()
+        .hasSizeLessThan(listWorks(TaskWork.LoadInput.class).size() / 2);
+  }
+
+  private <T extends TaskWork> List<T> listWorks(Class<T> workType) {
+    return sentMessages.stream()
+        .flatMap(sent -> streamStartedWorks(sent.message()))
+        .filter(workType::isInstance)
+        .map(workType::cast)
+        .toList();
+  }
+
+  private long countRemoteInputWrites() {
+    assertThat(listWorks(TaskWork.LoadInput.class)).isNotEmpty();
+    return sentMessages.stream()
+        .map(SentMessage::message)
+        .takeWhile(
+            message -> streamStartedWorks(message).noneMatch(TaskWork.Compute.class::isInstance))
+        .filter(BlockMessage.OpenWrite.class::isInstance)
+        .count();
+  }
+
+  private static Stream<TaskWork> streamStartedWorks(Message message) {
     return message instanceof TaskMessage.RunStage stage
-        && stage.started().stream().anyMatch(attempt -> attempt.work() instanceof TaskWork.Compute);
+        ? stage.started().stream().map(Attempt::work)
+        : Stream.empty();
   }
 }

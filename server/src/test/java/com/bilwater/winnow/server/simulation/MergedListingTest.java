@@ -111,6 +111,8 @@ class MergedListingTest {
     input.workerPartMode = "copies";
     input.minRecords = input.rows.recordCount();
     input.sideInput = "/centers";
+    // The model has no summary for the load of a side input, so none may end during this test.
+    cluster.attemptDelayMillis = attempt -> attempt.work() instanceof TaskWork.LoadInput ? 1000 : 0;
     List<TaskWork.InspectInput> inspections = new ArrayList<>();
     runAtFirstListing(
         () -> {

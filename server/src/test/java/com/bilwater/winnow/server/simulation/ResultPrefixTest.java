@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -79,11 +80,42 @@ class ResultPrefixTest extends ScriptedScenario {
     List<TaskWork.DigestTable> segments =
         listDigests().stream().filter(digest -> digest.savedCheckpointId() == 0).toList();
     assertThat(segments)
-        .extracting(
-            digest -> digest.runs().stream().mapToLong(run -> run.run().recordCount()).sum())
+        .extracting(ResultPrefixTest::countRows)
         .containsExactlyInAnyOrder(13_333_334L, 13_333_333L, 13_333_333L);
     assertThat(segments).filteredOn(TaskWork.DigestTable::hasHeader).hasSize(1);
     assertThat(Set.copyOf(listDigestWorkers())).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void hashesTheSegmentsOfALongPrefixIfTheRowCountIsAsExpected() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(task -> task.roundIndex() == 1, DELAY_MILLIS);
+    submitJob(new JobShape(2, 2, 1, 100, true, 8), 20_000_000, 1);
+    assertJobSucceeds();
+    List<TaskWork.DigestTable> prefixes =
+        listDigests().stream().filter(digest -> digest.savedCheckpointId() != 0).toList();
+    assertThat(prefixes)
+        .extracting(ResultPrefixTest::countRows, TaskWork.DigestTable::hasHeader)
+        .containsExactlyInAnyOrder(tuple(13_333_334L, true), tuple(6_666_666L, false));
+    assertThat(listDigests())
+        .filteredOn(digest -> digest.savedCheckpointId() == 0)
+        .extracting(TaskWork.DigestTable::resumedCheckpointId)
+        .containsExactlyInAnyOrder(
+            prefixes.getFirst().savedCheckpointId(), prefixes.getLast().savedCheckpointId(), 0L);
+  }
+
+  @Test
+  void resumesNoCheckpointOfASegmentThatStartsAtAnotherRow() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(task -> task.roundIndex() == 1, DELAY_MILLIS);
+    submitJob(new JobShape(2, 2, 1, 90, true, 8), 20_000_000, 1);
+    assertJobSucceeds();
+    assertThat(listDigests()).filteredOn(digest -> digest.savedCheckpointId() != 0).hasSize(2);
+    assertThat(listDigests()).allMatch(digest -> digest.resumedCheckpointId() == 0);
+  }
+
+  private static long countRows(TaskWork.DigestTable digest) {
+    return digest.runs().stream().mapToLong(run -> run.run().recordCount()).sum();
   }
 
   private List<TaskWork.DigestTable> listDigests() {

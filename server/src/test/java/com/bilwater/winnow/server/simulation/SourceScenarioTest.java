@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -14,9 +15,11 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs whose copies differ or change, and workers that cannot list or read them. */
 class SourceScenarioTest {
@@ -37,6 +40,123 @@ class SourceScenarioTest {
     submitJob(input).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
 
     assertThat(waitForJob().getState()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, SUCCEEDED", "1, REFUSED"})
+  void loadsDuringTheComparisonAndAcceptsOnlyAfterIt(int checksum, JobState expectedState) {
+    SimulatedInput input = createParts();
+    input.checksumByAddress = address -> address.equals(addresses.get(2)) ? checksum : 0;
+    delayChecksums(addresses.get(2), 20_000);
+    List<Attempt> loads = recordLoads();
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
+
+    loop.advanceTime(15_000);
+    assertThat(loads).isNotEmpty();
+    assertThat(getJob().getState()).isEqualTo(JobState.LOADING);
+    loads.clear();
+    assertThat(waitForJob().getState()).isEqualTo(expectedState);
+    assertThat(loads).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALoadOfWholePartsAfterLosingAnUncomparedCopy(boolean driverStopped) {
+    SimulatedInput input = createParts();
+    input.minRecords = ROW_COUNT;
+    SimulatedWorker holder = cluster.getWorker(addresses.get(2));
+    delayChecksums(holder.address, 60_000);
+    List<Attempt> loads = recordLoads();
+    submitJob(input);
+    loop.advanceTime(1_500);
+    List<String> firstLabels = loads.stream().map(Attempt::label).distinct().toList();
+    assertThat(firstLabels).isNotEmpty();
+    assertThat(getJob().getState()).isEqualTo(JobState.LOADING);
+    loads.clear();
+
+    if (driverStopped) {
+      cluster.getWorker(getJob().driver().host().workerId()).drivers.values().stream()
+          .toList()
+          .forEach(HostedDriver::stopDriver);
+    }
+    holder.killProcess();
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(loads.stream().map(Attempt::label).distinct()).hasSizeLessThan(firstLabels.size());
+  }
+
+  /** Its tasks could read different copies, and their rows would then be those of neither. */
+  @Test
+  void loadsADividedPartOnlyFromComparedCopies() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 2_000_000, 1, 16);
+    input.minRecords = input.rows.recordCount();
+    input.setHolders(addresses.subList(1, 3));
+    delayChecksums(addresses.get(2), 60_000);
+    List<String> loaderAddresses = new ArrayList<>();
+    input.loadListener = (address, _) -> loaderAddresses.add(address);
+    submitJob(input);
+
+    loop.advanceTime(2_500);
+    assertThat(loaderAddresses).isEmpty();
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(loaderAddresses).hasSizeGreaterThan(1).doesNotContain(addresses.get(2));
+  }
+
+  /** The copy of a skipped holder may differ from two that are known to be equal. */
+  @Test
+  void loadsAPartOfThreeHoldersOnlyFromComparedCopies() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, ROW_COUNT, 2);
+    input.minRecords = ROW_COUNT;
+    input.setHolders(addresses.subList(1, 4));
+    delayChecksums(addresses.get(2), 60_000);
+    List<String> loaderAddresses = new ArrayList<>();
+    input.loadListener = (address, _) -> loaderAddresses.add(address);
+    submitJob(input);
+
+    loop.advanceTime(2_500);
+    assertThat(loaderAddresses).isEmpty();
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(loaderAddresses).isNotEmpty().doesNotContain(addresses.get(2));
+  }
+
+  @Test
+  void givesARemoteReaderOneCopyDuringTheComparison() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_000, 100, 16);
+    delayChecksums(addresses.get(2), 2_000);
+    List<Integer> copyCounts = new ArrayList<>();
+    input.loadListener =
+        (_, load) ->
+            load.splits().stream()
+                .map(split -> split.source().remoteCopies())
+                .filter(Objects::nonNull)
+                .forEach(copies -> copyCounts.add(copies.size()));
+    submitJob(input);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(copyCounts).containsOnly(1);
+  }
+
+  private void delayChecksums(String address, long delayMillis) {
+    cluster.attemptDelayMillis =
+        attempt ->
+            attempt.work() instanceof TaskWork.ChecksumSplits checksum
+                    && checksum.splits().getFirst().source().file().version().equals(address)
+                ? delayMillis
+                : 0;
+  }
+
+  private List<Attempt> recordLoads() {
+    List<Attempt> loads = new ArrayList<>();
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.LoadInput) {
+            loads.add(attempt);
+          }
+        };
+    return loads;
   }
 
   @Test
@@ -75,12 +195,7 @@ class SourceScenarioTest {
     SimulatedWorker holder = cluster.getWorker(addresses.get(2));
     input.setHolders(addresses.subList(1, 3));
     input.setHolders(0, List.of(holder.address));
-    cluster.attemptDelayMillis =
-        attempt ->
-            attempt.work() instanceof TaskWork.ChecksumSplits checksum
-                    && checksum.splits().getFirst().source().file().version().equals(holder.address)
-                ? 60_000
-                : 0;
+    delayChecksums(holder.address, 60_000);
     submitJob(input);
 
     assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);

@@ -69,7 +69,12 @@ class SyntheticProgram implements JobProgram {
             shape.partitionCount(),
             shape.samplePercent());
     List<Run> retained = shape.accumulating() ? output : List.of();
-    return new Step.Round("sample", tasks, broadcast, retained, createTables(retained));
+    // This count is right only if the rounds accumulate all records.
+    ResultTable prefix =
+        createTables(retained)
+            .getFirst()
+            .withExpectedRowCount(shape.roundCount() * Runs.countRecords(input));
+    return new Step.Round("sample", tasks, broadcast, retained, List.of(prefix));
   }
 
   @Override

@@ -73,10 +73,7 @@ final class WorkEvaluator {
                   false,
                   inspect.counted() ? countFiles(inspect.files()) : TaskWork.FileCount.NONE));
       case TaskWork.CountRecords count ->
-          TaskResult.createSummary(
-              TaskWork.RecordCount.class,
-              new TaskWork.RecordCount(
-                  Math.min(count.maxRecords(), readSplits(count.splits()).recordCount())));
+          TaskResult.createSummary(TaskWork.RecordCount.class, countRecords(count));
       case TaskWork.SampleFile sample -> {
         long sourceBytes = sample.source().file().sizeBytes();
         RecordRange rows =
@@ -125,6 +122,18 @@ final class WorkEvaluator {
               TaskWork.TableDigest.class,
               new TaskWork.TableDigest(Long.toHexString(readRuns(table.runs())), 0));
     };
+  }
+
+  private TaskWork.RecordCount countRecords(TaskWork.CountRecords count) {
+    long recordCount = 0;
+    long byteCount = 0;
+    for (TaskWork.SourceSplit split : count.splits()) {
+      if (recordCount < count.maxRecords()) {
+        recordCount += readSplits(List.of(split)).recordCount();
+        byteCount += split.end() - split.start();
+      }
+    }
+    return new TaskWork.RecordCount(Math.min(count.maxRecords(), recordCount), byteCount);
   }
 
   private TaskWork.FileCount countFiles(List<TaskWork.SourceFile> sources) {

@@ -54,7 +54,6 @@ public final class SimulatedDisk {
   private boolean syncIgnored;
   private Speed speed = Speed.DEFAULT;
   private long transferEndNanos;
-  private long syncCount;
 
   /** Creates an empty disk, whose file times come from {@code wallClockMillis}. */
   public SimulatedDisk(Scheduler scheduler, LongSupplier wallClockMillis) {
@@ -172,10 +171,6 @@ public final class SimulatedDisk {
     inodes.addListener(listener);
   }
 
-  public long getSyncCount() {
-    return syncCount;
-  }
-
   /**
    * Keeps a random subset of the unsynced pages, file sizes and directory changes, regardless of
    * their order. The processes that used the disk must have been killed.
@@ -208,7 +203,6 @@ public final class SimulatedDisk {
   /** Covers only the changes before the call, not those that other threads make during it. */
   void syncInode(Inode inode) throws IOException {
     delayCaller(drawLatencyNanos(speed.callLatency()));
-    syncCount++;
     if (drawFailure(Operation.SYNC)) {
       inode.failSync();
       throw createIoError();

@@ -32,7 +32,6 @@ public final class NetworkHost {
   private long sendEndNanos;
   private long receiveEndNanos;
   private long sentBytes;
-  private long writeCount;
 
   NetworkHost(SimulatedNetwork network, String name) {
     this.network = network;
@@ -55,11 +54,6 @@ public final class NetworkHost {
 
   public long getSentBytes() {
     return sentBytes;
-  }
-
-  /** Returns the number of writes and file transfers on this host's sockets. */
-  public long getWriteCount() {
-    return writeCount;
   }
 
   /** Listens on the port of {@code address}, for the process {@code owner}. */
@@ -145,7 +139,6 @@ public final class NetworkHost {
   long reserveBandwidth(NetworkHost target, int byteCount) {
     long nowNanos = network.getScheduler().getTimeNanos();
     sentBytes += byteCount;
-    writeCount++;
     if (equals(target)) {
       return nowNanos;
     }

@@ -17,7 +17,6 @@ final class SimulatedListener implements StreamListener {
   private final int port;
   private final Queue<SimulatedSocket> backlog = new ArrayDeque<>();
   private final WaitQueue acceptors = new WaitQueue();
-  private Runnable changeListener = () -> {};
   private boolean open = true;
 
   SimulatedListener(NetworkHost host, ProcessState owner, int port) {
@@ -44,7 +43,7 @@ final class SimulatedListener implements StreamListener {
     } else if (!open) {
       throw new ClosedChannelException();
     }
-    return takeSocket();
+    return backlog.remove();
   }
 
   @Override
@@ -60,21 +59,8 @@ final class SimulatedListener implements StreamListener {
     return owner;
   }
 
-  void setChangeListener(Runnable changeListener) {
-    this.changeListener = changeListener;
-  }
-
-  boolean hasBacklog() {
-    return !backlog.isEmpty();
-  }
-
-  SimulatedSocket takeSocket() {
-    return backlog.remove();
-  }
-
   void addSocket(SimulatedSocket socket) {
     backlog.add(socket);
-    changeListener.run();
     acceptors.signalThreads();
   }
 }

@@ -2,7 +2,6 @@ package com.bilwater.winnow.simulation.network;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.bilwater.winnow.runtime.StreamListener;
 import com.bilwater.winnow.runtime.StreamSelector;
 import com.bilwater.winnow.runtime.StreamSocket;
 import com.bilwater.winnow.simulation.scheduler.Event;
@@ -19,8 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /** Runs handlers in a random order. Like epoll, it does not examine idle sockets. */
 final class SimulatedSelector implements StreamSelector {
@@ -47,19 +44,8 @@ final class SimulatedSelector implements StreamSelector {
   @Override
   public Registration registerSocket(StreamSocket socket, Handler handler) throws IOException {
     SimulatedSocket simulated = (SimulatedSocket) socket;
-    Entry entry = new Entry(simulated::isReadReady, simulated::isWriteReady, handler);
+    Entry entry = new Entry(simulated, handler);
     simulated.startNonBlockingMode(entry::markChanged);
-    entry.markChanged();
-    return entry;
-  }
-
-  @Override
-  public Registration registerListener(StreamListener listener, Consumer<StreamSocket> acceptor) {
-    SimulatedListener simulated = (SimulatedListener) listener;
-    Entry entry =
-        new Entry(
-            simulated::hasBacklog, () -> false, (_, _) -> acceptor.accept(simulated.takeSocket()));
-    simulated.setChangeListener(entry::markChanged);
     entry.markChanged();
     return entry;
   }
@@ -105,15 +91,13 @@ final class SimulatedSelector implements StreamSelector {
 
   private final class Entry implements Registration {
     private final long id = registrationCount++;
-    private final BooleanSupplier readReadiness;
-    private final BooleanSupplier writeReadiness;
+    private final SimulatedSocket socket;
     private final Handler handler;
     private boolean readInterest = true;
     private boolean writeInterest;
 
-    Entry(BooleanSupplier readReadiness, BooleanSupplier writeReadiness, Handler handler) {
-      this.readReadiness = readReadiness;
-      this.writeReadiness = writeReadiness;
+    Entry(SimulatedSocket socket, Handler handler) {
+      this.socket = socket;
       this.handler = handler;
     }
 
@@ -130,11 +114,11 @@ final class SimulatedSelector implements StreamSelector {
     }
 
     boolean isReadable() {
-      return !closed && readInterest && readReadiness.getAsBoolean();
+      return !closed && readInterest && socket.isReadReady();
     }
 
     boolean isWritable() {
-      return !closed && writeInterest && writeReadiness.getAsBoolean();
+      return !closed && writeInterest && socket.isWriteReady();
     }
 
     void runHandlerIfReady() {

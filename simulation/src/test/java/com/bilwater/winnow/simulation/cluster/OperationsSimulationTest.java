@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import com.bilwater.winnow.simulation.FaultSchedule;
 import com.bilwater.winnow.simulation.Seeds;
 import com.bilwater.winnow.simulation.SimulatedProcess;
@@ -63,7 +64,8 @@ class OperationsSimulationTest {
                 zoneCount > 0 ? 4 : random.nextInt(4),
                 zoneCount,
                 store.getEnvironment(),
-                MAX_TASK_DURATIONS.get(random.nextInt(MAX_TASK_DURATIONS.size()))),
+                MAX_TASK_DURATIONS.get(random.nextInt(MAX_TASK_DURATIONS.size())),
+                RelayLimits.DEFAULTS),
             _ -> Map.of());
     Operator operator = new Operator(cluster, simulation.getNetwork());
     SimulatedProcess process = simulation.addMachine("clients").startProcess();

@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.policy.Timeouts;
+import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import com.bilwater.winnow.simulation.Seeds;
 import com.bilwater.winnow.simulation.SimulatedNode;
 import com.bilwater.winnow.simulation.SimulatedProcess;
@@ -40,7 +41,8 @@ class RollbackSimulationTest {
     SimulatedCluster cluster =
         new SimulatedCluster(
             simulation,
-            new SimulatedCluster.Layout(3, random.nextInt(3, 6), 0, 0, Map.of(), Duration.ZERO),
+            new SimulatedCluster.Layout(
+                3, random.nextInt(3, 6), 0, 0, Map.of(), Duration.ZERO, RelayLimits.DEFAULTS),
             _ -> INPUTS);
     ApiClient api = cluster.getClient();
     JobStatus keptJob = cluster.runJob("kept", SPEC);

@@ -13,6 +13,7 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import com.bilwater.winnow.simulation.SimulatedMachine;
 import com.bilwater.winnow.simulation.SimulatedNode;
 import com.bilwater.winnow.simulation.Simulation;
@@ -70,9 +71,10 @@ final class SimulatedCluster {
       int rackCount,
       int zoneCount,
       Map<String, String> environment,
-      Duration maxTaskDuration) {
+      Duration maxTaskDuration,
+      RelayLimits relayLimits) {
     Layout(int workerCount, int rackCount) {
-      this(1, workerCount, rackCount, 0, Map.of(), Duration.ZERO);
+      this(1, workerCount, rackCount, 0, Map.of(), Duration.ZERO, RelayLimits.DEFAULTS);
     }
   }
 

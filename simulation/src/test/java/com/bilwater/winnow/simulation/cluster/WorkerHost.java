@@ -100,6 +100,7 @@ final class WorkerHost extends SimulatedNode<WorkerNode> {
             layout.environment(),
             false,
             Duration.ofMinutes(10)),
-        SimulatedCluster.ALGORITHMS);
+        SimulatedCluster.ALGORITHMS,
+        layout.relayLimits());
   }
 }

@@ -99,10 +99,6 @@ final class S3ByteSource implements RemoteSource {
     }
   }
 
-  S3ByteSource(InputFile file, S3Client client, String key) {
-    this(file, client, key, () -> {});
-  }
-
   S3ByteSource(InputFile file, S3Client client, String key, Runnable timeoutListener) {
     this.timeoutListener = timeoutListener;
     this.file = file;

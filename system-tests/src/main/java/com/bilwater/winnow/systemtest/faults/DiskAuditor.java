@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Checks held records, replication and garbage collection from the workers' block files. */
 final class DiskAuditor implements AutoCloseable {
@@ -32,19 +34,27 @@ final class DiskAuditor implements AutoCloseable {
 
   DiskAuditor(List<NodeProcess> workers) {
     this.workers = workers;
+    Collection<List<NodeProcess>> machines =
+        workers.stream().collect(Collectors.groupingBy(NodeProcess::getLocation)).values();
     sampler =
         executor.scheduleWithFixedDelay(
-            () -> workers.forEach(this::sampleHeldRecords),
+            () -> machines.forEach(this::sampleHeldRecords),
             0,
             SAMPLE_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
   }
 
-  private void sampleHeldRecords(NodeProcess worker) {
+  private void sampleHeldRecords(List<NodeProcess> machine) {
     try {
-      List<BlockDirectory.BlockFile> blocks = worker.getDisk().listBlocks();
+      List<BlockDirectory.BlockFile> blocks = new ArrayList<>();
+      for (NodeProcess worker : machine) {
+        blocks.addAll(worker.getDisk().listBlocks());
+      }
       // A listing is not atomic, but the files in two consecutive listings existed together.
-      Set<Path> remainingPaths = Set.copyOf(worker.getDisk().listBlockPaths());
+      Set<Path> remainingPaths = new HashSet<>();
+      for (NodeProcess worker : machine) {
+        remainingPaths.addAll(worker.getDisk().listBlockPaths());
+      }
       Map<String, Long> recordsByJobId = new HashMap<>();
       for (BlockDirectory.BlockFile block : blocks) {
         if (block.info().capped() && remainingPaths.contains(block.path())) {
@@ -57,7 +67,9 @@ final class DiskAuditor implements AutoCloseable {
     }
   }
 
-  /** Returns the most records of the job that were seen on one disk, as a fraction of its cap. */
+  /**
+   * Returns the most records of the job that were seen on one machine, as a fraction of its cap.
+   */
   double getPeakCapUsage(JobStatus job) {
     if (sampler.state() == Future.State.FAILED) {
       throw new IllegalStateException("Sampling the disks failed", sampler.exceptionNow());
@@ -66,43 +78,55 @@ final class DiskAuditor implements AutoCloseable {
         / HistoryChecker.getRecordCap(job);
   }
 
-  /** Returns the capped records of a job that are in complete block files on at least 2 disks. */
-  long countReplicatedRecords(String jobId) throws IOException {
-    return countReplicas().getOrDefault(jobId, Map.of()).entrySet().stream()
-        .filter(replicas -> replicas.getKey().capped() && replicas.getValue() >= 2)
-        .mapToLong(replicas -> replicas.getKey().recordCount())
+  /** Returns the capped records of a job whose complete files are on enough machines and zones. */
+  long countReplicatedRecords(String jobId, int replicaCount) throws IOException {
+    return listHolders().getOrDefault(jobId, Map.of()).entrySet().stream()
+        .filter(block -> block.getKey().capped() && isReplicated(block.getValue(), replicaCount))
+        .mapToLong(block -> block.getKey().recordCount())
         .sum();
   }
 
-  /** Returns the number of files of each block, by job id. */
-  private Map<String, Map<BlockInfo, Integer>> countReplicas() throws IOException {
-    Map<String, Map<BlockInfo, Integer>> replicaCountsByJobId = new TreeMap<>();
+  private boolean isReplicated(Set<NodeProcess.Location> holders, int replicaCount) {
+    long zoneCount = workers.stream().map(worker -> worker.getLocation().zone()).distinct().count();
+    return holders.size() >= replicaCount
+        && holders.stream().map(NodeProcess.Location::zone).distinct().count()
+            >= Math.min(zoneCount, Math.min(2, replicaCount));
+  }
+
+  /** Returns the machines that have a file of each block, by job id. */
+  private Map<String, Map<BlockInfo, Set<NodeProcess.Location>>> listHolders() throws IOException {
+    Map<String, Map<BlockInfo, Set<NodeProcess.Location>>> holdersByJobId = new TreeMap<>();
     for (NodeProcess worker : workers) {
       for (BlockDirectory.BlockFile block : worker.getDisk().listBlocks()) {
-        replicaCountsByJobId
+        holdersByJobId
             .computeIfAbsent(Long.toString(block.jobId()), _ -> new HashMap<>())
-            .merge(block.info(), 1, Integer::sum);
+            .computeIfAbsent(block.info(), _ -> new HashSet<>())
+            .add(worker.getLocation());
       }
     }
-    return replicaCountsByJobId;
+    return holdersByJobId;
   }
 
   /** Requires the disks to hold the results of {@code jobs}, fully replicated, and nothing else. */
   List<String> checkRetainedBlocks(Collection<JobStatus> jobs, boolean blocksDamaged)
       throws IOException {
-    Map<String, Map<BlockInfo, Integer>> replicaCountsByJobId = countReplicas();
+    Map<String, Map<BlockInfo, Set<NodeProcess.Location>>> holdersByJobId = listHolders();
     // Damage is only detected when a block is read.
     int minReplicaCount = blocksDamaged ? 1 : Math.min(RESULT_REPLICA_COUNT, workers.size());
     List<String> violations = new ArrayList<>();
     for (JobStatus job : jobs) {
-      Map<BlockInfo, Integer> replicaCounts =
-          Objects.requireNonNullElse(replicaCountsByJobId.remove(job.id()), Map.of());
-      long storedCount = replicaCounts.keySet().stream().mapToLong(BlockInfo::recordCount).sum();
+      Map<BlockInfo, Set<NodeProcess.Location>> holders =
+          Objects.requireNonNullElse(holdersByJobId.remove(job.id()), Map.of());
+      long storedCount = holders.keySet().stream().mapToLong(BlockInfo::recordCount).sum();
       long resultCount =
           job.result() == null
               ? 0
               : job.result().tables().stream().mapToLong(JobStatus.Table::recordCount).sum();
-      if (storedCount != resultCount) {
+      // The table of changes shares its blocks with other vertex state.
+      boolean sharesBlocks =
+          job.result() != null
+              && job.result().tables().stream().anyMatch(table -> table.name().equals("changes"));
+      if (storedCount < resultCount || storedCount > (sharesBlocks ? 2 : 1) * resultCount) {
         violations.add(
             "%s: job %s has %d distinct records on disk and %d in its result"
                 .formatted(
@@ -111,11 +135,12 @@ final class DiskAuditor implements AutoCloseable {
                     storedCount,
                     resultCount));
       }
-      if (replicaCounts.values().stream().anyMatch(count -> count < minReplicaCount)) {
-        violations.add("replication: job " + job.id() + " has replica counts " + replicaCounts);
+      if (!holders.values().stream()
+          .allMatch(machines -> isReplicated(machines, minReplicaCount))) {
+        violations.add("replication: job " + job.id() + " has the holders " + holders);
       }
     }
-    replicaCountsByJobId
+    holdersByJobId
         .keySet()
         .forEach(jobId -> violations.add("garbage: deleted job " + jobId + " has blocks"));
     return violations;

@@ -4,12 +4,13 @@ import com.bilwater.winnow.server.node.ProcessInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Builds the resource {@code disk_faults.c}, which makes a node's disk fail, hang or slow down. */
 final class DiskFaultLibrary {
-  static final int FAULT_FILE_BYTES = 3 * Long.BYTES;
+  static final int FAULT_FILE_BYTES = 5 * Long.BYTES;
 
   private static final Path COMPILER = Path.of("/usr/bin/cc");
 
@@ -23,12 +24,15 @@ final class DiskFaultLibrary {
     INTERMITTENT
   }
 
-  /** How many calls the library has failed in a node: all, and those on block files. */
-  record FailedCalls(long totalCount, long blockCount) {
-    static FailedCalls readCounts(Path faultFile) throws IOException {
-      ByteBuffer bytes =
-          ByteBuffer.wrap(Files.readAllBytes(faultFile)).order(ByteOrder.nativeOrder());
-      return new FailedCalls(bytes.getLong(Long.BYTES), bytes.getLong(2 * Long.BYTES));
+  /** The calls in a node that the library has failed, and the successful ones with direct I/O. */
+  record CallCounts(
+      long failedCount, long failedBlockCount, long directReadCount, long directWriteCount) {
+    static CallCounts readCounts(Path faultFile) throws IOException {
+      LongBuffer counts =
+          ByteBuffer.wrap(Files.readAllBytes(faultFile))
+              .order(ByteOrder.nativeOrder())
+              .asLongBuffer();
+      return new CallCounts(counts.get(1), counts.get(2), counts.get(3), counts.get(4));
     }
   }
 

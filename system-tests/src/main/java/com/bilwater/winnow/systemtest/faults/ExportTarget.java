@@ -6,6 +6,8 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** The S3 server that a campaign's jobs export to, which fails one in five requests. */
 final class ExportTarget implements AutoCloseable {
@@ -69,28 +72,51 @@ final class ExportTarget implements AutoCloseable {
   }
 
   static JobSpec addOutput(JobSpec job, long seed) {
-    return Workload.replaceOutput(job, ROOT + getKey(job.name(), seed));
+    return job.toBuilder().output(ROOT + getKey(job.name(), seed)).build();
   }
 
   private static String getKey(String jobName, long seed) {
     return "seed-" + seed + "/" + jobName + ".csv";
   }
 
-  /** Deletes the objects of a schedule, and returns a violation for each absent or wrong one. */
-  List<String> checkObjects(Map<String, String> digestsByJobName, long seed) throws IOException {
+  /**
+   * Deletes the objects of a schedule, and returns a violation for each absent or wrong one.
+   *
+   * @param expectedDigests from {@link ExpectedResults#computeDigests}
+   */
+  List<String> checkObjects(Map<String, String> expectedDigests, long seed) throws IOException {
     List<String> violations = new ArrayList<>();
-    for (Map.Entry<String, String> expected : digestsByJobName.entrySet()) {
-      String key = getKey(expected.getKey(), seed);
-      byte[] content = server.findObject(key).orElse(null);
-      String digest =
-          content == null ? null : RawClient.computeDigest(new ByteArrayInputStream(content), 0);
-      if (!expected.getValue().equals(digest)) {
-        violations.add(
-            "P5: object %s has digest %s, expected %s".formatted(key, digest, expected.getValue()));
+    for (Map.Entry<String, String> expected : expectedDigests.entrySet()) {
+      List<String> keys = new ArrayList<>(List.of(getKey(expected.getKey(), seed)));
+      String[] names = expected.getKey().split("\\.", -1);
+      if (names.length > 1) {
+        keys.add(findImmutableKey(getKey(names[0], seed), names[1]));
       }
-      server.deleteObject(key);
+      for (String key : keys) {
+        byte[] content = server.findObject(key).orElse(null);
+        String digest =
+            content == null ? null : RawClient.computeDigest(new ByteArrayInputStream(content), 0);
+        if (!expected.getValue().equals(digest)) {
+          violations.add(
+              "P5: object %s has digest %s, expected %s"
+                  .formatted(key, digest, expected.getValue()));
+        }
+      }
     }
+    server.listKeys("seed-" + seed + "/").forEach(server::deleteObject);
     return violations;
+  }
+
+  /** Follows the metadata of a primary object, as a reader that polls it must. */
+  private String findImmutableKey(String primaryKey, String tableName) {
+    String directory = primaryKey.substring(0, primaryKey.lastIndexOf('/') + 1);
+    return Stream.of(
+            server.findMetadata(primaryKey, "winnow-extra-tables").orElse("").split(",", -1))
+        .filter(entry -> entry.startsWith(tableName + "="))
+        .map(entry -> entry.substring(tableName.length() + 1))
+        .map(key -> directory + URLDecoder.decode(key, StandardCharsets.UTF_8))
+        .findFirst()
+        .orElse("for the table " + tableName + " of " + primaryKey);
   }
 
   @Override

@@ -47,7 +47,9 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     /** A quarter of the reads, writes and fsyncs of all workers fail for a few seconds. */
     TRANSIENT_IO_ERRORS,
     /** All nodes handle the requests of clients for a few seconds, but no reply arrives. */
-    LOST_REPLIES;
+    LOST_REPLIES,
+    /** One worker after another is killed, terminated or paused, and returns at once. */
+    CHURN;
 
     boolean affectsAllWorkers() {
       return this == ROLLING_REINSTALL || this == ROTATED_ADDRESSES || this == TRANSIENT_IO_ERRORS;
@@ -87,8 +89,12 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
       return damagesFiles() || this == UNREADABLE_DISK || this == DEAD_DISK;
     }
 
+    boolean replacesDisks() {
+      return this == EMPTY_DISK || this == OLD_DISK || isMaintenance();
+    }
+
     boolean destroysData() {
-      return this == EMPTY_DISK || this == OLD_DISK || damagesBlocks() || isMaintenance();
+      return replacesDisks() || damagesBlocks();
     }
 
     /** Returns what this machine lacks for the fault, or null. */
@@ -113,7 +119,11 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     RACK,
     LEADER,
     FOLLOWER,
-    CLUSTER;
+    CLUSTER,
+    /** The workers of a zone, and its coordinators if those are a minority. */
+    ZONE,
+    /** The driver's worker and another one. */
+    PAIR;
 
     boolean isCoordinator() {
       return this == LEADER || this == FOLLOWER;
@@ -145,6 +155,10 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
 
   Fault withPhase(Phase newPhase) {
     return new Fault(kind, target, newPhase, occurrence, durationMillis, seed);
+  }
+
+  Fault limitDuration(int maxMillis) {
+    return new Fault(kind, target, phase, occurrence, Math.min(durationMillis, maxMillis), seed);
   }
 
   @Override

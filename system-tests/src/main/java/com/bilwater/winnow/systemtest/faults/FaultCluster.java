@@ -38,10 +38,33 @@ final class FaultCluster implements AutoCloseable {
   private final ClusterAccess access;
   private final WinnowClient client;
 
-  /** Creates a cluster in {@code directory} that supports {@code faultKinds}. Starts no node. */
+  private final int workersPerMachine;
+  private final @Nullable DistinctParts distinctParts;
+
   FaultCluster(Path directory, ClusterSettings settings, Set<Fault.Kind> faultKinds)
       throws IOException {
+    this(directory, settings, faultKinds, 1, false);
+  }
+
+  /** Creates a cluster in {@code directory} that supports {@code faultKinds}. Starts no node. */
+  FaultCluster(
+      Path directory,
+      ClusterSettings settings,
+      Set<Fault.Kind> faultKinds,
+      int workersPerMachine,
+      boolean hasDistinctParts)
+      throws IOException {
     cluster = LocalCluster.configure(directory, settings);
+    this.workersPerMachine = workersPerMachine;
+    distinctParts =
+        hasDistinctParts
+            ? new DistinctParts(
+                directory.resolve("parts"),
+                cluster.listNodes().stream()
+                    .filter(node -> node.role() == NodeRole.WORKER)
+                    .map(LocalNode::getId)
+                    .toList())
+            : null;
     log = new ClusterLog(directory.resolve("cluster.log"));
     network =
         faultKinds.stream().anyMatch(Fault.Kind::usesNetworkNamespaces)
@@ -53,7 +76,13 @@ final class FaultCluster implements AutoCloseable {
             : null;
     for (LocalNode node : cluster.listNodes()) {
       NodeProcess process =
-          new NodeProcess(nodes.size(), node, createCommand(node, nodes.size()), log, shell);
+          new NodeProcess(
+              nodes.size(),
+              node,
+              computeLocation(node),
+              createCommand(node, nodes.size(), null),
+              log,
+              shell);
       if (faultKinds.contains(Fault.Kind.CLOCK_JUMP)) {
         process.preloadClockLibrary(NodeProcess.findClockLibrary().orElseThrow());
       }
@@ -79,10 +108,29 @@ final class FaultCluster implements AutoCloseable {
             index -> new CoordinatorAddress(NodeNetwork.getHost(index), NodeNetwork.NODE_PORT));
   }
 
-  private List<String> createCommand(LocalNode node, int index) throws IOException {
+  /** The workers of a machine are in one rack. Coordinators are assigned to zones in turn. */
+  private NodeProcess.Location computeLocation(LocalNode node) {
+    int rackCount = Math.max(1, getSettings().rackCount());
+    int rackIndex = node.index() % rackCount;
+    int zoneCount = getSettings().zoneCount();
+    return new NodeProcess.Location(
+        workersPerMachine == 1
+            ? node.getId()
+            : "machine-%d-%d".formatted(rackIndex, node.index() / rackCount / workersPerMachine),
+        zoneCount == 0 ? "" : "zone-" + rackIndex % zoneCount);
+  }
+
+  private List<String> createCommand(LocalNode node, int index, @Nullable Path launcher)
+      throws IOException {
     NodeSettings settings = cluster.createNodeSettings(node);
     // Linux schedules a session as one group, so nodes that shared one could be starved together.
     List<String> command = new ArrayList<>(List.of("setsid"));
+    if (node.role() == NodeRole.WORKER) {
+      settings.setValue(NodeOption.MACHINE_ID, computeLocation(node).machineId());
+      if (distinctParts != null) {
+        command.addAll(distinctParts.getCommandPrefix(node.getId()));
+      }
+    }
     if (network != null) {
       command.addAll(network.getCommandPrefix(index));
       settings.setValue(NodeOption.BIND, NodeNetwork.getHost(index));
@@ -97,8 +145,47 @@ final class FaultCluster implements AutoCloseable {
         settings.setValue(NodeOption.HTTP_PORT, NodeNetwork.NODE_PORT - 1);
       }
     }
-    command.addAll(NodeCommandLine.createCommand(settings));
+    List<String> nodeCommand = NodeCommandLine.createCommand(settings);
+    if (launcher == null) {
+      command.addAll(nodeCommand);
+    } else {
+      command.addAll(List.of(launcher.toString(), node.role().getLabel()));
+      // The settings follow the role, and releases before 4.0.0 have no zones.
+      nodeCommand.stream()
+          .skip(nodeCommand.indexOf(node.role().getLabel()) + 1L)
+          .filter(assignment -> !assignment.startsWith(NodeOption.ZONE.getKey() + "="))
+          .forEach(assignment -> command.add("--" + assignment));
+    }
     return command;
+  }
+
+  /** Sets the {@code bin/winnow} of the next start of {@code node}; null selects this build. */
+  void setLauncher(NodeProcess node, @Nullable Path launcher) throws IOException {
+    node.setCommand(
+        createCommand(cluster.listNodes().get(node.getIndex()), node.getIndex(), launcher));
+  }
+
+  /** Deletes the data directory and the input parts of a stopped node. */
+  void eraseDisk(NodeProcess node) throws IOException {
+    node.getDisk().eraseData();
+    if (distinctParts != null) {
+      distinctParts.erasePartsOf(node.getId());
+    }
+  }
+
+  Optional<DistinctParts> findDistinctParts() {
+    return Optional.ofNullable(distinctParts);
+  }
+
+  Path getCredentialsDirectory() {
+    return cluster.getCredentialsDirectory();
+  }
+
+  long getMemoryBudget(NodeProcess node) {
+    return cluster
+        .createNodeSettings(cluster.listNodes().get(node.getIndex()))
+        .findValue(NodeOption.MEMORY, Long::parseLong)
+        .orElseThrow();
   }
 
   /** From its next start, {@code worker} has the address of the worker {@code offset} after it. */
@@ -106,7 +193,7 @@ final class FaultCluster implements AutoCloseable {
     List<NodeProcess> workers = getWorkers();
     NodeProcess addressOwner = workers.get((workers.indexOf(worker) + offset) % workers.size());
     worker.setCommand(
-        createCommand(cluster.listNodes().get(worker.getIndex()), addressOwner.getIndex()));
+        createCommand(cluster.listNodes().get(worker.getIndex()), addressOwner.getIndex(), null));
   }
 
   void startNodes() throws Exception {

@@ -28,6 +28,9 @@ final class FaultInjector {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_SNAPSHOT_AGE_MILLIS = 2000;
 
+  private static final int CHURN_INTERVAL_MILLIS = 2000;
+  private static final int CHURN_DURATION_FACTOR = 5;
+
   /** Limits the faults that no job can finish under. */
   private static final int MAX_OUTAGE_MILLIS = 2000 * FaultSchedule.WORKER_TIMEOUT_SECONDS;
 
@@ -45,7 +48,8 @@ final class FaultInjector {
   /** A node has one fault at a time; the next one waits. */
   private final Set<NodeProcess> faultyNodes = new HashSet<>();
 
-  FaultInjector(FaultCluster cluster, List<Fault> faults) {
+  /** Each fault starts up to {@code maxDelay} after its trigger. */
+  FaultInjector(FaultCluster cluster, List<Fault> faults, Duration maxDelay) {
     this.cluster = cluster;
     for (Fault fault : faults) {
       CompletableFuture<ClusterLog.Line> trigger =
@@ -55,7 +59,9 @@ final class FaultInjector {
           fault,
           executor.submit(
               () -> {
-                injectFault(fault, trigger.get());
+                ClusterLog.Line line = trigger.get();
+                Thread.sleep(Math.floorMod(fault.seed(), maxDelay.toMillis() + 1));
+                injectFault(fault, line);
                 return fault;
               }));
     }
@@ -93,9 +99,11 @@ final class FaultInjector {
   private void injectFault(Fault fault, ClusterLog.Line trigger) throws Exception {
     Random random = new Random(fault.seed());
     List<NodeProcess> targets =
-        fault.kind().affectsAllWorkers()
-            ? cluster.getWorkers()
-            : selectTargets(fault.target(), trigger, random);
+        fault.kind() == Fault.Kind.CHURN
+            ? List.of()
+            : fault.kind().affectsAllWorkers()
+                ? cluster.getWorkers()
+                : selectTargets(fault.target(), trigger, random);
     acquireNodes(targets);
     try {
       cluster.getLog().appendNote("injecting " + fault + ": " + targets);
@@ -177,7 +185,21 @@ final class FaultInjector {
             target == Fault.Target.LEADER ? leader : FaultSchedule.drawElement(random, followers));
       }
       case CLUSTER -> cluster.getNodes();
+      case PAIR -> {
+        NodeProcess driver = cluster.findWorker(trigger.source()).orElse(worker);
+        yield List.of(
+            driver,
+            FaultSchedule.drawElement(
+                random, workers.stream().filter(other -> other != driver).toList()));
+      }
+      case ZONE ->
+          listZone(cluster.findWorker(trigger.source()).orElse(worker).getLocation().zone());
     };
+  }
+
+  private List<NodeProcess> listZone(String zone) {
+    return (cluster.getSettings().zoneCount() > 2 ? cluster.getNodes() : cluster.getWorkers())
+        .stream().filter(node -> node.getLocation().zone().equals(zone)).toList();
   }
 
   private List<NodeProcess> listRack(int nodeIndex) {
@@ -191,7 +213,7 @@ final class FaultInjector {
       throws Exception {
     switch (kind) {
       case KILL -> restartNodes(targets, duration, _ -> {});
-      case EMPTY_DISK -> restartNodes(targets, duration, node -> node.getDisk().eraseData());
+      case EMPTY_DISK -> restartNodes(targets, duration, cluster::eraseDisk);
       case OLD_DISK -> {
         applyToNodes(targets, NodeProcess::saveDiskSnapshot);
         Thread.sleep(random.nextInt(MAX_SNAPSHOT_AGE_MILLIS));
@@ -242,6 +264,7 @@ final class FaultInjector {
         holdFault(duration);
         restartNodes(targets, Duration.ZERO, node -> cluster.shiftAddress(node, 0));
       }
+      case CHURN -> churnWorkers(duration.multipliedBy(CHURN_DURATION_FACTOR), random);
       case FULL_DISK -> fillDisks(targets, duration);
       case CLOCK_JUMP -> {
         long offsetSeconds = random.nextLong(-MAX_CLOCK_JUMP_SECONDS, MAX_CLOCK_JUMP_SECONDS);
@@ -260,12 +283,40 @@ final class FaultInjector {
     applyToNodes(targets, NodeProcess::startProcess);
   }
 
+  private void churnWorkers(Duration duration, Random random) throws Exception {
+    for (long count = duration.toMillis() / CHURN_INTERVAL_MILLIS; count >= 0; count--) {
+      NodeProcess worker = FaultSchedule.drawElement(random, cluster.getWorkers());
+      List<NodeProcess> targets = List.of(worker);
+      int action = random.nextInt(4);
+      acquireNodes(targets);
+      try {
+        cluster.getLog().appendNote("churning " + worker);
+        if (action == 0) {
+          applyFault(Fault.Kind.PAUSE, targets, Duration.ofMillis(CHURN_INTERVAL_MILLIS), random);
+        } else {
+          if (action == 1) {
+            worker.terminateProcess();
+            var _ = worker.exitsWithin(EXIT_TIMEOUT);
+          }
+          applyFault(Fault.Kind.KILL, targets, Duration.ZERO, random);
+        }
+      } finally {
+        releaseNodes(targets);
+      }
+      if (nightFinished.await(random.nextInt(2 * CHURN_INTERVAL_MILLIS), TimeUnit.MILLISECONDS)) {
+        return;
+      }
+    }
+  }
+
   private void degradeDisks(
-      List<NodeProcess> targets, DiskFaultLibrary.Mode mode, Duration duration)
-      throws IOException, InterruptedException {
+      List<NodeProcess> targets, DiskFaultLibrary.Mode mode, Duration duration) throws Exception {
     applyToNodes(targets, node -> node.setDiskMode(mode));
     holdFault(duration);
     applyToNodes(targets, node -> node.setDiskMode(DiskFaultLibrary.Mode.HEALTHY));
+    for (NodeProcess node : targets) {
+      node.repeatFailedStart();
+    }
   }
 
   private static Duration limitOutage(Duration duration, int minMillis) {
@@ -276,13 +327,12 @@ final class FaultInjector {
   private void failDisks(List<NodeProcess> targets, DiskFaultLibrary.Mode mode, Duration duration)
       throws Exception {
     Map<NodeProcess, Long> previousCounts = new LinkedHashMap<>();
-    applyToNodes(
-        targets, node -> previousCounts.put(node, node.countFailedDiskCalls().totalCount()));
+    applyToNodes(targets, node -> previousCounts.put(node, node.countDiskCalls().failedCount()));
     applyToNodes(targets, node -> node.setDiskMode(mode));
     for (Map.Entry<NodeProcess, Long> previous : previousCounts.entrySet()) {
       Polling.waitUntil(
           "a disk call of " + previous.getKey() + " fails",
-          () -> previous.getKey().countFailedDiskCalls().totalCount() > previous.getValue());
+          () -> previous.getKey().countDiskCalls().failedCount() > previous.getValue());
     }
     degradeDisks(targets, mode, duration);
   }

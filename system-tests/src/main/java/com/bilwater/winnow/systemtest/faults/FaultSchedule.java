@@ -32,6 +32,15 @@ final class FaultSchedule {
           Fault.Target.LEADER,
           Fault.Target.FOLLOWER);
 
+  private static final List<Fault.Kind> WEIGHTED_GROUP_KINDS =
+      List.of(
+          Fault.Kind.EMPTY_DISK,
+          Fault.Kind.EMPTY_DISK,
+          Fault.Kind.EMPTY_DISK,
+          Fault.Kind.OLD_DISK,
+          Fault.Kind.PARTITION,
+          Fault.Kind.PAUSE);
+
   private FaultSchedule() {}
 
   static List<Fault> drawFaults(long seed, Set<Fault.Kind> kinds, int maxFaultCount) {
@@ -59,6 +68,36 @@ final class FaultSchedule {
     return Stream.concat(
             faults.stream().limit(1).map(fault -> fault.withPhase(Fault.Phase.EXPORT)),
             faults.stream().skip(1))
+        .toList();
+  }
+
+  /**
+   * Returns {@code faults} with a failure of {@code group} in place of the first one. Of the others
+   * it keeps those of a single worker that destroy no data.
+   */
+  static List<Fault> startWithGroup(List<Fault> faults, Set<Fault.Kind> kinds, Fault.Target group) {
+    Fault first = faults.getFirst();
+    List<Fault.Kind> groupKinds = WEIGHTED_GROUP_KINDS.stream().filter(kinds::contains).toList();
+    if (groupKinds.isEmpty()) {
+      return faults;
+    }
+    Fault.Kind kind = drawElement(new SplittableRandom(first.seed()), groupKinds);
+    return Stream.concat(
+            Stream.of(
+                new Fault(
+                    kind,
+                    group,
+                    first.phase(),
+                    first.occurrence(),
+                    first.durationMillis(),
+                    first.seed())),
+            faults.stream()
+                .skip(1)
+                .filter(
+                    fault ->
+                        fault.target() == Fault.Target.WORKER
+                            || fault.target() == Fault.Target.DRIVER)
+                .filter(fault -> !fault.kind().destroysData() && !fault.kind().affectsAllWorkers()))
         .toList();
   }
 

@@ -33,10 +33,10 @@ final class MaintenanceProcedures {
     updateWorkers("undrain", workers);
   }
 
-  private static void reinstallWorkers(List<NodeProcess> workers) throws Exception {
+  private void reinstallWorkers(List<NodeProcess> workers) throws Exception {
     FaultCluster.killNodes(workers);
     for (NodeProcess worker : workers) {
-      worker.getDisk().eraseData();
+      cluster.eraseDisk(worker);
       worker.startProcess();
     }
   }

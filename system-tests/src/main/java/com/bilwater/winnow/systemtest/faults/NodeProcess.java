@@ -28,19 +28,31 @@ final class NodeProcess {
       "while kill -STOP $0; read -t 0.09; status=$?; kill -CONT $0; ((status > 128)); do"
           + " read -t 0.01; done";
 
+  /** The failure domains of a node; {@code zone} is empty in a cluster without zones. */
+  record Location(String machineId, String zone) {}
+
   private final int index;
+  private final Location location;
   private final LocalNode node;
   private final ProcessBuilder builder;
   private final ClusterLog log;
   private final Shell shell;
   private volatile @Nullable Process process;
   private volatile @Nullable Thread logReader;
+  private volatile boolean listening;
   private long peakResidentBytes;
 
-  NodeProcess(int index, LocalNode node, List<String> command, ClusterLog log, Shell shell)
+  NodeProcess(
+      int index,
+      LocalNode node,
+      Location location,
+      List<String> command,
+      ClusterLog log,
+      Shell shell)
       throws IOException {
     this.index = index;
     this.node = node;
+    this.location = location;
     this.log = log;
     this.shell = shell;
     builder = new ProcessBuilder(command).redirectErrorStream(true);
@@ -96,8 +108,8 @@ final class NodeProcess {
         StandardOpenOption.WRITE);
   }
 
-  DiskFaultLibrary.FailedCalls countFailedDiskCalls() throws IOException {
-    return DiskFaultLibrary.FailedCalls.readCounts(getDiskFaultFile());
+  DiskFaultLibrary.CallCounts countDiskCalls() throws IOException {
+    return DiskFaultLibrary.CallCounts.readCounts(getDiskFaultFile());
   }
 
   private Path getDiskFaultFile() {
@@ -123,6 +135,10 @@ final class NodeProcess {
     return node.getId();
   }
 
+  Location getLocation() {
+    return location;
+  }
+
   boolean isWorker() {
     return node.role() == NodeRole.WORKER;
   }
@@ -140,19 +156,47 @@ final class NodeProcess {
   }
 
   void startProcess() throws IOException {
+    listening = false;
     Process started = builder.start();
     process = started;
     logReader =
         Thread.ofPlatform()
             .daemon()
-            .start(
-                () -> started.inputReader().lines().forEach(line -> log.appendLine(getId(), line)));
+            .start(() -> started.inputReader().lines().forEach(this::appendLogLine));
+  }
+
+  private void appendLogLine(String line) {
+    if (line.contains(" listens on ")) {
+      listening = true;
+    }
+    log.appendLine(getId(), line);
+  }
+
+  /**
+   * Starts a worker again if it exits before it listens, as its service manager would. A later exit
+   * remains a violation.
+   */
+  void repeatFailedStart() throws Exception {
+    Polling.waitUntil(this + " listens or exits", () -> listening || !isRunning());
+    if (!isRunning()) {
+      int exitStatus = awaitExit();
+      if (!listening) {
+        log.appendNote("restarting " + this + ", whose start failed with status " + exitStatus);
+        startProcess();
+      }
+    }
   }
 
   /** Sends SIGKILL, without waiting for the exit. */
   void killProcess() {
     samplePeakResidentBytes();
     requireNonNull(process).toHandle().destroyForcibly();
+  }
+
+  /** Sends SIGTERM, without waiting for the exit. */
+  void terminateProcess() {
+    samplePeakResidentBytes();
+    requireNonNull(process).toHandle().destroy();
   }
 
   /** Waits for the exit and the last log line, and returns the exit status. */

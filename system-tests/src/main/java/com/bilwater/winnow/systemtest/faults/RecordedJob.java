@@ -6,11 +6,15 @@ import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,7 @@ final class RecordedJob {
   private final History history;
   private final JobSpec spec;
   private final String requestId = UUID.randomUUID().toString();
+  private final CompletableFuture<JobStatus> batchAcceptance = new CompletableFuture<>();
   private volatile @Nullable String jobId;
 
   RecordedJob(WinnowClient client, RawClient rawClient, History history, JobSpec spec) {
@@ -44,6 +49,24 @@ final class RecordedJob {
     return recordCall(
         Operation.Type.SUBMIT,
         () -> client.submitJob(requestId, spec, forceUpload, createListener()));
+  }
+
+  /** Returns the listener of the batch that submits this job. */
+  Consumer<JobStatus> createBatchListener() {
+    return createListener()
+        .andThen(
+            status -> {
+              if (status.state() != JobState.LOADING) {
+                batchAcceptance.complete(status);
+              }
+            });
+  }
+
+  /** Returns once the batch has seen the job accepted or refused, or throws its failure. */
+  JobStatus waitForBatchAcceptance(Future<JobStatus> outcome) throws Exception {
+    Polling.waitUntil(
+        spec.name() + " is accepted", () -> batchAcceptance.isDone() || outcome.isDone());
+    return (batchAcceptance.isDone() ? batchAcceptance : outcome).get();
   }
 
   /** Submits the job as a client that dies in the middle of its first chunk. */
@@ -73,6 +96,25 @@ final class RecordedJob {
           client.downloadResult(status, outputFile);
           return ExpectedResults.computeDigest(outputFile);
         });
+  }
+
+  /** Downloads the tables after the primary one to {@code results}. */
+  void downloadExtraTables(JobStatus status, ExpectedResults results)
+      throws IOException, InterruptedException {
+    for (JobStatus.Table table : requireNonNull(status.result()).tables()) {
+      if (!table.name().equals(ResultTable.PRIMARY_NAME)) {
+        client.downloadTable(status, table.name(), results.getTableFile(spec.name(), table.name()));
+      }
+    }
+  }
+
+  /**
+   * Waits for a job of an earlier release. Its progress is not recorded, because it may restart.
+   */
+  JobStatus attachJob(String inheritedJobId, Duration timeout) throws InterruptedException {
+    var _ = client.waitForJob(inheritedJobId, timeout, _ -> {});
+    jobId = inheritedJobId;
+    return waitForJob(Duration.ZERO);
   }
 
   /** Reads the result and the status once each, in whatever state the job is. */

@@ -1,19 +1,26 @@
 package com.bilwater.winnow.systemtest.faults;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Concurrent jobs with one history, and readers that probe them until the night is closed. */
 final class RecordedNight implements AutoCloseable {
@@ -58,6 +65,21 @@ final class RecordedNight implements AutoCloseable {
     RecordedJob job = new RecordedJob(client, rawClient, history, spec);
     jobs.add(job);
     return job;
+  }
+
+  /** Submits {@code batchJobs} with one request, and returns their terminal statuses. */
+  List<Future<JobStatus>> submitBatch(List<RecordedJob> batchJobs, boolean forceUpload)
+      throws InterruptedException {
+    List<JobSpec> specs = batchJobs.stream().map(RecordedJob::getSpec).toList();
+    Map<String, Consumer<JobStatus>> listenersByName =
+        batchJobs.stream()
+            .collect(
+                Collectors.toMap(job -> job.getSpec().name(), RecordedJob::createBatchListener));
+    return client.submitBatch(
+        BatchRun.create(UUID.randomUUID().toString(), specs.stream().map(JobSpec::name).toList()),
+        specs,
+        forceUpload,
+        (spec, status) -> requireNonNull(listenersByName.get(spec.name())).accept(status));
   }
 
   /** Runs {@code clients} concurrently, and returns a violation for each one that fails. */

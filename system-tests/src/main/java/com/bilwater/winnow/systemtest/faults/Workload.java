@@ -1,6 +1,10 @@
 package com.bilwater.winnow.systemtest.faults;
 
+import com.bilwater.winnow.cli.node.Directories;
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.JobSpecBuilder;
+import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.generator.Dataset;
 import com.bilwater.winnow.generator.DatasetWriter;
 import com.bilwater.winnow.generator.NightJob;
@@ -15,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The generated jobs that the harness runs. */
@@ -22,14 +27,29 @@ enum Workload {
   /** The standard night of 40 jobs. */
   NIGHT,
   /** Skewed and degenerate inputs; at scale 1 the hub has 50M edges and 4M ids are sparse. */
-  SHAPES;
+  SHAPES,
+  /** The jobs of {@link OptionCatalog}; at scale 1 a graph has 40M edges. */
+  OPTIONS;
 
-  private static final String WORKER_SCHEME = "worker://";
+  private static final long MIN_EVICTED_BYTES = 16 << 20;
 
-  List<NightJob> createJobs(long seed, double scale) {
-    return this == SHAPES
-        ? new ShapeCatalog(seed, scale).createJobs()
-        : new NightSpec(seed, scale, NightSpec.Preset.STANDARD, NightSpec.IdMix.MIXED).createJobs();
+  static final String WORKER_SCHEME = "worker://";
+
+  /** Writes the inputs of the jobs whose names match {@code namePattern}. */
+  List<JobSpec> writeJobs(long seed, double scale, Pattern namePattern, Path inputDirectory)
+      throws IOException {
+    if (this == OPTIONS) {
+      return new OptionCatalog(seed, scale, inputDirectory)
+          .writeInputs().stream().filter(job -> namePattern.matcher(job.name()).find()).toList();
+    }
+    List<NightJob> jobs =
+        this == SHAPES
+            ? new ShapeCatalog(seed, scale).createJobs()
+            : new NightSpec(seed, scale, NightSpec.Preset.STANDARD, NightSpec.IdMix.MIXED)
+                .createJobs();
+    return writeInputs(
+        jobs.stream().filter(job -> namePattern.matcher(job.name()).find()).toList(),
+        inputDirectory);
   }
 
   /** Writes each distinct dataset of {@code jobs} once. */
@@ -62,11 +82,20 @@ enum Workload {
   static List<JobSpec> convertToWorkerParts(List<JobSpec> jobs) throws IOException {
     List<JobSpec> specs = new ArrayList<>();
     for (JobSpec job : jobs) {
-      try (Stream<String> lines = Files.lines(getInputFile(job))) {
-        specs.add(replaceInput(job, WORKER_SCHEME + job.input(), lines.skip(1).count()));
-      }
+      specs.add(
+          job.inputOptions().equals(InputOptions.DEFAULTS)
+              ? replaceInput(job, WORKER_SCHEME + job.input())
+                  .minRecords(countRows(getInputFile(job)))
+                  .build()
+              : job);
     }
     return specs;
+  }
+
+  static long countRows(Path csvFile) throws IOException {
+    try (Stream<String> lines = Files.lines(csvFile)) {
+      return lines.skip(1).count();
+    }
   }
 
   static boolean hasWorkerParts(JobSpec job) {
@@ -77,22 +106,51 @@ enum Workload {
     return Path.of(job.input().substring(hasWorkerParts(job) ? WORKER_SCHEME.length() : 0));
   }
 
-  /** Returns {@code job} with a new hard link as its input, which the caller may delete. */
+  /** Returns {@code job} with new hard links as its inputs, for {@link #deleteInput}. */
   static JobSpec linkInput(JobSpec job, Path directory) throws IOException {
-    Path link = Files.createLink(directory.resolve(job.name() + "-input.csv"), getInputFile(job));
-    return replaceInput(job, (hasWorkerParts(job) ? WORKER_SCHEME : "") + link, job.minRecords());
+    JobSpecBuilder builder = job.toBuilder();
+    if (!DistinctParts.hasParts(job)) {
+      Path source = getInputFile(job);
+      Path link =
+          directory.resolve(job.name() + (Files.isDirectory(source) ? "-table" : "-input.csv"));
+      linkTree(source, link);
+      builder = replaceInput(job, (hasWorkerParts(job) ? WORKER_SCHEME : "") + link);
+    }
+    for (Map.Entry<String, String> sideInput : job.getSideInputs().entrySet()) {
+      Path link = directory.resolve(job.name() + "-input-" + sideInput.getKey() + ".csv");
+      linkTree(Path.of(sideInput.getValue()), link);
+      builder.sideInput(sideInput.getKey(), link.toString());
+    }
+    return builder.build();
   }
 
-  static JobSpec replaceOutput(JobSpec job, String output) {
-    JsonObject fields = ApiJson.GSON.toJsonTree(job).getAsJsonObject();
-    fields.addProperty("output", output);
-    return ApiJson.GSON.fromJson(fields, JobSpec.class);
+  private static void linkTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Path link = target.resolve(source.relativize(path));
+        if (Files.isDirectory(path)) {
+          Files.createDirectories(link);
+        } else if (Files.size(Files.createLink(link, path)) >= MIN_EVICTED_BYTES) {
+          // A large worker uses direct I/O only for text that is not in the page cache.
+          PageCache.evictRange(link, 0, 0);
+        }
+      }
+    }
   }
 
-  private static JobSpec replaceInput(JobSpec job, String input, long minRecords) {
+  /** Deletes the links of a job from {@link #linkInput}. */
+  static void deleteInput(JobSpec job) throws IOException {
+    if (!DistinctParts.hasParts(job)) {
+      Directories.deleteTree(getInputFile(job));
+    }
+    for (String location : job.getSideInputs().values()) {
+      Files.delete(Path.of(location));
+    }
+  }
+
+  static JobSpecBuilder replaceInput(JobSpec job, String input) {
     JsonObject fields = ApiJson.GSON.toJsonTree(job).getAsJsonObject();
     fields.addProperty("input", input);
-    fields.addProperty("min_records", minRecords);
-    return ApiJson.GSON.fromJson(fields, JobSpec.class);
+    return ApiJson.GSON.fromJson(fields, JobSpec.class).toBuilder();
   }
 }

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.systemtest.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.bilwater.winnow.cli.cluster.LocalCluster;
 import java.net.URI;
@@ -66,6 +67,26 @@ class FaultCampaignIT {
                 assertThat(output)
                     .contains("DEAD_DISK=1", "TRANSIENT_IO_ERRORS=1")
                     .containsPattern("Failed calls on block files: [1-9]"));
+  }
+
+  /** The seed selects the loss of a zone's disks. Distinct parts require user namespaces. */
+  @Test
+  void seededScheduleKeepsEveryPromiseOfJobOptionsOnDistinctParts() throws Exception {
+    assumeTrue(
+        new ProcessBuilder(
+                    "sh",
+                    "-c",
+                    "PATH=$PATH:/usr/sbin:/sbin unshare --map-root-user --net ip link add type"
+                        + " veth")
+                .start()
+                .waitFor()
+            == 0);
+    assertThat(
+            runFaults(
+                "run --output run --workload options --scale 0.0002 --seed 2 --schedules 1 --zones"
+                    + " 3 --select msf-probes|different-previous|msf-median|capacities"
+                    + " --distinct-parts --batch --s3-output --faults EMPTY_DISK"))
+        .contains("1 schedules without a violation", "EMPTY_DISK of ZONE");
   }
 
   @Test

@@ -147,6 +147,16 @@ class S3ReplacementIT {
   }
 
   @Test
+  void refusesAnOutputThatIsItsVertexTable() throws Exception {
+    writeObject("edges.csv", "source,target\n1,2\n");
+    writeObject("sites.csv", "id,city\n1,Oslo\n2,Rome\n");
+    String command =
+        "submit matching --input %sedges.csv --different city --vertex-table %<ssites.csv --output %<ssites.csv"
+            .formatted(prefixUrl);
+    assertThat(runWinnow(ExitStatus.REFUSED, command, Map.of())).contains("outside the input");
+  }
+
+  @Test
   void replacesNoTableUnlessAllAreUploaded() throws Exception {
     runJob(0, "first --list-components");
     server.setFaultSelector(

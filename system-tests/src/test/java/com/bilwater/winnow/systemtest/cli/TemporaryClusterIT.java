@@ -36,17 +36,21 @@ class TemporaryClusterIT {
   @Test
   void runsTheCommandsOfTheTutorial() throws Exception {
     CommandRunner runner = CommandRunner.create(directory);
-    String prefix = "    bin/winnow ";
-    List<String> commands =
-        Files.readAllLines(CommandRunner.REPOSITORY.resolve("docs/tutorial.md")).stream()
-            .filter(line -> line.startsWith(prefix))
-            .map(line -> line.substring(prefix.length()))
-            .toList();
-    assertThat(commands).hasSize(4);
-    for (String command : commands) {
-      runner.runWinnow(0, command);
+    String tutorial = Files.readString(CommandRunner.REPOSITORY.resolve("docs/tutorial.md"));
+    List<String> commands = tutorial.lines().filter(line -> line.startsWith("    ")).toList();
+    assertThat(commands).filteredOn(command -> command.contains(" verify-batch ")).hasSize(2);
+    Files.write(directory.resolve("tutorial.sh"), commands);
+    Files.createSymbolicLink(
+        Files.createDirectory(directory.resolve("bin")).resolve("winnow"), CommandRunner.WINNOW);
+    try {
+      runner.startProgram(Path.of("sh"), "-ex tutorial.sh", Map.of()).expectExit(0);
+    } finally {
+      runner.runWinnow(0, "cluster down tutorial-cluster");
     }
 
+    assertThat(tutorial)
+        .contains(
+            Files.readString(directory.resolve("examples/tutorial/second/caches.changes.csv")));
     Path results = directory.resolve("examples/tutorial/second");
     assertThat(results.resolve("caches.csv")).content().contains(",pop-00\n", ",pop-01\n");
     for (String name : List.of("backbone", "backups", "caches")) {

@@ -135,7 +135,15 @@ class FaultScenariosIT {
     }
 
     cluster.awaitReadiness();
-    assertThat(worker.getDisk().directory()).isDirectoryNotContaining("glob:**.tmp");
+    // A worker that has just registered may be replacing catalog-id, but a leaked file stays.
+    assertThat(listTemporaryFiles(worker)).allMatch(name -> name.endsWith("/catalog-id.tmp"));
+    assertThat(Polling.waitUntilEmpty(() -> listTemporaryFiles(worker))).isEmpty();
+  }
+
+  private static List<String> listTemporaryFiles(NodeProcess worker) throws IOException {
+    try (Stream<Path> files = Files.list(worker.getDisk().directory())) {
+      return files.map(Path::toString).filter(name -> name.endsWith(".tmp")).toList();
+    }
   }
 
   @Test

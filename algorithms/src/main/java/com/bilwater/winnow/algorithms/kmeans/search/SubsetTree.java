@@ -6,11 +6,12 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a changing subset of fixed points. Each member has a reach: the squared distance within
- * which a query affects it. Ties go to the lowest index.
+ * which a query affects it. By default, ties go to the lowest index.
  */
 public final class SubsetTree {
   private static final double ABSENT = -1;
@@ -76,7 +77,12 @@ public final class SubsetTree {
 
   /** Returns a search for one thread. Several may run at once while the subset does not change. */
   public Search createSearch(int resultCount) {
-    return new Search(resultCount);
+    return createSearch(resultCount, IntUnaryOperator.identity());
+  }
+
+  /** Returns a search whose ties go to the member with the lowest {@code tieKey}. */
+  public Search createSearch(int resultCount, IntUnaryOperator tieKey) {
+    return new Search(resultCount, tieKey);
   }
 
   /** The state of one query at a time. */
@@ -84,10 +90,12 @@ public final class SubsetTree {
     private final double[] squaredGaps = new double[points.getDimensionCount()];
     private final int[] indexes;
     private final double[] distances;
+    private final IntUnaryOperator tieKey;
     private int excludedIndex;
     private @Nullable IntConsumer visitor;
 
-    private Search(int resultCount) {
+    private Search(int resultCount, IntUnaryOperator tieKey) {
+      this.tieKey = tieKey;
       indexes = new int[resultCount];
       distances = new double[resultCount];
     }
@@ -161,9 +169,16 @@ public final class SubsetTree {
       }
     }
 
+    private boolean precedesResult(int index, double distance, int rank) {
+      return distance < distances[rank]
+          || (distance == distances[rank]
+              && indexes[rank] != PointTree.NOT_FOUND
+              && tieKey.applyAsInt(index) < tieKey.applyAsInt(indexes[rank]));
+    }
+
     private void insertResult(int index, double distance) {
       for (int rank = indexes.length - 1;
-          rank >= 0 && isNearer(index, distance, indexes[rank], distances[rank]);
+          rank >= 0 && precedesResult(index, distance, rank);
           rank--) {
         if (rank + 1 < indexes.length) {
           indexes[rank + 1] = indexes[rank];
@@ -175,7 +190,7 @@ public final class SubsetTree {
     }
   }
 
-  /** Returns whether a search prefers point {@code index} to point {@code otherIndex}. */
+  /** Returns whether a default search prefers point {@code index} to point {@code otherIndex}. */
   public static boolean isNearer(int index, double distance, int otherIndex, double otherDistance) {
     return distance < otherDistance || (distance == otherDistance && index < otherIndex);
   }

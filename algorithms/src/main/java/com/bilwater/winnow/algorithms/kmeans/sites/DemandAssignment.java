@@ -23,6 +23,9 @@ final class DemandAssignment {
   /** Covers the rounding of the triangle inequality. */
   private static final double REACH_FACTOR = 1 + 1e-9;
 
+  /** Covers the rounding of a centroid of rows that are equidistant from two sites. */
+  private static final double TIE_FACTOR = 1 + 1e-6;
+
   private final SitePool pool;
   private final Demand demand;
   private final PointSet points;
@@ -89,6 +92,10 @@ final class DemandAssignment {
 
   /** Returns whether {@code site}, at the squared {@code distance}, precedes {@link #getSite}. */
   boolean isNearer(int point, int rank, int site, double distance) {
+    if (pool.getSpec().reordersCandidates()) {
+      // An opening site has no center yet, so it loses ties.
+      return distance < getDistance(point, rank);
+    }
     return SubsetTree.isNearer(site, distance, getSite(point, rank), getDistance(point, rank));
   }
 
@@ -157,6 +164,16 @@ final class DemandAssignment {
 
   private void assignPoint(int point) {
     search.findNearest(points.getPoint(point, query), NONE);
+    int home = demand.getHomeSite(point);
+    if (pool.getSpec().reordersCandidates() && home != search.getIndex(0) && pool.isOpen(home)) {
+      // The survey has already resolved the ties of these rows in favor of their home site.
+      double distance = pool.getPoints().computeSquaredDistance(home, query);
+      if (distance <= search.getSquaredDistance(0) * TIE_FACTOR) {
+        moveEntry(2 * point, home, distance);
+        moveEntry(2 * point + 1, search.getIndex(0), distance);
+        return;
+      }
+    }
     for (int rank = 0; rank < 2; rank++) {
       moveEntry(2 * point + rank, search.getIndex(rank), search.getSquaredDistance(rank));
     }

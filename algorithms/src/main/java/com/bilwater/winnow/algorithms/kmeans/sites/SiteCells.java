@@ -7,25 +7,40 @@ import com.bilwater.winnow.algorithms.kmeans.search.SubsetTree;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Divides the rows nearest to each site into cells, by the nearest of a few other open sites.
  *
  * <p>A cell of a closed site thus has one nearest open site, and a cell of an open site has one
  * that takes its rows if that site closes. So the cells' totals give the loads almost exactly.
+ *
+ * <p>The exception is a row whose nearest open site is not among those few, as is common in many
+ * dimensions. With a previous result, such a row belongs to a cell of that open site instead,
+ * because the change threshold needs the exact cost and loads of the open sites. With candidates,
+ * so does a row with several nearest open sites: as in the result, it counts for the lowest center.
  */
 public final class SiteCells {
   private static final int CHUNK_SITE_COUNT = 1024;
 
+  /** Covers the rounding of the triangle inequality. */
+  private static final double BOUND_FACTOR = 1 + 1e-9;
+
+  private final SitePool pool;
   private final PointSet sites;
   private final int cellsPerSite;
 
   /** For each cell, the open site that defines it. The last one repeats if there are too few. */
   private final IntArray neighbors;
 
+  /** Of several equidistant open sites, the one with the lowest key gets a row. */
+  private final IntUnaryOperator tieKey;
+
   public SiteCells(TaskContext context, SitePool pool) {
+    this.pool = pool;
     sites = pool.getPoints();
     cellsPerSite = pool.getSpec().getCellsPerSite();
+    tieKey = createTieKey(context.getMemory(), pool);
     neighbors =
         IntArray.allocate(context.getMemory(), "site neighbors", pool.getSpec().getCellCount());
     context.runInParallel(
@@ -48,7 +63,24 @@ public final class SiteCells {
   }
 
   public static long getRequiredBytes(SiteSpec spec) {
-    return TaskMemory.alignSize((long) spec.getCellCount() * Integer.BYTES);
+    return TaskMemory.alignSize((long) spec.getCellCount() * Integer.BYTES)
+        + (spec.reordersCandidates()
+            ? 2 * TaskMemory.alignSize((long) spec.getSiteCount() * Integer.BYTES)
+            : 0);
+  }
+
+  /** Maps each open site to its center in a result of the open sites, if those are k candidates. */
+  private static IntUnaryOperator createTieKey(TaskMemory memory, SitePool pool) {
+    SiteSpec spec = pool.getSpec();
+    if (!spec.reordersCandidates() || pool.getOpenCount() != spec.centerCount()) {
+      return IntUnaryOperator.identity();
+    }
+    IntArray order = SiteOutput.computeCenterOrder(memory, pool);
+    IntArray centers = IntArray.allocate(memory, "site centers", spec.getSiteCount());
+    for (int center = 0; center < spec.centerCount(); center++) {
+      centers.set(order.get(center), center);
+    }
+    return centers::get;
   }
 
   /** Returns a search for one thread, and for batches of up to {@code batchRows}. */
@@ -65,6 +97,9 @@ public final class SiteCells {
     private final double[] coordinates;
     private final double[] distances;
     private final double[] smallest;
+    private final double[] secondSmallest;
+    private final double[] point = new double[sites.getDimensionCount()];
+    private final SubsetTree.Search openSiteSearch = pool.getOpenSites().createSearch(2, tieKey);
 
     private Search(int batchRows) {
       cells = new int[batchRows];
@@ -72,11 +107,69 @@ public final class SiteCells {
       coordinates = new double[batchRows];
       distances = new double[batchRows];
       smallest = new double[batchRows];
+      secondSmallest = new double[batchRows];
     }
 
-    /** Returns the cell of each row of a searched {@code batch}, until the next call. */
+    /**
+     * Returns the cell of each row of a searched {@code batch}, until the next call. Afterwards the
+     * batch has the site of that cell as each row's center.
+     */
     public int[] findCells(PointBatch batch) {
+      computeCells(batch);
+      if (pool.getSpec().previous() != null && reassignRows(batch)) {
+        computeCells(batch);
+      }
+      return cells;
+    }
+
+    /**
+     * Assigns each row whose cell has the wrong nearest open site to the right one. Returns whether
+     * {@code batch} has such a row.
+     */
+    private boolean reassignRows(PointBatch batch) {
+      boolean reassigned = false;
+      for (int row = 0; row < batch.rowCount; row++) {
+        int site = batch.nearestCenters[row];
+        boolean open = pool.isOpen(site);
+        double nearest = open ? batch.squaredDistances[row] : smallest[row];
+        if ((open && !pool.getSpec().reordersCandidates())
+            || (!isTie(nearest, open ? smallest[row] : secondSmallest[row])
+                && excludesOtherSites(batch, row, nearest))) {
+          continue;
+        }
+        openSiteSearch.findNearest(batch.getPoint(row, point), SitePool.NONE);
+        if (openSiteSearch.getIndex(0) != (open ? site : neighbors.get(cells[row]))
+            || (!open
+                && isTie(
+                    openSiteSearch.getSquaredDistance(0), openSiteSearch.getSquaredDistance(1)))) {
+          batch.nearestCenters[row] = openSiteSearch.getIndex(0);
+          batch.squaredDistances[row] = openSiteSearch.getSquaredDistance(0);
+          reassigned = true;
+        }
+      }
+      return reassigned;
+    }
+
+    /** Returns whether the order of the centers may decide between two squared distances. */
+    private boolean isTie(double nearest, double secondNearest) {
+      return pool.getSpec().reordersCandidates() && secondNearest <= nearest * BOUND_FACTOR;
+    }
+
+    /**
+     * Returns whether the triangle inequality puts all other open sites within the squared {@code
+     * distance} of {@code row} among the neighbors.
+     */
+    private boolean excludesOtherSites(PointBatch batch, int row, double distance) {
+      int site = batch.nearestCenters[row];
+      int lastNeighbor = neighbors.get((site + 1L) * cellsPerSite - 1);
+      double radius = Math.sqrt(batch.squaredDistances[row]) + Math.sqrt(distance);
+      return radius * radius * BOUND_FACTOR
+          < sites.computeSquaredDistance(lastNeighbor, sites.getPoint(site, point));
+    }
+
+    private void computeCells(PointBatch batch) {
       Arrays.fill(smallest, Double.POSITIVE_INFINITY);
+      Arrays.fill(secondSmallest, Double.POSITIVE_INFINITY);
       Arrays.fill(cells, 0);
       for (int rank = 0; rank < cellsPerSite && cellsPerSite > 1; rank++) {
         gatherNeighbors(batch.nearestCenters, batch.rowCount, rank);
@@ -90,7 +183,6 @@ public final class SiteCells {
       for (int row = 0; row < batch.rowCount; row++) {
         cells[row] += batch.nearestCenters[row] * cellsPerSite;
       }
-      return cells;
     }
 
     private void gatherNeighbors(int[] nearestSites, int rowCount, int rank) {
@@ -113,6 +205,8 @@ public final class SiteCells {
         cells[row] ^= (cells[row] ^ rank) & mask;
       }
       for (int row = 0; row < rowCount; row++) {
+        secondSmallest[row] =
+            Math.min(secondSmallest[row], Math.max(smallest[row], distances[row]));
         smallest[row] = Math.min(smallest[row], distances[row]);
       }
     }

@@ -41,20 +41,27 @@ public final class SiteOutput {
     this.context = context;
     this.pool = pool;
     spec = pool.getSpec();
-    order = IntArray.allocate(context.getMemory(), "center order", spec.centerCount());
+    order = computeCenterOrder(context.getMemory(), pool);
+  }
+
+  /** Returns the site of each center, for a {@code pool} with k open sites. */
+  static IntArray computeCenterOrder(TaskMemory memory, SitePool pool) {
+    SiteSpec spec = pool.getSpec();
+    IntArray order = IntArray.allocate(memory, "center order", spec.centerCount());
     order.segment().fill((byte) SitePool.NONE);
-    listOpenSites()
-        .filter(this::keepsRow)
+    IntStream.range(0, spec.getSiteCount())
+        .filter(site -> pool.isOpen(site) && keepsRow(pool, site))
         .forEach(site -> order.set(pool.getPreviousRow(site), site));
     int center = 0;
     for (int site = 0; site < spec.getSiteCount(); site++) {
-      if (pool.isOpen(site) && !keepsRow(site)) {
+      if (pool.isOpen(site) && !keepsRow(pool, site)) {
         while (order.get(center) != SitePool.NONE) {
           center++;
         }
         order.set(center, site);
       }
     }
+    return order;
   }
 
   public static long getRequiredBytes(SiteSpec spec) {
@@ -101,8 +108,8 @@ public final class SiteOutput {
     return IntStream.range(0, spec.getSiteCount()).filter(pool::isOpen);
   }
 
-  private boolean keepsRow(int site) {
-    return pool.isPrevious(site) && pool.getPreviousRow(site) < spec.centerCount();
+  private static boolean keepsRow(SitePool pool, int site) {
+    return pool.isPrevious(site) && pool.getPreviousRow(site) < pool.getSpec().centerCount();
   }
 
   private RowWriter startRun(int partition, List<ColumnType> types) {

@@ -227,6 +227,14 @@ public final class SitePool {
     return isFixed(site) || isPrevious(site);
   }
 
+  /** Returns whether the open sites are k candidates, and are all previous and fixed ones. */
+  boolean hasOnlyPreviousCandidates() {
+    return spec.candidates() != null
+        && spec.previous() != null
+        && openCount == spec.centerCount()
+        && countSites(site -> isOpen(site) != isPreferred(site)) == 0;
+  }
+
   /** Returns the part of a scaled {@code load} that exceeds the capacity of {@code site}. */
   double computeOverflow(int site, double load) {
     return spec.candidates() == null

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves k sites of a pool open. It closes the site that adds least to the objective of {@link
@@ -52,6 +53,8 @@ public final class SiteSearch {
   private final KeyedIndexes proposals;
   private final double[] position;
   private int heapSize;
+  private @Nullable SwapTrial trial;
+  private boolean swapped;
 
   public SiteSearch(TaskContext context, SitePool pool, Demand demand) {
     this.context = context;
@@ -78,10 +81,24 @@ public final class SiteSearch {
   /**
    * Runs the search, and returns whether the sites are worth another survey. Loads are estimates
    * near the sites that opened or closed, which matters only for those near their capacity.
+   *
+   * @param earlierTrial what {@link #getTrial} returned in the preceding survey
+   * @param last whether no further survey can follow
    */
-  public boolean chooseSites() {
+  public boolean chooseSites(@Nullable SwapTrial earlierTrial, boolean last) {
     boolean hasSurplus = pool.getOpenCount() > pool.getSpec().centerCount();
     double surveyedOverflow = evaluator.computeOverflowShare();
+    trial =
+        earlierTrial == null && pool.hasOnlyPreviousCandidates()
+            ? new SwapTrial(computeCost(), surveyedOverflow, 0, false)
+            : earlierTrial;
+    if (trial != null && last) {
+      if (trial.needsConfirmation()) {
+        confirmSwaps(trial);
+        return false;
+      }
+      evaluator.ignoreRelief();
+    }
     closeSurplus(site -> !pool.isPreferred(site));
     closeSurplus(site -> !pool.isFixed(site));
     for (int sweep = 0; sweep < MAX_SWEEP_COUNT; sweep++) {
@@ -98,12 +115,31 @@ public final class SiteSearch {
       restoreEqualSites();
       return false;
     }
+    if (trial != null && trial.needsConfirmation()) {
+      if (!swapped) {
+        confirmSwaps(trial);
+      }
+      return swapped;
+    }
     return hasSurplus
         ? pool.countSites(
                 site -> pool.computeOverflow(site, MAX_LOAD_ERROR * assignment.getLoad(site)) > 0)
             > 0
         : surveyedOverflow - evaluator.computeOverflowShare()
             > SwapEvaluator.TOLERATED_OVERFLOW_SHARE;
+  }
+
+  /** Returns null unless the job began with exactly k previous and fixed candidates. */
+  public @Nullable SwapTrial getTrial() {
+    return trial;
+  }
+
+  /** Ends the search. The open sites must be those that the survey measured. */
+  private void confirmSwaps(SwapTrial swaps) {
+    if (!swaps.isConfirmed(computeCost(), evaluator.computeOverflowShare())) {
+      IntStream.range(0, siteCount).filter(pool::isOpen).forEach(pool::closeSite);
+      IntStream.range(0, siteCount).filter(pool::isPreferred).forEach(pool::openSite);
+    }
   }
 
   private double computeCost() {
@@ -243,6 +279,11 @@ public final class SiteSearch {
     if (closedSite == NONE) {
       return false;
     }
+    if (trial != null) {
+      trial =
+          trial.addSwap(evaluator.computeRequiredGain(closedSite), evaluator.gainsCost(closedSite));
+    }
+    swapped = true;
     assignment.openSite(site);
     assignment.closeSite(closedSite);
     return true;

@@ -44,6 +44,11 @@ public record SiteSpec(
     return previous == null ? 0 : previous.rowCount;
   }
 
+  /** Returns whether loads depend on an order of the centers that is not the order of the pool. */
+  boolean reordersCandidates() {
+    return candidates != null && previous != null;
+  }
+
   /** Returns what a survey sums. Only a comparison with previous sites needs the cells' costs. */
   public CellTotals.Kind getTotalsKind() {
     return previous == null ? CellTotals.Kind.CENTROIDS : CellTotals.Kind.MOMENTS;

@@ -31,10 +31,14 @@ final class SwapEvaluator {
 
   private final double totalWeight;
   private double minRelief;
+  private boolean ignoresRelief;
   private int openedSite = SitePool.NONE;
   private double openingCost;
   private double openingOverflow;
   private long visitCount;
+
+  /** The part of the last {@link #evaluateClosing} that is not the price of overflow. */
+  private double closingCost;
 
   SwapEvaluator(TaskMemory memory, SitePool pool, PointSet points, DemandAssignment assignment) {
     this.pool = pool;
@@ -152,11 +156,25 @@ final class SwapEvaluator {
       int target = closingLoads.getSite(index);
       overflow += computeOverflow(target, closingLoads.getSum(target)) - computeOverflow(target, 0);
     }
-    if (pool.isPrevious(site)) {
-      cost += pool.getSpec().changeThreshold() * assignment.getCost(site);
-      overflow = overflow < 0 && overflow > -minRelief ? 0 : overflow;
-    }
-    return cost + overflowPrice * overflow;
+    closingCost = cost + computeRequiredGain(site);
+    boolean ignored =
+        overflow < 0 && (ignoresRelief || (pool.isPrevious(site) && overflow > -minRelief));
+    return closingCost + (ignored ? 0 : overflowPrice * overflow);
+  }
+
+  /** Returns the gain that replacing the open {@code site} requires. */
+  double computeRequiredGain(int site) {
+    return pool.isPrevious(site) ? pool.getSpec().changeThreshold() * assignment.getCost(site) : 0;
+  }
+
+  /** Returns whether the cost alone justifies closing {@code site} after the opening. */
+  boolean gainsCost(int site) {
+    return evaluateClosing(site) < 0 && closingCost < 0;
+  }
+
+  /** Makes less overflow justify no swap. More overflow keeps its price. */
+  void ignoreRelief() {
+    ignoresRelief = true;
   }
 
   private double computeOpenedDistance(int point) {

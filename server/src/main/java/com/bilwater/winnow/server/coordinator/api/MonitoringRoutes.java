@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
 import com.bilwater.winnow.server.http.HttpCall;
+import com.bilwater.winnow.server.http.Metric;
 import com.bilwater.winnow.server.http.MetricsPage;
 import java.io.IOException;
 import java.util.List;
@@ -58,42 +59,24 @@ final class MonitoringRoutes {
     MetricsPage page =
         leading ? service.callLeader(MonitoringRoutes::createClusterMetrics) : new MetricsPage();
     page.addNodeCounters();
-    page.addGauge("winnow_coordinator_leader", "1 if this coordinator leads.", leading ? 1 : 0);
-    page.addGauge(
-        "winnow_coordinator_ready",
-        "1 if this coordinator has caught up and knows a leader.",
-        isReady() ? 1 : 0);
-    page.addGauge(
-        "winnow_coordinator_waiting_for_resume",
-        "1 if no leader is elected until a coordinator returns or 'winnow cluster resume' runs.",
-        log.isWaitingForResume() ? 1 : 0);
-    page.addGauge(
-        "winnow_coordinator_missing_members",
-        "Coordinators that this one does not reach, or that have another log.",
+    page.addSample(Metric.COORDINATOR_LEADER, leading ? 1 : 0);
+    page.addSample(Metric.COORDINATOR_READY, isReady() ? 1 : 0);
+    page.addSample(Metric.COORDINATOR_WAITING_FOR_RESUME, log.isWaitingForResume() ? 1 : 0);
+    page.addSample(
+        Metric.COORDINATOR_MISSING_MEMBERS,
         countMatches(log.getMemberStates(), state -> state == MemberState.UNREACHABLE));
-    page.addGauge(
-        "winnow_catalog_loss_detected",
-        "1 if this leader rejects workers and submissions because its catalog has lost data.",
-        leading && service.isLossDetected() ? 1 : 0);
+    page.addSample(Metric.CATALOG_LOSS_DETECTED, leading && service.isLossDetected() ? 1 : 0);
     Optional<String> diskProblem = log.findDiskProblem();
-    page.addGauge(
-        "winnow_coordinator_degraded",
-        "1 if this coordinator's disk hangs or fails.",
-        diskProblem.isPresent() ? 1 : 0,
-        "reason",
-        diskProblem.orElse(""));
-    page.addGauge(
-        "winnow_coordinator_peak_resident_bytes",
-        "Peak resident memory of this process.",
-        (double) ProcessMemory.readPeakResidentBytes());
+    page.addSample(
+        Metric.COORDINATOR_DEGRADED, diskProblem.isPresent() ? 1 : 0, diskProblem.orElse(""));
+    page.addSample(
+        Metric.COORDINATOR_PEAK_RESIDENT_BYTES, (double) ProcessMemory.readPeakResidentBytes());
     credentials
         .findCertificateExpiry()
         .ifPresent(
             expiry ->
-                page.addGauge(
-                    "winnow_certificate_expiry_timestamp_seconds",
-                    "When the node certificate of this process expires.",
-                    (double) expiry.getEpochSecond()));
+                page.addSample(
+                    Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS, (double) expiry.getEpochSecond()));
     page.sendTo(call);
   }
 
@@ -101,71 +84,40 @@ final class MonitoringRoutes {
     MetricsPage page = new MetricsPage();
     List<JobStatus> jobs =
         leader.getCatalog().getJobs().stream().map(leader::getJobStatus).toList();
-    page.addCounter(
-        "winnow_jobs_submitted_total",
-        "Jobs submitted since the cluster was created.",
-        (double) leader.getCatalog().countSubmissions());
+    page.addSample(Metric.JOBS_SUBMITTED_TOTAL, (double) leader.getCatalog().countSubmissions());
     for (JobState state : JobState.values()) {
-      page.addGauge(
-          "winnow_jobs",
-          "Retained jobs by state.",
-          countMatches(jobs, job -> job.state() == state),
-          "state",
-          state.name());
+      page.addSample(Metric.JOBS, countMatches(jobs, job -> job.state() == state), state.name());
     }
-    page.addGauge(
-        "winnow_jobs_waiting",
-        "Unfinished jobs that cannot proceed.",
+    page.addSample(
+        Metric.JOBS_WAITING,
         countMatches(jobs, job -> job.progress() != null && job.progress().waitingFor() != null));
-    page.addGauge(
-        "winnow_rerun_tasks",
-        "Rerun tasks of the retained jobs.",
-        (double) jobs.stream().mapToLong(JobStatus::rerunTaskCount).sum());
+    page.addSample(
+        Metric.RERUN_TASKS, (double) jobs.stream().mapToLong(JobStatus::rerunTaskCount).sum());
     JobMetrics.addMetrics(page, jobs);
-    page.addGauge(
-        "winnow_results_lost",
-        "Retained results that have lost every replica of a block.",
+    page.addSample(
+        Metric.RESULTS_LOST,
         (double)
             leader.getCatalog().getJobs().stream().filter(job -> job.getLoss() != null).count());
-    page.addGauge(
-        "winnow_workers_with_changed_disks",
-        "Workers whose disk change refuses worker:// inputs until 'winnow cluster confirm-workers'"
-            + " runs.",
+    page.addSample(
+        Metric.WORKERS_WITH_CHANGED_DISKS,
         countMatches(
             List.copyOf(leader.getCatalog().getWorkers().getEntries()),
             worker ->
                 worker.mode() != WorkerEntry.Mode.REMOVED && !worker.diskChanges().isEmpty()));
     List<ClusterStatus.Node> workers = leader.getFleet().listWorkers();
     for (String state : List.of("UP", "DEGRADED", "DRAINING", "DRAINED", "DOWN")) {
-      page.addGauge(
-          "winnow_workers",
-          "Workers by state.",
-          countMatches(workers, worker -> worker.state().equals(state)),
-          "state",
-          state);
+      page.addSample(
+          Metric.WORKERS, countMatches(workers, worker -> worker.state().equals(state)), state);
     }
     workers.stream()
         .filter(worker -> worker.state().equals("DEGRADED"))
-        .forEach(
-            worker ->
-                page.addGauge(
-                    "winnow_degraded_worker",
-                    "1 for each worker that is DEGRADED.",
-                    1,
-                    "worker",
-                    worker.id()));
-    page.addGauge(
-        "winnow_broken_paths",
-        "Pairs of racks or of workers that cannot reach each other.",
-        leader.getFleet().getBrokenPaths().size());
-    page.addGauge(
-        "winnow_max_heartbeat_age_seconds",
-        "The longest silence of a worker that is not down.",
+        .forEach(worker -> page.addSample(Metric.DEGRADED_WORKER, 1, worker.id()));
+    page.addSample(Metric.BROKEN_PATHS, leader.getFleet().getBrokenPaths().size());
+    page.addSample(
+        Metric.MAX_HEARTBEAT_AGE_SECONDS,
         workers.stream().mapToDouble(ClusterStatus.Node::heartbeatAgeSeconds).reduce(0, Math::max));
-    page.addGauge(
-        "winnow_under_replicated_blocks",
-        "Blocks with too few replicas on workers that are up.",
-        (double) leader.getFleet().countUnderReplicatedBlocks());
+    page.addSample(
+        Metric.UNDER_REPLICATED_BLOCKS, (double) leader.getFleet().countUnderReplicatedBlocks());
     return page;
   }
 

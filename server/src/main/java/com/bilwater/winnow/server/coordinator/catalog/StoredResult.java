@@ -64,6 +64,7 @@ public record StoredResult(
                         table.csvBytes(),
                         table.digest(),
                         table.segmentByteCounts(),
+                        null,
                         null))
             .toList();
     List<String> holderIds =

@@ -1,6 +1,6 @@
 package com.bilwater.winnow.server.coordinator.fleet;
 
-/** The longest delay of one worker's heartbeats in the last one to two periods. */
+/** The longest delay of one node in the last one to two periods. */
 final class DelayWindow {
   static final long PERIOD_MILLIS = 5_000;
 

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * down at once, a probe timeout marks it unresponsive so that its drivers move, and silence for the
  * whole worker timeout declares it down. A new leader starts every timer afresh, and a leader that
  * was itself paused does not count the pause, so neither declares a live worker down. While most
- * heartbeats are delayed, every one of the {@link Timeouts} is longer.
+ * heartbeats are delayed, or the leader stalls repeatedly, every one of the {@link Timeouts} is
+ * longer.
  *
  * <p>A worker that accepts no requests may still send heartbeats, and its drivers would then hold
  * their leases without progress. So the hosts of drivers are probed even while they are punctual.
@@ -44,7 +45,6 @@ public final class FailureDetector {
   private static final int MIN_OVERLOADED_FLEET_SIZE = 3;
   private static final int MAX_CONCURRENT_PROBES = 32;
   private static final int MAX_REPORTED_SUSPECTS = ClusterView.MAX_SUSPECT_COUNT;
-  private static final int MAX_IDLE_IDS = 32;
   private static final int MAX_CHANGES_PER_EVENT = 3;
 
   /** What this leader has observed of one worker process. */
@@ -71,6 +71,11 @@ public final class FailureDetector {
     boolean isDriverHost() {
       return heartbeat != null && !heartbeat.drivers().isEmpty();
     }
+
+    /** Returns whether the last heartbeat reported work, after which the worker omits none. */
+    boolean hasWork() {
+      return isDriverHost() || (heartbeat != null && heartbeat.usage().runningTaskCount() > 0);
+    }
   }
 
   private final WorkerTable workers;
@@ -81,6 +86,8 @@ public final class FailureDetector {
   private final LongSupplier workerTimeoutMillis;
   private final long startMillis;
   private final Map<WorkerProcess, Liveness> livenessByProcess = new HashMap<>();
+  private final DelayWindow leaderPauses = new DelayWindow();
+  private final DelayWindow repeatedLeaderPauses = new DelayWindow();
   private List<String> suspectIds = List.of();
   private List<String> suspectAddresses = List.of();
   private List<String> idleIds = List.of();
@@ -142,7 +149,7 @@ public final class FailureDetector {
     } else if (nowMillis - checkMillis <= LEADER_PAUSE_MILLIS) {
       long dueMillis =
           liveness.heartbeatMillis
-              + getTimeouts().getMaxHeartbeatGapMillis(liveness.isDriverHost());
+              + getTimeouts().getPunctualGapMillis(liveness.isDriverHost(), liveness.hasWork());
       liveness.delays.recordDelay(nowMillis - dueMillis, nowMillis);
     }
     liveness.heartbeatMillis = nowMillis;
@@ -199,6 +206,9 @@ public final class FailureDetector {
     long nowMillis = environment.getTimeMillis();
     long pauseMillis = nowMillis - checkMillis > LEADER_PAUSE_MILLIS ? nowMillis - checkMillis : 0;
     checkMillis = nowMillis;
+    if (pauseMillis > 0) {
+      recordLeaderPause(pauseMillis);
+    }
     if (scannedVersion != workers.getVersion()) {
       scannedVersion = workers.getVersion();
       livenessByProcess.keySet().removeIf(process -> workers.findLiveWorker(process) == null);
@@ -211,14 +221,29 @@ public final class FailureDetector {
       return;
     }
     // The interval grows with the fleet, so the scans' cost per second does not.
-    nextScanMillis =
-        nowMillis + getTimeouts().getHeartbeatIntervalMillis(true) / SCANS_PER_INTERVAL;
+    nextScanMillis = nowMillis + getTimeouts().getBaseIntervalMillis() / SCANS_PER_INTERVAL;
     scanWorkers(nowMillis, pauseMillis, isDriverHost);
+  }
+
+  /**
+   * One pause says nothing about later ones. A leader that stalls repeatedly is overloaded, and so
+   * delays its own probes and measures no heartbeat's delay.
+   */
+  private void recordLeaderPause(long pauseMillis) {
+    long previousPauseMillis = leaderPauses.getMaxDelayMillis(checkMillis);
+    repeatedLeaderPauses.recordDelay(Math.min(pauseMillis, previousPauseMillis), checkMillis);
+    leaderPauses.recordDelay(pauseMillis, checkMillis);
   }
 
   private void scanWorkers(
       long nowMillis, long pauseMillis, Predicate<WorkerProcess> isDriverHost) {
-    fleetDelayMillis = computeMedianDelayMillis(nowMillis);
+    // The start of a batch delays the hosts of its drivers before any other worker.
+    fleetDelayMillis =
+        Math.max(
+            Math.max(
+                computeMedianDelayMillis(_ -> true),
+                computeMedianDelayMillis(Liveness::isDriverHost)),
+            repeatedLeaderPauses.getMaxDelayMillis(nowMillis));
     lateCount = livenessByProcess.values().stream().filter(this::isLate).count();
     busyCount = livenessByProcess.values().stream().filter(Liveness::isBusy).count();
     List<String> newSuspectIds = new ArrayList<>();
@@ -260,10 +285,11 @@ public final class FailureDetector {
   }
 
   /** Only heartbeats that have arrived count, so the loss of many workers extends no timeout. */
-  private long computeMedianDelayMillis(long nowMillis) {
+  private long computeMedianDelayMillis(Predicate<Liveness> filter) {
     long[] delays =
         livenessByProcess.values().stream()
-            .mapToLong(liveness -> liveness.delays.getMaxDelayMillis(nowMillis))
+            .filter(filter)
+            .mapToLong(liveness -> liveness.delays.getMaxDelayMillis(checkMillis))
             .sorted()
             .toArray();
     return delays.length < MIN_OVERLOADED_FLEET_SIZE ? 0 : delays[(delays.length - 1) / 2];
@@ -310,7 +336,10 @@ public final class FailureDetector {
         new Message.Ack(),
         getTimeouts().getHostProbeMillis(),
         reply -> {
-          liveness.nextHostProbeMillis = nextProbeMillis;
+          // The heartbeats of a large fleet are too rare to confirm a refusal soon.
+          boolean firstRefusal =
+              liveness.failedHostProbeCount == 0 && reply.equals(new Message.Unreachable(false));
+          liveness.nextHostProbeMillis = firstRefusal ? checkMillis : nextProbeMillis;
           liveness.hostProbeAnswered = !(reply instanceof Message.Unreachable);
           liveness.failedHostProbeCount =
               liveness.hostProbeAnswered ? 0 : liveness.failedHostProbeCount + 1;
@@ -424,7 +453,7 @@ public final class FailureDetector {
   /** Returns some idle workers; consecutive calls return different ones in a large fleet. */
   public List<String> sampleIdleIds() {
     List<String> sample = new ArrayList<>();
-    while (sample.size() < Math.min(MAX_IDLE_IDS, idleIds.size())) {
+    while (sample.size() < Math.min(ClusterView.MAX_IDLE_COUNT, idleIds.size())) {
       nextIdleIndex = (nextIdleIndex + 1) % idleIds.size();
       sample.add(idleIds.get(nextIdleIndex));
     }

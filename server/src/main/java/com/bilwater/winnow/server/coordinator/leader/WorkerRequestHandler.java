@@ -184,6 +184,8 @@ final class WorkerRequestHandler {
     supervisor.recordProgress(process, heartbeat.drivers());
     repairs.recordHeldJobs(worker.getId(), heartbeat.heldJobs());
 
+    // A driver that has stopped is noticed by its absence from the next heartbeats.
+    boolean driverHost = !heartbeat.drivers().isEmpty() || supervisor.isDriverHost(process);
     return new MembershipMessage.HeartbeatReply(
         membershipVersion == null ? null : createViewUpdate(membershipVersion),
         detector.getSuspectAddresses(),
@@ -195,7 +197,7 @@ final class WorkerRequestHandler {
             .map(catalog::findRetirement)
             .filter(Objects::nonNull)
             .toList(),
-        detector.getTimeouts().getHeartbeatIntervalMillis(!heartbeat.drivers().isEmpty()),
+        detector.getTimeouts().getHeartbeatIntervalMillis(driverHost),
         detector.getHealth().getProbePlan(worker.getInfo()),
         catalog.getHistory().getGenerationId(),
         catalog.getVersions().lastVersion(),

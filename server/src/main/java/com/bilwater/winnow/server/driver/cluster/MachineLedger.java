@@ -11,6 +11,12 @@ public final class MachineLedger {
   /** Records in replicas, from the request that creates one until its deletion is confirmed. */
   private long storedRecords;
 
+  /**
+   * The part of {@link #storedRecords} that workers must have deleted or refused, since they
+   * admitted more.
+   */
+  private long unreportedDeletedRecords;
+
   /** The limits of extended prefetching, and the logged counts of stopped workers. */
   private long reservedRecords;
 
@@ -37,6 +43,7 @@ public final class MachineLedger {
 
   void addStoredRecords(long recordCount) {
     storedRecords += recordCount;
+    unreportedDeletedRecords = Math.max(0, unreportedDeletedRecords + Math.min(0, recordCount));
     spareWorkers.recordCharge(this, recordCount);
   }
 
@@ -45,8 +52,17 @@ public final class MachineLedger {
     spareWorkers.recordCharge(this, recordCount);
   }
 
+  /**
+   * Records that its workers have admitted {@code recordCount} uncharged records within {@code
+   * limitRecords}. That affects only the reported peak: no charge is released before its report.
+   */
+  public void recordAdmission(long recordCount, long limitRecords) {
+    unreportedDeletedRecords =
+        Math.max(unreportedDeletedRecords, storedRecords + recordCount - limitRecords);
+  }
+
   long getHeldRecords() {
-    return storedRecords + bufferedRecords;
+    return storedRecords - unreportedDeletedRecords + bufferedRecords;
   }
 
   public long getChargedRecords() {

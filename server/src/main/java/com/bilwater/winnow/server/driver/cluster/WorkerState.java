@@ -1,9 +1,7 @@
 package com.bilwater.winnow.server.driver.cluster;
 
-import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.protocol.transport.Addresses;
 import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
 import com.bilwater.winnow.server.policy.WorkerHealth;
@@ -14,7 +12,6 @@ import java.util.OptionalLong;
  * WorkerTable} derive its health from them.
  */
 public final class WorkerState {
-  private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
   private static final long MAX_FAULTY_DISK_BACKOFF_MILLIS = 30_000;
 
   /** Dense, and fixed for the life of the driver. */
@@ -335,10 +332,5 @@ public final class WorkerState {
       loggedRecords = OptionalLong.empty();
       machine.unlistedWorkers.remove(this);
     }
-  }
-
-  public long estimateTransferMillis(long byteCount) {
-    boolean loopback = Addresses.isLoopback(info.address());
-    return byteCount / (loopback ? LOOPBACK_BYTES_PER_MILLI : NetworkModel.LINK_BYTES_PER_MILLI);
   }
 }

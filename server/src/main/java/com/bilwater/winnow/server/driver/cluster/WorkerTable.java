@@ -1,9 +1,11 @@
 package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.transport.Addresses;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.policy.Timeouts;
@@ -28,6 +30,15 @@ public final class WorkerTable {
   private static final int WORKERS_PER_CREDIBLE_SUSPECT = 8;
   private static final int WORKERS_PER_CHEAP_PASS = 64;
   private static final int SCANNED_WORKERS_PER_MILLI = 4;
+  private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
+
+  /**
+   * Under contention a transfer takes about 4 ms of CPU time per MB from other tasks, and an idle
+   * worker has no idle core. It is then worth only a wait that is many times longer.
+   */
+  private static final long CONTENDED_BYTES_PER_MILLI = 10_000;
+
+  private static final int WORKERS_PER_IDLE_WORKER = 2;
 
   private final DriverContext context;
   private final Map<String, WorkerState> workersById = new HashMap<>();
@@ -131,6 +142,27 @@ public final class WorkerTable {
             ? countUpMachines(
                 worker -> isFaulty(worker) && (!worker.isFallbackTarget() || worker.isLost()))
             : upMachineCount;
+  }
+
+  /**
+   * Returns whether {@code worker} is in a cluster on one host, whose cores several jobs keep in
+   * use. See journal/night-data-path.md.
+   */
+  public boolean isContended(WorkerState worker) {
+    ClusterView view = context.environment.getClusterView();
+    return view.busy()
+        && view.activeJobCount() > 1
+        && view.idleWorkerIds().size()
+            < Math.min(ClusterView.MAX_IDLE_COUNT, ring.size() / WORKERS_PER_IDLE_WORKER)
+        && Addresses.isLoopback(worker.getInfo().address());
+  }
+
+  /** Returns the wait that costs as much as sending {@code byteCount} from {@code worker}. */
+  public long estimateTransferMillis(WorkerState worker, long byteCount) {
+    if (!Addresses.isLoopback(worker.getInfo().address())) {
+      return byteCount / NetworkModel.LINK_BYTES_PER_MILLI;
+    }
+    return byteCount / (isContended(worker) ? CONTENDED_BYTES_PER_MILLI : LOOPBACK_BYTES_PER_MILLI);
   }
 
   /** Returns whether the leader finds {@code worker} degraded, or its disk failing. */

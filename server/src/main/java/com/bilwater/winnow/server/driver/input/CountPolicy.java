@@ -1,7 +1,9 @@
 package com.bilwater.winnow.server.driver.input;
 
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.List;
 
 /**
  * Decides who counts an input's first records. The cap follows a proven lower bound of the record
@@ -24,7 +26,9 @@ final class CountPolicy {
   private static final double MIN_CAP_GROWTH = 1.25;
 
   private static final long MAX_WHOLE_SPLIT_BYTES = 64 << 20;
-  private static final int MIN_WHOLE_SPLIT_DIVISOR = 3;
+
+  /** A task's own output, a copy of another's, and as much again, if 80% of the counts finish. */
+  private static final double SHARE_PER_TASK = 3.75;
 
   private CountPolicy() {}
 
@@ -33,16 +37,30 @@ final class CountPolicy {
   }
 
   /**
-   * Returns whether a split of {@code splitBytes} is counted to its end. A task that fills much of
-   * its machine's share fits only under nearly the final cap. Without that it would write most
-   * blocks to other machines, and every round would read them from there.
-   *
-   * @param shareBytes the source bytes of the most records that a task should store locally
+   * Returns the splits to count to their end on a large cluster, or none. They prove a cap under
+   * which the first tasks of every machine fit there, beside copies. Under a lower one each task
+   * asks for grants, which saturates the driver, and writes to machines from which every round must
+   * read. See journal/where-the-time-goes.md.
    */
-  static boolean isCountedWhole(SourceSet sources, long splitBytes, long shareBytes) {
-    return !isRemote(sources)
-        && splitBytes <= MAX_WHOLE_SPLIT_BYTES
-        && splitBytes > shareBytes / MIN_WHOLE_SPLIT_DIVISOR;
+  static List<List<SourceSet.FileRange>> selectWholeSplits(
+      SourceSet sources,
+      List<List<SourceSet.FileRange>> groups,
+      double fraction,
+      int machineCount,
+      int slotCount) {
+    long byteCount = sources.countBytes();
+    if (machineCount <= NetworkModel.CONNECTED_PEER_COUNT
+        || isRemote(sources)
+        || byteCount > MAX_WHOLE_SPLIT_BYTES * groups.size()) {
+      return List.of();
+    }
+    double firstTasksPerMachine =
+        Math.max(1, (double) Math.min(groups.size(), slotCount) / machineCount);
+    // The shares are proportional to the input, so they hold for bytes as for records.
+    long shareBytes = RecordCap.create(fraction, byteCount, machineCount).storedRecords();
+    long splitCount =
+        (long) Math.ceil(SHARE_PER_TASK * firstTasksPerMachine * (double) byteCount / shareBytes);
+    return groups.stream().limit(splitCount).toList();
   }
 
   static boolean isCountedByInspection(SourceSet sources, double fraction) {

@@ -1,10 +1,15 @@
 package com.bilwater.winnow.server.driver.input;
 
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.protocol.message.TaskKey;
-import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Identifies the content that a listing refers to.
@@ -17,32 +22,37 @@ import java.util.TreeMap;
 record ListingFingerprint(TaskKey partsKey, Map<String, TaskKey> versionsByHolderId) {
   private static final String SHARED_HOLDER_ID = "";
 
-  record Part(String key, long sizeBytes) {}
-
-  record Version(int partIndex, String version) {}
-
   static ListingFingerprint create(SourceSet sources) {
-    TaskKey partsKey = TaskKey.ROOT;
-    Map<String, TaskKey> versions = new TreeMap<>();
+    MessageDigest partsDigest = TaskKey.createDigest();
+    Map<String, MessageDigest> digestsByHolderId = new HashMap<>();
     for (int index = 0; index < sources.parts().size(); index++) {
       SourcePart part = sources.parts().get(index);
-      partsKey =
-          partsKey.deriveKey(
-              Part.class, new Part(sources.getPartKey(part), part.file().sizeBytes()));
+      long partIndex = index;
+      addEntry(partsDigest, part.file().sizeBytes(), sources.getPartKey(part));
+      BiConsumer<String, InputFile> addVersion =
+          (holderId, file) ->
+              addEntry(
+                  digestsByHolderId.computeIfAbsent(holderId, _ -> TaskKey.createDigest()),
+                  partIndex,
+                  file.version());
       if (part.holders().isEmpty()) {
-        addVersion(versions, SHARED_HOLDER_ID, new Version(index, part.file().version()));
+        addVersion.accept(SHARED_HOLDER_ID, part.file());
       }
-      for (WorkerState holder : part.holders()) {
-        addVersion(
-            versions, holder.getInfo().id(), new Version(index, part.getFile(holder).version()));
-      }
+      part.visitCopies((holder, file) -> addVersion.accept(holder.getInfo().id(), file));
     }
-    return new ListingFingerprint(partsKey, versions);
+    Map<String, TaskKey> versions = new TreeMap<>();
+    digestsByHolderId.forEach((id, digest) -> versions.put(id, TaskKey.fromHash(digest.digest())));
+    return new ListingFingerprint(TaskKey.fromHash(partsDigest.digest()), versions);
   }
 
-  private static void addVersion(Map<String, TaskKey> versions, String holderId, Version version) {
-    versions.put(
-        holderId, versions.getOrDefault(holderId, TaskKey.ROOT).deriveKey(Version.class, version));
+  private static void addEntry(MessageDigest digest, long number, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    digest.update(
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES + bytes.length)
+            .putLong(number)
+            .putInt(bytes.length)
+            .put(bytes)
+            .array());
   }
 
   /**

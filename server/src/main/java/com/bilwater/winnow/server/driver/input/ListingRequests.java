@@ -35,6 +35,10 @@ final class ListingRequests {
   /** The lister's timeout grows by this multiple of the time that its acknowledgement took. */
   private static final int LISTER_LATENCY_FACTOR = 4;
 
+  private static final int MIN_QUIET_MILLIS = 10;
+  private static final int MAX_QUIET_MILLIS = 125;
+  private static final int WORKERS_PER_QUIET_MILLI = 4;
+
   private static final long MIN_SILENCE_MILLIS = 500;
 
   /** A healthy worker whose relay has failed gets this long to answer before it can be skipped. */
@@ -77,7 +81,7 @@ final class ListingRequests {
   private final Map<WorkerState, Request> requests = new LinkedHashMap<>();
   private final int workerCount;
 
-  /** Set until the lister has forwarded an answer, or is given up. */
+  /** Set until an answer to the lister's pass has arrived, or is given up. */
   private @Nullable WorkerState lister;
 
   private long listerTimeoutMillis = LISTER_TIMEOUT_MILLIS;
@@ -103,7 +107,7 @@ final class ListingRequests {
     } else {
       context.callWorker(
           lister,
-          new ListingMessage.RequestListing(query),
+          new ListingMessage.RequestListing(query, chooseQuietMillis()),
           CALL_TIMEOUT_MILLIS,
           reply -> {
             if (reply instanceof Message.Ack) {
@@ -114,6 +118,13 @@ final class ListingRequests {
             }
           });
     }
+  }
+
+  /** A further pass for the rest of a batch costs the more, the larger the cluster is. */
+  private int chooseQuietMillis() {
+    return context.environment.getClusterView().activeJobCount() > 1
+        ? Math.clamp(workerCount / WORKERS_PER_QUIET_MILLI, MIN_QUIET_MILLIS, MAX_QUIET_MILLIS)
+        : 0;
   }
 
   /** All drivers with the same view choose the same worker. */

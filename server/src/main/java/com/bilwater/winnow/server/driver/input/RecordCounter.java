@@ -22,9 +22,16 @@ final class RecordCounter {
    */
   private static final long INITIAL_CAP_RECORDS_PER_SLOT = 80_000_000;
 
+  /** The first rows of an input may be shorter than the others. */
+  private static final double MIN_RELATIVE_DENSITY = 0.75;
+
   private record CountTask(SourceTask task, long byteCount, long maxRecords) {
     long getRecordCount() {
-      return task.decodeSummary(TaskWork.RecordCount.class).recordCount();
+      return getSummary().recordCount();
+    }
+
+    TaskWork.RecordCount getSummary() {
+      return task.decodeSummary(TaskWork.RecordCount.class);
     }
   }
 
@@ -50,36 +57,49 @@ final class RecordCounter {
       List<List<SourceSet.FileRange>> groups,
       double fraction,
       WorkerTable workers) {
-    boolean longLoad = loader.isLongLoad();
-    long maxRecords =
-        longLoad
-            ? (long) (INITIAL_CAP_RECORDS_PER_SLOT / (fraction * workers.getUpMachineCount()))
-            : COUNTED_VALUES / loader.getSchema().columns().size();
-    List<List<SourceSet.FileRange>> countedGroups =
-        longLoad
-            ? selectGroupsOfAllHolders(
-                groups, Math.min(loader.getMaxSlotCount(), workers.getClusterLimits().slotCount()))
-            : groups.stream()
-                .limit((long) Math.min(MAX_COUNT_TASKS, Math.ceil(8 / fraction)))
-                .toList();
-    long shareBytes = loader.getMaxLocalTaskBytes();
+    int slotCount = workers.getClusterLimits().slotCount();
+    if (loader.isLongLoad()) {
+      addTasks(
+          loader,
+          found,
+          selectGroupsOfAllHolders(groups, Math.min(loader.getMaxSlotCount(), slotCount)),
+          (long) (INITIAL_CAP_RECORDS_PER_SLOT / (fraction * workers.getUpMachineCount())),
+          Long.MAX_VALUE);
+      return;
+    }
+    List<List<SourceSet.FileRange>> wholeGroups =
+        CountPolicy.selectWholeSplits(
+            loader.getSources(), groups, fraction, workers.getUpMachineCount(), slotCount);
+    if (wholeGroups.isEmpty()) {
+      addTasks(
+          loader,
+          found,
+          groups.stream().limit((long) Math.min(MAX_COUNT_TASKS, Math.ceil(8 / fraction))).toList(),
+          COUNTED_VALUES / loader.getSchema().columns().size(),
+          COUNTED_BYTES);
+    } else {
+      addTasks(loader, found, wholeGroups, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+  }
+
+  private void addTasks(
+      SourceLoader loader,
+      TaskWork.Inspection found,
+      List<List<SourceSet.FileRange>> groups,
+      long maxRecords,
+      long maxBytes) {
     Stage stage = loader.getStage();
-    for (List<SourceSet.FileRange> group : countedGroups) {
-      long byteCount = SourceSet.countBytes(group);
-      boolean whole = CountPolicy.isCountedWhole(loader.getSources(), byteCount, shareBytes);
-      long groupRecords = whole ? Long.MAX_VALUE : maxRecords;
+    for (List<SourceSet.FileRange> group : groups) {
       SourceTask task =
           new SourceTask(
               stage,
-              loader.describeSource(group, longLoad || whole ? Long.MAX_VALUE : COUNTED_BYTES),
+              loader.describeSource(group, maxBytes),
               worker ->
                   new TaskWork.CountRecords(
-                      found,
-                      SourceSet.locateSplits(group, worker, loader.getUpload()),
-                      groupRecords),
+                      found, SourceSet.locateSplits(group, worker, loader.getUpload()), maxRecords),
               null);
       stage.tasks.add(task);
-      tasksByGroup.put(group, new CountTask(task, byteCount, groupRecords));
+      tasksByGroup.put(group, new CountTask(task, SourceSet.countBytes(group), maxRecords));
     }
   }
 
@@ -88,6 +108,20 @@ final class RecordCounter {
     return Math.max(
         inspectedCount.recordCount(),
         listFinishedTasks().stream().mapToLong(CountTask::getRecordCount).sum());
+  }
+
+  /** Returns a low estimate of the records in {@code sourceBytes}, or 0 without a count task. */
+  long estimateMinRecords(long sourceBytes) {
+    long recordCount = 0;
+    long byteCount = 0;
+    for (CountTask count : listFinishedTasks()) {
+      TaskWork.RecordCount summary = count.getSummary();
+      recordCount += summary.recordCount();
+      byteCount += summary.byteCount();
+    }
+    return byteCount == 0
+        ? 0
+        : (long) (MIN_RELATIVE_DENSITY * recordCount / byteCount * sourceBytes);
   }
 
   /** Returns the mean source bytes of a row in the splits that were counted to their end, or 0. */

@@ -115,6 +115,7 @@ public final class SourceLoader {
   private long inspectionWorkspaceBytes;
   private TaskWork.FileCount inspectedCount = TaskWork.FileCount.NONE;
   private long countedRecords;
+  private long estimatedMinRecords;
 
   /** The mean source bytes of a row in the splits that were counted to their end, or 0. */
   private double rowBytes;
@@ -214,6 +215,10 @@ public final class SourceLoader {
     return countedRecords;
   }
 
+  public long getEstimatedMinRecords() {
+    return estimatedMinRecords;
+  }
+
   /** Returns the disk space that the job is expected to need, once that is known. */
   public OptionalLong estimateDiskBytes() {
     if (sources != null && !requiresSample()) {
@@ -238,7 +243,10 @@ public final class SourceLoader {
   /** Advances, and returns whether the load tasks can be created. */
   public boolean prepareLoad() {
     if (sources == null) {
-      SourceSet found = locator.findSources();
+      SourceSet found =
+          context.assignment.spec().getSideInputs().isEmpty()
+              ? locator.findProvisionalSources()
+              : locator.findSources();
       if (found == null) {
         return false;
       }
@@ -274,7 +282,8 @@ public final class SourceLoader {
     stage.tasks.forEach(scheduler::withdrawTask);
     countedRecords = plan != null ? plan.countedRecords() : counter.countRecords(inspectedCount);
     rowBytes = counter.computeRowBytes(inspectedCount);
-    return true;
+    estimatedMinRecords = counter.estimateMinRecords(getSources().countBytes());
+    return locator.canLoad(groups);
   }
 
   /** Starts again from an upload, if that can cure a failure with {@code code}. */
@@ -282,9 +291,8 @@ public final class SourceLoader {
     if (getUpload() != null || !locator.canUploadAfter(code)) {
       return false;
     }
-    stage.tasks.forEach(scheduler::withdrawTask);
+    withdrawTasks();
     inspection = null;
-    discardComparison();
     comparison = null;
     startInspection(locator.startUpload());
     return true;
@@ -318,6 +326,12 @@ public final class SourceLoader {
     return comparison == null || comparison.compareLoad(groups, loadTasks);
   }
 
+  /** Withdraws the tasks that prepare or confirm the load. */
+  public void withdrawTasks() {
+    stage.tasks.forEach(scheduler::withdrawTask);
+    discardComparison();
+  }
+
   private void discardComparison() {
     if (comparison != null) {
       comparison.withdrawTasks();
@@ -332,6 +346,7 @@ public final class SourceLoader {
     }
     if (mainLoader == null) {
       context.setInputBytes(found.countBytes());
+      scheduler.setInputBytes(found.countBytes());
     }
     if (!locator.getSkippedWorkers().isEmpty()) {
       new UnlistedWorkerMonitor(context, scheduler, lineage, locator.getSkippedWorkers())
@@ -478,7 +493,7 @@ public final class SourceLoader {
    * trips per block. Where machines are plentiful, it therefore reads no more than it can store,
    * whatever the job's width is. That does not help the holder of a large worker part.
    */
-  long getMaxLocalTaskBytes() {
+  private long getMaxLocalTaskBytes() {
     SourcePart largestPart = getSources().getLargestPart();
     if (workers.getUpMachineCount() <= NetworkModel.CONNECTED_PEER_COUNT
         || (!largestPart.holders().isEmpty()
@@ -551,7 +566,7 @@ public final class SourceLoader {
                       SourceSet.locateSplits(
                           loadStage.tasks.get(index).isFinished()
                               ? SourceSet.removeChangeTimes(group)
-                              : group,
+                              : locator.selectCopies(group, worker),
                           worker,
                           getUpload()),
                       kind,

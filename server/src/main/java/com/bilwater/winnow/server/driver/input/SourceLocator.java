@@ -56,6 +56,13 @@ public final class SourceLocator {
   private @Nullable SourceSet listedSources;
 
   private @Nullable SourceSet sources;
+
+  /** The result of {@link #findProvisionalSources}, until {@link #pollDiscardedCopies} ends it. */
+  private @Nullable SourceSet provisionalSources;
+
+  /** Whether a load may read copies that have not been found equal. */
+  private boolean copiesUncompared;
+
   private @Nullable WorkerState clientFileWorker;
   private List<WorkerState> skippedWorkers = List.of();
   private @Nullable SourceIdentity workerPartIdentity;
@@ -261,6 +268,72 @@ public final class SourceLocator {
   }
 
   /**
+   * Like {@link #findSources}, but also returns {@code worker://} parts that are still being
+   * compared or logged. The caller then calls {@link #pollDiscardedCopies} in each pass, and relies
+   * on no outcome of reading them before {@link #awaitComparison} returns true.
+   */
+  @Nullable SourceSet findProvisionalSources() {
+    if (findSources() != null || workerListing == null) {
+      return sources;
+    }
+    SourceSet parts = workerListing.findUncomparedSources();
+    if (parts != null) {
+      copyListingState(workerListing);
+      provisionalSources = prunePartitions(parts);
+      copiesUncompared = !workerListing.isCompared();
+    }
+    return provisionalSources;
+  }
+
+  /**
+   * Advances the comparison of provisional sources, and returns whether it has ended without some
+   * of their copies.
+   */
+  public boolean pollDiscardedCopies() {
+    if (provisionalSources != null && findSources() != null) {
+      copiesUncompared = !provisionalSources.equals(sources);
+      provisionalSources = null;
+    }
+    return provisionalSources == null && copiesUncompared;
+  }
+
+  /** Returns whether no comparison is pending. Otherwise it starts the timeout of the holders. */
+  public boolean awaitComparison() {
+    if (provisionalSources != null && workerListing != null) {
+      workerListing.recordLoadEnd();
+    }
+    return provisionalSources == null;
+  }
+
+  /**
+   * Returns whether a load of {@code groups} may start, because it reads each part from one copy.
+   */
+  boolean canLoad(List<List<SourceSet.FileRange>> groups) {
+    if (copiesUncompared && !SourceSet.canReadUncompared(groups)) {
+      var _ = awaitComparison();
+      return false;
+    }
+    return true;
+  }
+
+  /** Keeps a remote reader from continuing a part in another copy, which may differ. */
+  List<SourceSet.FileRange> selectCopies(List<SourceSet.FileRange> ranges, WorkerState reader) {
+    return copiesUncompared ? SourceSet.retainOneCopy(ranges, reader) : ranges;
+  }
+
+  /** Makes the next load use only the compared copies. */
+  public void discardProvisionalSources() {
+    copiesUncompared = false;
+  }
+
+  private void copyListingState(WorkerPartListing listing) {
+    skippedWorkers = listing.getSkippedWorkers();
+    workerPartIdentity = listing.getIdentity();
+    provenComplete = listing.isProvenComplete();
+    sha256 = listing.getSha256();
+  }
+
+  /**
    * The listing of a table is pruned already, and its directories need not have the stored values.
    */
   private SourceSet prunePartitions(SourceSet listed) {
@@ -268,8 +341,7 @@ public final class SourceLocator {
     return table != null || listed.parts().isEmpty()
         ? listed
         : new SourceSet(
-            RowSelection.prunePartitions(
-                location, listed.parts(), SourcePart::file, selection.conditions()),
+            RowSelection.prunePartitions(location, listed.parts(), SourcePart::file, selection),
             listed.distinct(),
             listed.upload());
   }
@@ -326,10 +398,7 @@ public final class SourceLocator {
     if (workerListing != null) {
       SourceSet parts = workerListing.findSources();
       if (parts != null) {
-        skippedWorkers = workerListing.getSkippedWorkers();
-        workerPartIdentity = workerListing.getIdentity();
-        provenComplete = workerListing.isProvenComplete();
-        sha256 = workerListing.getSha256();
+        copyListingState(workerListing);
       }
       return parts;
     }

@@ -6,7 +6,11 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * One part of an input.
@@ -23,6 +27,22 @@ record SourcePart(InputFile file, List<WorkerState> holders) {
     return holders.size() < 2 ? file : withVersion(getVersions().get(holders.indexOf(worker)));
   }
 
+  /** Passes each holder and its {@link #getFile} to {@code visitor}. */
+  void visitCopies(BiConsumer<WorkerState, InputFile> visitor) {
+    List<String> versions = holders.size() < 2 ? List.of(file.version()) : getVersions();
+    for (int index = 0; index < holders.size(); index++) {
+      visitor.accept(holders.get(index), withVersion(versions.get(index)));
+    }
+  }
+
+  /** A version includes the inode, so equal versions on one host are the same file. */
+  int countDistinctCopies() {
+    Set<Map.Entry<String, String>> copies = new HashSet<>();
+    visitCopies(
+        (holder, copy) -> copies.add(Map.entry(holder.getInfo().getHostName(), copy.version())));
+    return copies.size();
+  }
+
   /** Returns the copies that can be read, those of healthy workers first. */
   List<TaskWork.PartCopy> listResponsiveCopies() {
     return holders.stream()
@@ -34,12 +54,17 @@ record SourcePart(InputFile file, List<WorkerState> holders) {
 
   /** Adds a copy. Holders stay in index order, so parts with the same holders have equal lists. */
   SourcePart addCopy(WorkerState worker, String version) {
-    int index = (int) holders.stream().filter(holder -> holder.index < worker.index).count();
+    String versions = file.version() + VERSION_SEPARATOR;
+    int index = 0;
+    int offset = 0;
+    for (; index < holders.size() && holders.get(index).index < worker.index; index++) {
+      offset = versions.indexOf(VERSION_SEPARATOR, offset) + 1;
+    }
     List<WorkerState> newHolders = new ArrayList<>(holders);
-    List<String> versions = getVersions();
     newHolders.add(index, worker);
-    versions.add(index, version);
-    return createPart(newHolders, versions);
+    StringBuilder joined = new StringBuilder(versions).insert(offset, version + VERSION_SEPARATOR);
+    return new SourcePart(
+        withVersion(joined.substring(0, joined.length() - 1)), List.copyOf(newHolders));
   }
 
   SourcePart removeCopy(WorkerState worker) {

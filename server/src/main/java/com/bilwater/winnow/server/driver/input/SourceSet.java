@@ -20,6 +20,11 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
 
   private static final int MAX_FILES_PER_TASK = 256;
 
+  /** A shorter range is not worth opening its file a second time. */
+  private static final long MIN_CUT_BYTES = 1 << 20;
+
+  private static final int MIN_GROUP_PER_ERROR = 16;
+
   /** Returns files that every worker can read. */
   static SourceSet createShared(List<InputFile> files, @Nullable Upload upload) {
     return new SourceSet(
@@ -81,6 +86,38 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
         .toList();
   }
 
+  /**
+   * Returns whether {@code groups} are as safe to read before the comparison of copies as after one
+   * that skips a holder. No part may then come from two copies, nor from one that differs from two
+   * equal ones.
+   */
+  static boolean canReadUncompared(List<List<FileRange>> groups) {
+    return groups.stream()
+        .flatMap(List::stream)
+        .allMatch(
+            range ->
+                range.part().holders().size() < 2
+                    || (range.start() == 0 && range.part().countDistinctCopies() <= 2));
+  }
+
+  /** Leaves one responsive copy of each part that {@code reader} must read remotely. */
+  static List<FileRange> retainOneCopy(List<FileRange> ranges, WorkerState reader) {
+    return ranges.stream()
+        .map(
+            range -> {
+              SourcePart part = range.part();
+              return part.holders().size() < 2 || part.holders().contains(reader)
+                  ? range
+                  : new FileRange(
+                      part.retainCopy(
+                          Collections.min(
+                              part.holders(), Comparator.comparing(WorkerState::getHealth))),
+                      range.start(),
+                      range.end());
+            })
+        .toList();
+  }
+
   public static long countBytes(List<FileRange> ranges) {
     return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
   }
@@ -93,6 +130,9 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
   /**
    * Cuts the input likewise, but parts of at most {@code maxRemoteBytes} share a group whatever
    * their holders are. Its task reads them from those workers.
+   *
+   * <p>A part that every worker can read is cut where a group is full. With unequal groups, the
+   * equal tasks of each round would read the differences from other workers.
    */
   List<List<FileRange>> splitFiles(long groupBytes, long maxRemoteBytes) {
     boolean allSmall = true;
@@ -104,6 +144,16 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
       long rangeCount =
           isCompressed(part.file()) ? 1 : Math.max(1, Math.round((double) size / groupBytes));
       long rangeBytes = Math.ceilDiv(size, rangeCount);
+      boolean divisible = rangeCount == 1 && part.holders().isEmpty() && !isCompressed(part.file());
+      if (divisible
+          && sameHolders
+          && Math.min(freeBytes, size - freeBytes) >= MIN_CUT_BYTES
+          && groups.getLast().size() < MAX_FILES_PER_TASK) {
+        groups.getLast().add(new FileRange(part, 0, freeBytes));
+        groups.add(new ArrayList<>(List.of(new FileRange(part, freeBytes, size))));
+        freeBytes += groupBytes - size;
+        continue;
+      }
       for (long index = 0; index < rangeCount; index++) {
         allSmall &= size <= maxRemoteBytes;
         sameHolders &=
@@ -115,7 +165,9 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
           groups.add(new ArrayList<>());
           allSmall = size <= maxRemoteBytes;
           sameHolders = true;
-          freeBytes = groupBytes;
+          // A small error is carried over, so that the errors add up to no further group.
+          boolean carried = divisible && Math.abs(freeBytes) <= groupBytes / MIN_GROUP_PER_ERROR;
+          freeBytes = groupBytes + (carried ? freeBytes : 0);
         }
         groups
             .getLast()

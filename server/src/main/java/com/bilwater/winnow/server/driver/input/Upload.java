@@ -112,9 +112,8 @@ public final class Upload {
     if (fraction < 1 && maxMachineBytes > Math.max(capBytes, FLOOR_BYTES)) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
-          ("An upload to %d machines would exceed input fraction %s. Use --max-input-fraction 1 or"
-               + " the smaller value that 'winnow plan' prints for its record count, add machines,"
-               + " or put the input where the workers can read it")
+          ("An upload to %d machines would exceed input fraction %s. Use --max-input-fraction 1,"
+                  + " add machines, or put the input where the workers can read it")
               .formatted(machineCount, fraction));
     }
     for (InputFile file : files) {

@@ -15,7 +15,27 @@ public final class WidthPolicy {
   /** With this much input per slot, the fixed cost of the tasks is negligible. */
   private static final long FULL_BYTES_PER_SLOT = 48 << 20;
 
+  // A driver's heap, as measured in journal/driver-heap.md. A slot has a task in the load and in
+  // each
+  // of six rounds, and the host's view has an entry for each worker too.
+  private static final long DRIVER_BYTES_PER_SLOT = 7 * 1_100;
+  private static final long DRIVER_BYTES_PER_WORKER = 1_300;
+  private static final double DRIVER_HEAP_SHARE = 0.45;
+
+  /** A narrower job would save little of the heap that the cluster's size takes. */
+  private static final int MIN_HEAP_SLOT_COUNT = 256;
+
   private WidthPolicy() {}
+
+  /** Returns the widest job whose driver fits this process, in a cluster of {@code workerCount}. */
+  public static int getMaxSlotCount(int workerCount) {
+    return computeMaxSlotCount(workerCount, Runtime.getRuntime().maxMemory());
+  }
+
+  public static int computeMaxSlotCount(int workerCount, long heapBytes) {
+    long freeBytes = (long) (DRIVER_HEAP_SHARE * heapBytes) - DRIVER_BYTES_PER_WORKER * workerCount;
+    return Math.clamp(freeBytes / DRIVER_BYTES_PER_SLOT, MIN_HEAP_SLOT_COUNT, Integer.MAX_VALUE);
+  }
 
   /**
    * Returns an equal share of the cluster's slots, or more if {@code inputBytes} fill them. The

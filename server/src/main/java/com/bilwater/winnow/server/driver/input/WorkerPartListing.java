@@ -22,6 +22,7 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,12 @@ final class WorkerPartListing {
   private boolean listed;
   private boolean finished;
   private boolean logPending;
+
+  /**
+   * Waiting for an answering holder's checksums costs nothing while a load of {@link
+   * #findUncomparedSources} runs. This is the time of that load's end, or 0 without such a load.
+   */
+  private long minComparisonMillis;
 
   /** Starts to run {@code work} on every worker; {@code stage} shows the comparison's progress. */
   WorkerPartListing(
@@ -183,6 +190,33 @@ final class WorkerPartListing {
     return finished && !logPending ? table.getSources() : null;
   }
 
+  /**
+   * Returns the parts while their listing is being logged, or while their copies are being compared
+   * unless a holder is faulty. {@link #findSources} may later return fewer copies.
+   */
+  @Nullable SourceSet findUncomparedSources() {
+    if (finished) {
+      return table.getSources();
+    }
+    if (comparison == null
+        || comparison.findUncomparedWorkers().stream()
+            .anyMatch(worker -> worker.isLost() || worker.isDegraded())) {
+      return null;
+    }
+    minComparisonMillis = Long.MAX_VALUE;
+    return table.getSources();
+  }
+
+  boolean isCompared() {
+    return finished;
+  }
+
+  /** Records that the load of {@link #findUncomparedSources} only waits for the comparison. */
+  void recordLoadEnd() {
+    minComparisonMillis =
+        Math.min(minComparisonMillis, 1 + context.getTimeMillis() - stepStartMillis);
+  }
+
   private boolean finishListing() {
     table.checkLists();
     markers.requireUnconsumed();
@@ -229,12 +263,14 @@ final class WorkerPartListing {
     int minCopyCount = Integer.MAX_VALUE;
     for (SourcePart part : parts) {
       minCopyCount = Math.min(minCopyCount, part.holders().size());
-      for (WorkerState holder : part.holders()) {
-        digestsByWorkerId.merge(
-            holder.getInfo().id(),
-            FileSetDigest.ofFile(part.getFile(holder)),
-            FileSetDigest::addFiles);
-      }
+      // The workers of one machine usually see the same file.
+      Map<InputFile, FileSetDigest> digestsByFile = new HashMap<>();
+      part.visitCopies(
+          (holder, file) ->
+              digestsByWorkerId.merge(
+                  holder.getInfo().id(),
+                  digestsByFile.computeIfAbsent(file, FileSetDigest::ofFile),
+                  FileSetDigest::addFiles));
     }
     Set<String> skippedIds =
         skippedWorkers.stream()
@@ -343,16 +379,31 @@ final class WorkerPartListing {
             || elapsedMillis
                 > (worker.isDegraded() && table.hasCopies()
                     ? degradedTimeoutMillis
-                    : stepTimeoutMillis);
+                    : getTimeoutMillis(worker));
     if (isProvenRedundant(worker) || purpose == ListingPurpose.RELOAD) {
-      return late || !worker.isHealthy();
+      return late || !(minComparisonMillis > 0 ? isAnswering(worker) : worker.isHealthy());
     }
     // Without any copies, a worker that is up most likely has parts of its own. But a degraded one
     // may hold the only other copy of a small input.
     boolean likelyRedundant = table.hasCopies() || (worker.isDegraded() && !table.isEmpty());
     return canProveByRecordCount()
-        && (worker.isDown() || (late && likelyRedundant))
+        && (worker.isDown() || ((late || worker.isLost()) && likelyRedundant))
         && evidence.findContradiction(table.getSha256()) == null;
+  }
+
+  /** The load may itself wait for the core of a stuck checksum, so its extension is limited. */
+  private long getTimeoutMillis(WorkerState worker) {
+    if (comparison == null && !worker.isHealthy()) {
+      return Math.max(MIN_WAIT_MILLIS, stepTimeoutMillis / 2);
+    }
+    return isAnswering(worker) && stepTimeoutMillis != Long.MAX_VALUE
+        ? Math.clamp(
+            minComparisonMillis, stepTimeoutMillis, COMPARISON_WAIT_FACTOR * stepTimeoutMillis)
+        : stepTimeoutMillis;
+  }
+
+  private static boolean isAnswering(WorkerState worker) {
+    return worker.isResponsive() && !worker.isDegraded();
   }
 
   private boolean isProvenRedundant(WorkerState worker) {
@@ -387,7 +438,7 @@ final class WorkerPartListing {
     }
   }
 
-  /** Loading waits for the entry, whose events name the skipped and the removed workers. */
+  /** The acceptance waits for the entry, whose events name the skipped and the removed workers. */
   private void logDigest() {
     Set<String> reportedIds = getSkippedIds();
     reportedIds.addAll(unprovenWorkerIds);

@@ -159,6 +159,14 @@ public final class GrantTable {
   private Replica addReplica(Block block, WriteTarget target) {
     target.recordStoredBlock(block);
     target.worker.disk.recordWriteSuccess();
+    if (block.getCappedRecords() > 0) {
+      target
+          .worker
+          .getMachine()
+          .recordAdmission(
+              block.getCappedRecords(),
+              Math.max(target.share.storedRecords(), placement.getCap().storedRecords()));
+    }
     return blocks.addReplica(block, target.worker, Replica.State.PRESENT);
   }
 

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver.output;
 
-import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CapShare;
@@ -228,11 +227,10 @@ public final class ShareIssuer {
     return limitRecords;
   }
 
-  /** The input of a large cluster can have larger blocks than the cap of its rounds allows. */
+  /** The input can have larger blocks than the cap of its rounds allows. */
   private long getLargestBlock(long blockRecords, long machineRecords) {
-    return workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT
-        ? Math.max(blockRecords, machineRecords)
-        : blockRecords;
+    return Math.max(
+        blockRecords, RecordCap.getMaxInputBlockRecords(machineRecords, workers.getRing().size()));
   }
 
   /**

@@ -102,7 +102,10 @@ final class Acceptance implements CommitQueue.Commit {
     int writerCount =
         (int) loadStage.tasks.stream().mapToInt(Task::getLocalityGroup).distinct().count();
     int maxSlotCount =
-        WidthPolicy.widenToWriters(loader.getMaxSlotCount(), statistics.byteCount(), writerCount);
+        Math.min(
+            WidthPolicy.widenToWriters(
+                loader.getMaxSlotCount(), statistics.byteCount(), writerCount),
+            WidthPolicy.getMaxSlotCount(job.workers.getRing().size()));
     // The size of compressed files does not bound that of the blocks.
     InputStatistics loadedStatistics =
         collector

@@ -68,7 +68,7 @@ final class GrowthPolicy {
     int activeJobCount = context.environment.getClusterView().activeJobCount();
     int slotCount =
         Math.min(
-            clusterSlotCount,
+            Math.min(clusterSlotCount, WidthPolicy.getMaxSlotCount(workers.getRing().size())),
             WidthPolicy.chooseSlotCount(sourceBytes, activeJobCount, clusterSlotCount));
     double keptShare = (double) limits.slotCount() / slotCount;
     // The present workers send what they no longer scan.
@@ -76,7 +76,7 @@ final class GrowthPolicy {
     double roundMillis =
         Math.max(
             scanMillis * keptShare,
-            (double) workers.getRing().getFirst().estimateTransferMillis(sentBytes));
+            (double) workers.estimateTransferMillis(workers.getRing().getFirst(), sentBytes));
     return slotCount >= MIN_GROWTH_FACTOR * limits.slotCount()
             && (scanMillis - roundMillis) * remainingRoundCount > REPLAN_MILLIS + discardedMillis
         ? OptionalInt.of(slotCount)

@@ -74,14 +74,12 @@ final class LoadCapacity {
   }
 
   /**
-   * Gives a block of a large cluster the part of a share that the input leaves free on an average
-   * machine, or a whole share if the load leaves many machines empty. {@link RecordCap} leaves room
-   * for a block beside the largest plan, but a load stores only the input. See
-   * journal/message-counts.md.
+   * Gives a block the part of a share that the input leaves free on an average machine, or a whole
+   * share if the load leaves many machines empty. {@link RecordCap} leaves room for a block beside
+   * the largest plan, but a load stores only the input. See journal/message-counts.md.
    */
   private RecordCap enlargeBlocks(RecordCap cap, @Nullable Stage loadStage) {
-    if (cap.equals(RecordCap.UNLIMITED)
-        || loader.getMachineCount() <= NetworkModel.CONNECTED_PEER_COUNT) {
+    if (cap.equals(RecordCap.UNLIMITED)) {
       return cap;
     }
     if (spreadMachineCount == 0) {
@@ -99,8 +97,26 @@ final class LoadCapacity {
         cap.bufferedRecords(),
         cap.writeBufferRecords(),
         cap.storedRecords(),
-        Math.max(cap.blockRecords(), spareRecords),
+        Math.max(cap.blockRecords(), Math.min(spareRecords, getMaxBlockRecords(cap))),
         cap.clusterStoredRecords());
+  }
+
+  /**
+   * A small cluster can repair a block only within the room that its plan leaves. So its blocks
+   * only anticipate the size that the final cap is expected to allow.
+   */
+  private long getMaxBlockRecords(RecordCap cap) {
+    int machineCount = loader.getMachineCount();
+    long maxRecords = RecordCap.getMaxInputBlockRecords(cap.storedRecords(), machineCount);
+    if (machineCount > NetworkModel.CONNECTED_PEER_COUNT) {
+      return maxRecords;
+    }
+    RecordCap expectedCap =
+        RecordCap.create(
+            job.context.assignment.maxInputFraction(),
+            loader.getEstimatedMinRecords(),
+            machineCount);
+    return Math.min(maxRecords, expectedCap.blockRecords());
   }
 
   /** With several zones, the machines outside the largest one hold half of the replicas. */
@@ -141,13 +157,16 @@ final class LoadCapacity {
     if (job.context.getWaitMillis() > 0 && !fits) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
-          ("%d machines cannot store %d replicas of the input%s at input fraction %s. Use"
-                  + " --max-input-fraction 1 or the smaller value that 'winnow plan' prints for its"
-                  + " record count, or add machines")
+          (uploaded
+                  ? "%d machines cannot store %d replicas of the input and its uploaded files at"
+                      + " input fraction %s. Use --max-input-fraction 1, add machines, or put the"
+                      + " input where the workers can read it"
+                  : "%d machines cannot store %d replicas of the input at input fraction %s. Use"
+                      + " --max-input-fraction 1 or the smaller value that 'winnow plan' prints"
+                      + " for its record count, or add machines")
               .formatted(
                   machineCount,
                   ReplicaCounts.MIN_DURABLE_REPLICAS,
-                  uploaded ? " and its uploaded files" : "",
                   job.context.assignment.maxInputFraction()));
     }
   }

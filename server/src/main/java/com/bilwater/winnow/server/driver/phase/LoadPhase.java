@@ -144,6 +144,13 @@ public final class LoadPhase implements Phase {
   public Phase advancePhase() {
     getActiveUploads().forEach(Upload::refreshChunks);
     if (acceptance == null) {
+      // A load that has started reads each part from one copy, and so needs no second checksum.
+      if (mainLoader.getLocator().pollDiscardedCopies() && loadStage == null) {
+        job.context.logEvent("prepares its load again without the copies that were not compared");
+        mainLoader.withdrawTasks();
+        mainLoader.getLocator().discardProvisionalSources();
+        resetLoad(mainLoader.getLocator());
+      }
       Stage loaded = advanceLoad();
       long columnBytes = spec.listInputLocations().size() * mainLoader.getColumnBytes();
       if (!ColumnQueuePhase.tryReserve(job, columnBytes)) {
@@ -258,22 +265,31 @@ public final class LoadPhase implements Phase {
       }
       return loadStage != null
               && loadStage.checkFinished()
+              && mainLoader.getLocator().awaitComparison()
               && listLoaders().stream().allMatch(SourceLoader::confirmLoad)
           ? loadStage
           : null;
     } catch (WinnowException failure) {
+      if (!mainLoader.getLocator().awaitComparison()) {
+        // Copies that differ are the cause to report.
+        return null;
+      }
       ErrorCode code = failure.getCode();
       if (listLoaders().reversed().stream()
           .noneMatch(loader -> loader.switchToUpload(code) || loader.switchToComparison(code))) {
         throw failure;
       }
-      if (loadStage != null) {
-        loadStage.tasks.forEach(job.scheduler::withdrawTask);
-        loadStage.getBlocks(_ -> true).forEach(job.storage.blocks::retireBlock);
-        loadStage = null;
-        balance = null;
-      }
+      discardLoadStage();
       return null;
+    }
+  }
+
+  private void discardLoadStage() {
+    if (loadStage != null) {
+      loadStage.tasks.forEach(job.scheduler::withdrawTask);
+      loadStage.getBlocks(_ -> true).forEach(job.storage.blocks::retireBlock);
+      loadStage = null;
+      balance = null;
     }
   }
 
@@ -368,9 +384,6 @@ public final class LoadPhase implements Phase {
           sideCollectors.put(name, sideCollector);
           loader.addLoadTasks(stage, sketch, sideCollector::mergeState);
         });
-    long inputBytes = mainLoader.getSources().countBytes();
-
-    job.scheduler.setInputBytes(inputBytes);
     balance = new LoadBalance(job.workers, stage);
     job.scheduler.submitStage(stage);
     loadStage = stage;

@@ -46,11 +46,13 @@ public final class OutputCheckPhase implements Phase {
   }
 
   private static void requireOutsideInput(JobSpec spec, String location) {
-    ParameterChecks.requireValid(
-        !InputSelection.canSelect(spec.input(), location),
-        "output",
-        "'" + location + "'",
-        "outside the input " + spec.input());
+    for (String input : JobSpec.listProtectedLocations(spec.input(), spec.getSideInputs())) {
+      ParameterChecks.requireValid(
+          !InputSelection.canSelect(input, location),
+          "output",
+          "'" + location + "'",
+          "outside the input " + input);
+    }
   }
 
   @Override

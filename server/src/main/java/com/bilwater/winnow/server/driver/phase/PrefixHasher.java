@@ -4,13 +4,14 @@ import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.server.driver.schedule.DigestTask;
+import com.bilwater.winnow.server.driver.schedule.Stage;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hashes the growing prefix of one table in the background. One task runs at a time, and continues
- * from the checkpoint of the previous one.
+ * Hashes the growing prefix of one table, or of one of its segments, in the background. One task
+ * runs at a time, and continues from the checkpoint of the previous one.
  */
 final class PrefixHasher {
   /** Fewer further rows are hashed in less time than a further task costs. */
@@ -26,32 +27,42 @@ final class PrefixHasher {
   }
 
   private final JobServices job;
+  private final boolean hasHeader;
   private @Nullable Prefix hashed;
   private @Nullable Prefix running;
 
-  PrefixHasher(JobServices job) {
+  PrefixHasher(JobServices job, boolean hasHeader) {
     this.job = job;
+    this.hasHeader = hasHeader;
   }
 
   /** Starts on the rows of {@code prefix} that are not hashed yet, unless a task is running. */
   void hashPrefix(ResultTable prefix) {
     updateRunningTask(prefix);
-    DigestTask.Checkpoint start = findCheckpoint(prefix);
     long hashedRowCount =
-        start == null ? 0 : Runs.countRecords(Objects.requireNonNull(hashed).table().runs());
+        hashed != null && hashed.isPrefixOf(prefix) ? Runs.countRecords(hashed.table().runs()) : 0;
     if (running == null && Runs.countRecords(prefix.runs()) - hashedRowCount >= MIN_ROW_COUNT) {
       long checkpointId = job.context.createId();
-      DigestTask task =
-          new DigestTask(
-              DigestTask.createStage(),
-              job.lineage,
-              prefix,
-              job.storage.placement.getCap(),
-              start,
-              checkpointId);
+      DigestTask task = createTask(DigestTask.createStage(), prefix, checkpointId);
       running = new Prefix(prefix, checkpointId, task);
       job.scheduler.submitBackgroundTask(task);
     }
+  }
+
+  /** Adds the task that hashes the remainder of the complete {@code table} to {@code stage}. */
+  void addFinalTask(Stage stage, ResultTable table) {
+    var _ = createTask(stage, table, 0);
+  }
+
+  private DigestTask createTask(Stage stage, ResultTable table, long savedCheckpointId) {
+    return new DigestTask(
+        stage,
+        job.lineage,
+        table,
+        hasHeader,
+        job.storage.placement.getCap(),
+        findCheckpoint(table),
+        savedCheckpointId);
   }
 
   /**
@@ -63,7 +74,7 @@ final class PrefixHasher {
   }
 
   /** Returns the latest checkpoint, if it is that of a prefix of {@code table}. */
-  DigestTask.@Nullable Checkpoint findCheckpoint(ResultTable table) {
+  private DigestTask.@Nullable Checkpoint findCheckpoint(ResultTable table) {
     return hashed == null || !hashed.isPrefixOf(table)
         ? null
         : new DigestTask.Checkpoint(
@@ -77,6 +88,12 @@ final class PrefixHasher {
       hashed = running;
       running = null;
     } else if (running != null && !running.isPrefixOf(table)) {
+      withdrawRunningTask();
+    }
+  }
+
+  void withdrawRunningTask() {
+    if (running != null) {
       job.scheduler.withdrawTask(running.task());
       running = null;
     }

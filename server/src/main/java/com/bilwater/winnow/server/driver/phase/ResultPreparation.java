@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResultPreparation {
   private final JobServices job;
-  private final Map<String, PrefixHasher> hashersByTable = new LinkedHashMap<>();
+
+  /** Each table has a hasher per segment. */
+  private final Map<String, List<PrefixHasher>> hashersByTable = new LinkedHashMap<>();
+
   private final Map<String, Stage> digestStagesByTable = new HashMap<>();
 
   ResultPreparation(JobServices job) {
@@ -55,16 +58,34 @@ final class ResultPreparation {
         table -> {
           List<Run> runs = new ArrayList<>(table.runs());
           runs.addAll(job.lineage.readPartialOutput(stage).getRuns(OutputKind.ROUND_RECORDS));
-          tables.put(table.name(), new ResultTable(table.name(), table.columns(), runs));
+          tables.put(
+              table.name(),
+              new ResultTable(table.name(), table.columns(), runs, table.expectedRowCount()));
         });
-    // The segments of a longer table depend on its final row count, and are hashed in parallel.
-    tables.values().stream()
-        .filter(table -> Runs.countRecords(table.runs()) <= TableSegments.MAX_ROW_COUNT)
-        .forEach(table -> getHasher(table).hashPrefix(table));
+    for (ResultTable table : tables.values()) {
+      long rowCount = Runs.countRecords(table.runs());
+      if (rowCount <= Math.max(TableSegments.MAX_ROW_COUNT, table.expectedRowCount())) {
+        List<ResultTable> segments =
+            divideTable(table, Math.max(rowCount, table.expectedRowCount()));
+        List<PrefixHasher> hashers = resizeHashers(table, segments.size());
+        for (int index = 0; index < segments.size(); index++) {
+          hashers.get(index).hashPrefix(segments.get(index));
+        }
+      }
+    }
   }
 
-  private PrefixHasher getHasher(ResultTable table) {
-    return hashersByTable.computeIfAbsent(table.name(), _ -> new PrefixHasher(job));
+  /** Returns one hasher for each of the {@code segmentCount} segments of {@code table}. */
+  private List<PrefixHasher> resizeHashers(ResultTable table, int segmentCount) {
+    List<PrefixHasher> hashers =
+        hashersByTable.computeIfAbsent(table.name(), _ -> new ArrayList<>());
+    while (hashers.size() > segmentCount) {
+      hashers.removeLast().withdrawRunningTask();
+    }
+    while (hashers.size() < segmentCount) {
+      hashers.add(new PrefixHasher(job, hashers.isEmpty()));
+    }
+    return hashers;
   }
 
   void requireFullReplication(Set<Block> blocks) {
@@ -78,29 +99,35 @@ final class ResultPreparation {
    */
   @Nullable Stage ensureDigestStage(ResultTable table) {
     Stage stage = digestStagesByTable.get(table.name());
-    PrefixHasher hasher = getHasher(table);
     if (stage != null) {
       return stage;
     }
-    List<ResultTable> segments = divideTable(table);
-    if (hasher.awaitsRunningTask(segments.getFirst())) {
+    List<ResultTable> segments = divideTable(table, Runs.countRecords(table.runs()));
+    List<PrefixHasher> hashers = resizeHashers(table, segments.size());
+    boolean waiting = false;
+    for (int index = 0; index < segments.size(); index++) {
+      waiting |= hashers.get(index).awaitsRunningTask(segments.get(index));
+    }
+    if (waiting) {
       return null;
     }
     stage = DigestTask.createStage();
-    for (ResultTable segment : segments) {
-      DigestTask.Checkpoint start = stage.tasks.isEmpty() ? hasher.findCheckpoint(segment) : null;
-      var _ = new DigestTask(stage, job.lineage, segment, job.storage.placement.getCap(), start, 0);
+    for (int index = 0; index < segments.size(); index++) {
+      hashers.get(index).addFinalTask(stage, segments.get(index));
     }
     digestStagesByTable.put(table.name(), stage);
     job.scheduler.submitStage(stage);
     return stage;
   }
 
-  private static List<ResultTable> divideTable(ResultTable table) {
-    int segmentCount = TableSegments.countSegments(Runs.countRecords(table.runs()));
+  /**
+   * Returns what {@code table} has of each segment of a complete table of {@code rowCount} rows.
+   */
+  private static List<ResultTable> divideTable(ResultTable table, long rowCount) {
+    int segmentCount = TableSegments.countSegments(rowCount);
     return segmentCount == 1
         ? List.of(table)
-        : Runs.splitInOrder(table.runs(), segmentCount).stream()
+        : Runs.splitInOrder(table.runs(), segmentCount, rowCount).stream()
             .map(runs -> new ResultTable(table.name(), table.columns(), runs))
             .toList();
   }

@@ -23,8 +23,9 @@ public final class DigestTask extends RunTask {
   private final @Nullable Checkpoint start;
 
   /**
-   * Creates the task and adds it to {@code stage}, whose first task hashes the header too.
+   * Creates the task and adds it to {@code stage}.
    *
+   * @param hasHeader whether the task hashes the CSV header before the rows
    * @param start the state after the table's first runs
    * @param savedCheckpointId see {@link TaskWork.DigestTable}
    */
@@ -32,6 +33,7 @@ public final class DigestTask extends RunTask {
       Stage stage,
       Lineage lineage,
       ResultTable table,
+      boolean hasHeader,
       RecordCap cap,
       @Nullable Checkpoint start,
       long savedCheckpointId) {
@@ -45,13 +47,9 @@ public final class DigestTask extends RunTask {
         // A checkpoint is known only to the driver that named it.
         savedCheckpointId != 0
             ? null
-            : TaskKey.ROOT.deriveKey(
-                Operation.class, new Operation(table.columns(), stage.tasks.isEmpty())),
+            : TaskKey.ROOT.deriveKey(Operation.class, new Operation(table.columns(), hasHeader)),
         createWorkFactory(
-            table.columns(),
-            stage.tasks.isEmpty(),
-            start == null ? 0 : start.id(),
-            savedCheckpointId));
+            table.columns(), hasHeader, start == null ? 0 : start.id(), savedCheckpointId));
     this.start = start;
     stage.tasks.add(this);
   }

@@ -221,7 +221,7 @@ final class SpeculationPolicy {
         task.moveCount++;
         attempts.cancelAttempt(attempt);
       }
-    } else if (attempt.moveTarget == null && queuedMillis > 0) {
+    } else if (attempt.moveTarget == null && queuedMillis > 0 && !keepsLoadBalanced(attempt)) {
       List<WorkerState> candidates = selector.findIdleWorkers(task);
       if (!candidates.isEmpty()
           && queuedMillis > estimateTransferMillis(attempt, candidates)
@@ -231,6 +231,13 @@ final class SpeculationPolicy {
         loads.getValue(attempt.worker).updateRequired = true;
       }
     }
+  }
+
+  /** Each round would read a wide load's surplus on one worker from another. */
+  private boolean keepsLoadBalanced(TaskAttempt attempt) {
+    return attempt.task.stage.durable
+        && selector.isWideStage(attempt.task)
+        && workers.isContended(attempt.worker);
   }
 
   /** Launches a dequeued task on {@code target}, or else leaves it to the next pass. */
@@ -247,15 +254,15 @@ final class SpeculationPolicy {
    * Returns the time that the best of {@code candidates} needs to fetch what is local to {@code
    * attempt}.
    */
-  private static long estimateTransferMillis(TaskAttempt attempt, List<WorkerState> candidates) {
+  private long estimateTransferMillis(TaskAttempt attempt, List<WorkerState> candidates) {
     Map<WorkerState, Long> localBytes = attempt.task.getLocalBytes();
     long candidateBytes = 0;
     for (WorkerState candidate : candidates) {
       candidateBytes = Math.max(candidateBytes, localBytes.getOrDefault(candidate, 0L));
     }
     long transferMillis =
-        attempt.worker.estimateTransferMillis(
-            localBytes.getOrDefault(attempt.worker, 0L) - candidateBytes);
+        workers.estimateTransferMillis(
+            attempt.worker, localBytes.getOrDefault(attempt.worker, 0L) - candidateBytes);
     return transferMillis + attempt.task.estimateHolderCostMillis(transferMillis);
   }
 }

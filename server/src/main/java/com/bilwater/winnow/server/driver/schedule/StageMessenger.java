@@ -40,9 +40,6 @@ final class StageMessenger {
   private static final long INTERVAL_MILLIS_PER_WORKER = 20;
   private static final int MAX_INTERVAL_MILLIS = (int) Timeouts.MAX_REPORT_INTERVAL_MILLIS;
 
-  /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
-  private static final long NARROW_STAGE_URGENCY = 1L << 56;
-
   private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
   private static final long MAX_SHORT_LOAD_BYTES = 4 << 20;
 
@@ -395,7 +392,7 @@ final class StageMessenger {
         attempt.id,
         task.getLabel(),
         context.assignment.spec().priority(),
-        inputBytes + (narrow ? NARROW_STAGE_URGENCY : 0),
+        inputBytes + (narrow ? Attempt.NARROW_STAGE_URGENCY : 0),
         attempt.resources.memoryBytes(),
         task.getWorkBytes(),
         isShort(task),

@@ -269,10 +269,6 @@ public abstract class Task {
     return localityGroup;
   }
 
-  public final long getBaseOffset() {
-    return baseOffset;
-  }
-
   public final void setBaseOffset(long offset) {
     baseOffset = offset;
   }
@@ -324,10 +320,6 @@ public abstract class Task {
   /** Returns the worker of the attempt that counts, if this driver started it. */
   public final @Nullable WorkerState getOutputWorker() {
     return outputWorker;
-  }
-
-  public final boolean isOutputAvailable() {
-    return streams.values().stream().flatMap(List::stream).allMatch(Block::isAvailable);
   }
 
   public final <T> T decodeSummary(Class<T> type) {

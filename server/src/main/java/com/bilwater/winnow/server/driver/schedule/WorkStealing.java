@@ -102,8 +102,8 @@ final class WorkStealing {
     WorkerState source = Collections.min(owners, Comparator.comparingLong(this::getLinkFreeMillis));
     WorkerState thief = selector.chooseWorker(task, candidates);
     long transferMillis =
-        source.estimateTransferMillis(
-            task.getWorkBytes() - task.getLocalBytes().getOrDefault(thief, 0L));
+        workers.estimateTransferMillis(
+            source, task.getWorkBytes() - task.getLocalBytes().getOrDefault(thief, 0L));
     long endMillis = transferMillis == 0 ? now : getLinkFreeMillis(source) + transferMillis;
     double ownerCount = owners.size();
     long breakEvenMillis = endMillis + task.estimateHolderCostMillis(transferMillis);

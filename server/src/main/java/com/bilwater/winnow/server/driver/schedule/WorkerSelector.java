@@ -164,7 +164,7 @@ final class WorkerSelector {
             context.getTimeMillis());
   }
 
-  private boolean isWideStage(Task task) {
+  boolean isWideStage(Task task) {
     return 2 * task.stage.tasks.size() > workers.getRing().size();
   }
 
@@ -184,7 +184,7 @@ final class WorkerSelector {
     return worker.isDegraded()
         || (!worker.isHealthy()
             && context.getTimeMillis() - worker.getLastHealthyMillis()
-                >= worker.estimateTransferMillis(localBytes) / SUSPECT_GRACE_DIVISOR);
+                >= workers.estimateTransferMillis(worker, localBytes) / SUSPECT_GRACE_DIVISOR);
   }
 
   /**
@@ -435,7 +435,7 @@ final class WorkerSelector {
                 .allMatch(
                     attempt ->
                         context.getTimeMillis() - attempt.launchMillis
-                            > attempt.worker.estimateTransferMillis(task.getWorkBytes()))
+                            > workers.estimateTransferMillis(attempt.worker, task.getWorkBytes()))
         ? findIdleRemoteReaders(task)
         : idleHolders;
   }
@@ -489,7 +489,7 @@ final class WorkerSelector {
         1
             + Math.min(
                 BUSY_COST,
-                candidates.getFirst().estimateTransferMillis(task.getWorkBytes())
+                workers.estimateTransferMillis(candidates.getFirst(), task.getWorkBytes())
                     / SLOW_TRANSFER_MILLIS);
     boolean wideFanIn =
         localBytes.size() >= MIN_FAN_IN

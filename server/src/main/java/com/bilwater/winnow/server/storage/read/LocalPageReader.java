@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the pages of a local block, whose file stays open during a scan. Not thread-safe. */
 final class LocalPageReader implements AutoCloseable {
   /** The thousands of readers of a merge make smaller reads, and so hold no descriptors. */
-  private static final int MIN_SCAN_BYTES = 128 * 1024;
+  static final int MIN_SCAN_BYTES = 128 * 1024;
 
   private final BlockStore store;
   private final BlockVerifier verifier;

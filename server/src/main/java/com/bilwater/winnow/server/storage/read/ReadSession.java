@@ -34,7 +34,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -57,13 +56,17 @@ public final class ReadSession implements AutoCloseable {
   private final LocalBlocks localBlocks;
   private final BroadcastCache broadcastCache;
   private final BufferPool buffers;
-  private final Map<ChunkReader, Long> extraRecordsByReader = new ConcurrentHashMap<>();
+  private final Map<ChunkReader, Prefetch> prefetchesByReader = new ConcurrentHashMap<>();
   private final Set<ReplicaFailure> broadcastFailures = ConcurrentHashMap.newKeySet();
   private final Map<Run, LocatedRun> relocationsByRun = new ConcurrentHashMap<>();
   private final Map<RunPosition, Integer> waitCountsByPosition = new ConcurrentHashMap<>();
   private final AtomicInteger waitCount = new AtomicInteger();
   private final AtomicLong freePrefetchRecords = new AtomicLong();
-  private double prefetchShare;
+  private final AtomicLong unreadRecords = new AtomicLong();
+  private long prefetchRecords;
+
+  /** The records that a reader of {@code inputRecords} may hold beyond its own limit. */
+  private record Prefetch(long inputRecords, long extraRecords) {}
 
   /** The blocks of the worker at {@code address}, on which the session runs. */
   public record LocalBlocks(BlockStore store, BlockVerifier verifier, String address) {}
@@ -87,11 +90,12 @@ public final class ReadSession implements AutoCloseable {
 
   /**
    * Lets the open readers prefetch {@code recordCount} records beyond their own limits, in
-   * proportion to their parts of {@code inputs}.
+   * proportion to their parts of the {@code inputs} that no closed reader had.
    */
   public void extendPrefetch(long recordCount, List<LocatedRun> inputs) {
     freePrefetchRecords.set(recordCount);
-    prefetchShare = (double) recordCount / (double) Math.max(1, countCappedRecords(inputs));
+    prefetchRecords = recordCount;
+    unreadRecords.set(countCappedRecords(inputs));
   }
 
   /**
@@ -102,13 +106,14 @@ public final class ReadSession implements AutoCloseable {
    */
   public RecordReader openRuns(
       List<LocatedRun> runs, MemorySegment buffer, long maxBufferedRecords) {
+    long inputRecords = countCappedRecords(runs);
+    double share = (double) inputRecords / (double) Math.max(1, unreadRecords.get());
     long extraRecords =
-        Math.min(
-            (long) (prefetchShare * (double) countCappedRecords(runs)), freePrefetchRecords.get());
+        Math.min((long) (share * (double) prefetchRecords), freePrefetchRecords.get());
     freePrefetchRecords.addAndGet(-extraRecords);
     long maxRecords = Math.min(maxBufferedRecords, Long.MAX_VALUE - extraRecords) + extraRecords;
     ChunkReader reader = new ChunkReader(this, runs, buffer, maxRecords);
-    extraRecordsByReader.put(reader, extraRecords);
+    prefetchesByReader.put(reader, new Prefetch(inputRecords, extraRecords));
     reader.startReading();
     return new RunReader(this, reader);
   }
@@ -183,7 +188,7 @@ public final class ReadSession implements AutoCloseable {
   /** Closes all readers. Afterwards no thread writes to their buffers. */
   @Override
   public void close() {
-    extraRecordsByReader.keySet().forEach(this::closeReader);
+    prefetchesByReader.keySet().forEach(this::closeReader);
   }
 
   long getJobId() {
@@ -196,8 +201,11 @@ public final class ReadSession implements AutoCloseable {
 
   void closeReader(ChunkReader reader) {
     reader.close();
-    freePrefetchRecords.addAndGet(
-        Objects.requireNonNullElse(extraRecordsByReader.remove(reader), 0L));
+    Prefetch prefetch = prefetchesByReader.remove(reader);
+    if (prefetch != null) {
+      freePrefetchRecords.addAndGet(prefetch.extraRecords());
+      unreadRecords.addAndGet(-prefetch.inputRecords());
+    }
   }
 
   /** Returns a reader of the local replica, or null if there should be none. */

@@ -15,15 +15,21 @@ import com.bilwater.winnow.server.storage.store.BlockStore;
 import com.bilwater.winnow.server.storage.store.BlockVerifier;
 import com.bilwater.winnow.server.storage.store.BufferPool;
 import com.bilwater.winnow.server.storage.store.MissingBlockException;
+import com.bilwater.winnow.server.storage.store.Waits;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the read streams of a worker's blocks. Each credit is answered in order, on a disk thread,
  * with a {@link PageRange} and its pages, which the reader verifies.
+ *
+ * <p>After a long range, that thread briefly waits for the next credit with the file open. Opening
+ * it again would take a quarter of the answer's CPU time. See journal/night-data-path.md.
  */
 public final class ReadStreamHandler {
   private static final int MAX_PLATFORM_THREADS = 32;
@@ -33,6 +39,12 @@ public final class ReadStreamHandler {
   /** A stream never waits for a buffer, since readers that have stopped may hold them all. */
   private static final int FALLBACK_BUFFER_BYTES = 16 << 10;
 
+  /** Bounds the time for which a stream keeps the file of a deleted block. */
+  private static final Duration CREDIT_WAIT = Duration.ofMillis(50);
+
+  private static final int MAX_WAITING_THREADS = 8;
+
+  private final Semaphore waitPermits = new Semaphore(MAX_WAITING_THREADS);
   private final BlockStore store;
   private final BlockVerifier verifier;
   private final ElasticExecutor threads = new ElasticExecutor("block-read");
@@ -66,13 +78,17 @@ public final class ReadStreamHandler {
     private final BlockKey key;
     private final PageSender sender;
 
+    /** Released by a credit or a reset. */
+    private final Semaphore events = new Semaphore(0);
+
     // The monitor guards these.
     private final Queue<Credit> credits = new ArrayDeque<>(2);
     private boolean running;
     private boolean closed;
 
-    // Only the running thread uses this.
+    // Only the running thread uses these.
     private long nextRecord;
+    private long lastRangeBytes;
 
     Read(OpenRead request, MessageStream<Message> stream) {
       this.request = request;
@@ -87,6 +103,7 @@ public final class ReadStreamHandler {
       synchronized (this) {
         credits.add(new Credit(byteCount, recordCount));
         if (running || closed) {
+          events.release();
           return;
         }
         running = true;
@@ -100,6 +117,24 @@ public final class ReadStreamHandler {
     @Override
     public synchronized void handleReset(Reason reason) {
       closed = true;
+      events.release();
+    }
+
+    private synchronized boolean isAwaitingCredit() {
+      events.drainPermits();
+      return credits.isEmpty() && !closed;
+    }
+
+    private void awaitCredit() {
+      if (lastRangeBytes >= LocalPageReader.MIN_SCAN_BYTES
+          && isAwaitingCredit()
+          && waitPermits.tryAcquire()) {
+        try {
+          var _ = Waits.tryAcquire(events, CREDIT_WAIT);
+        } finally {
+          waitPermits.release();
+        }
+      }
     }
 
     private synchronized @Nullable Credit takeCredit() {
@@ -114,6 +149,7 @@ public final class ReadStreamHandler {
           if (!answerCredit(reader, credit)) {
             return;
           }
+          awaitCredit();
         }
       } catch (MissingBlockException e) {
         stream.resetStream(new Reason(ErrorCode.BLOCK_UNAVAILABLE, String.valueOf(e.getMessage())));
@@ -134,6 +170,7 @@ public final class ReadStreamHandler {
         return sender.sendPart(range, MemorySegment.NULL, 0, false);
       }
       nextRecord = range.getEndRecord();
+      lastRangeBytes = range.byteCount();
       boolean last = nextRecord >= Math.min(endRecord, range.blockRecordCount());
       boolean sent = sendRange(reader, range, last);
       reader.evictAfterLastPage(range);

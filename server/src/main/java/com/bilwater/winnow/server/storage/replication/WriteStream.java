@@ -55,6 +55,11 @@ public final class WriteStream implements BlockSink {
     transfer = new Transfer(failover.chooseAddress());
   }
 
+  /** Returns the size by which the stream of a block selects its connection. */
+  public static long estimateBytes(long maxRecords) {
+    return Math.min(maxRecords, WriteGrant.BLOCK_BYTES) * ESTIMATED_RECORD_BYTES;
+  }
+
   /** Returns whether the worker admits the block. */
   public boolean awaitAdmission() {
     while (!awaitReply()) {
@@ -199,8 +204,6 @@ public final class WriteStream implements BlockSink {
     volatile @Nullable Reason reset;
 
     Transfer(String targetAddress) {
-      long expectedBytes =
-          Math.min(request.maxRecords(), WriteGrant.BLOCK_BYTES) * ESTIMATED_RECORD_BYTES;
       stream =
           client
               .getRpcClient()
@@ -208,7 +211,7 @@ public final class WriteStream implements BlockSink {
                   targetAddress,
                   request.withFirstRecord(confirmedRecords),
                   StreamPriority.TASK,
-                  expectedBytes,
+                  estimateBytes(request.maxRecords()),
                   this);
     }
 

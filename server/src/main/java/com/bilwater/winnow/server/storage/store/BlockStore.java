@@ -301,12 +301,6 @@ public final class BlockStore {
     return writer;
   }
 
-  /** Returns the writer of an incomplete block, if there is one. */
-  public synchronized @Nullable BlockWriter findWriter(BlockKey key) {
-    JobBlocks job = jobs.get(key.jobId());
-    return job == null ? null : job.writers.get(key.blockId());
-  }
-
   /** Makes the block of {@code writer} visible, unless it was deleted while being written. */
   boolean publishBlock(BlockWriter writer, StoredBlock block) {
     StoredBlock previous;

@@ -16,7 +16,7 @@ import java.util.Objects;
 
 /**
  * The end of a block file: the page index, then a footer with the block's identity, the format
- * version and a checksum of both. docs/storage.md has the layout.
+ * version and a checksum of both. docs/stored-formats.md has the layout.
  */
 public final class BlockTrailer {
   /** Bounds the trailer, which every read loads, to 32 KiB. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the local and remote blocks that one attempt writes. Not thread-safe. */
 public final class BlockSinks {
+  /** A handshake takes as many round trips as two or three small blocks. */
+  private static final int CONNECT_AHEAD_RANGE_COUNT = 3;
+
   private final AttemptOwner owner;
   private final BlockStore store;
   private final String localAddress;
@@ -39,6 +42,23 @@ public final class BlockSinks {
               replicaClient,
               allocation.createRequest(owner.getDriver().lease()),
               allocation.getAddress());
+    }
+  }
+
+  /** Connects to the targets that follow a remote {@code allocation}, while it is written. */
+  void connectAhead(GrantCursor.Allocation allocation) {
+    if (!allocation.getAddress().equals(localAddress)) {
+      allocation.grant().ranges().stream()
+          .skip(allocation.rangeIndex() + 1)
+          .limit(CONNECT_AHEAD_RANGE_COUNT)
+          .map(range -> range.target().getAddress())
+          .filter(address -> !address.equals(localAddress))
+          .forEach(
+              address ->
+                  replicaClient
+                      .getRpcClient()
+                      .openConnection(
+                          address, WriteStream.estimateBytes(allocation.getMaxRecords())));
     }
   }
 

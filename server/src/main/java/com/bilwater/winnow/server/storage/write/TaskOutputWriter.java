@@ -131,6 +131,7 @@ public final class TaskOutputWriter implements AutoCloseable {
       BlockSink sink = sinks.tryOpenSink(allocation);
       if (sink != null) {
         cursor.openBlock(allocation);
+        sinks.connectAhead(allocation);
         return new AdmittedBlock(allocation, sink);
       }
       cursor.recordRefusal(allocation);

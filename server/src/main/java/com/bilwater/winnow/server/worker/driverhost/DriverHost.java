@@ -212,19 +212,7 @@ public final class DriverHost implements AutoCloseable {
     HostedDriver(JobAssignment assignment, long catalogId) {
       this.catalogId = catalogId;
       this.assignment = assignment;
-      progress =
-          new DriverProgress(
-              assignment.lease(),
-              "starting",
-              0,
-              0,
-              null,
-              false,
-              0,
-              assignment.counters(),
-              0,
-              null,
-              null);
+      progress = DriverProgress.createInitial(assignment);
     }
 
     @Override

@@ -30,9 +30,10 @@ public final class ListingService {
   private static final int MAX_REPORTED_LISTING_BYTES = 2 << 10;
 
   /** How long finished answers wait for the other locations of their request. */
-  private static final long REPORT_DELAY_MILLIS = 100;
+  private static final long REPORT_DELAY_MILLIS = 200;
 
-  private static final int RELAY_DELAY_MILLIS = 5;
+  private static final int MIN_RELAY_DELAY_MILLIS = 5;
+  private static final int MAX_RELAY_DELAY_MILLIS = 100;
 
   /** After this time a direct call learns that its listing is still running. */
   private static final long FETCH_WAIT_MILLIS = 1000;
@@ -44,6 +45,7 @@ public final class ListingService {
   private final class Report {
     private final RelayMessage.Route route;
     private final List<RelayMessage.Envelope> envelopes = new ArrayList<>();
+    private final long startMillis = environment.getTimeMillis();
     private int pendingCount;
     private int byteCount;
 
@@ -66,8 +68,12 @@ public final class ListingService {
 
     private synchronized void sendAnswers() {
       if (!envelopes.isEmpty()) {
-        tree.sendReport(
-            route, new ListingMessage.Listings(List.copyOf(envelopes)), RELAY_DELAY_MILLIS);
+        // The longer the listings have taken, the further apart the workers' answers arrive.
+        long elapsedMillis = environment.getTimeMillis() - startMillis;
+        tree.distributeReports(
+            route,
+            List.copyOf(envelopes),
+            Math.clamp(elapsedMillis / 2, MIN_RELAY_DELAY_MILLIS, MAX_RELAY_DELAY_MILLIS));
         envelopes.clear();
       }
     }

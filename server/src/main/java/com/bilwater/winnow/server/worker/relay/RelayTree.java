@@ -5,6 +5,7 @@ import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.RelayMessage.Delivery;
+import com.bilwater.winnow.protocol.message.RelayMessage.Distribute;
 import com.bilwater.winnow.protocol.message.RelayMessage.Envelope;
 import com.bilwater.winnow.protocol.message.RelayMessage.Gather;
 import com.bilwater.winnow.protocol.message.RelayMessage.Route;
@@ -120,8 +121,16 @@ public final class RelayTree {
         new Gather(route, maxDelayMillis, List.of(Message.encodeMessage(report))));
   }
 
+  /**
+   * Sends reports to the last hop of {@code route}, which may hold them for {@code maxDelayMillis}.
+   * They bypass the route's origin, through which the reports of all workers would otherwise pass.
+   */
+  public void distributeReports(Route route, List<Envelope> reports, int maxDelayMillis) {
+    environment.sendMessage(route.getLastAddress(), new Distribute(maxDelayMillis, reports));
+  }
+
   /** Sends {@code payloads} within {@code maxDelayMillis}, with any others for {@code route}. */
-  public void forwardReports(Route route, List<byte[]> payloads, int maxDelayMillis) {
+  private void forwardReports(Route route, List<byte[]> payloads, int maxDelayMillis) {
     if (route.getLastAddress().equals(self.address())) {
       environment.sendMessage(self.address(), new Gather(route, maxDelayMillis, payloads));
       return;
@@ -130,7 +139,9 @@ public final class RelayTree {
     synchronized (heldByRoute) {
       HeldReports held = heldByRoute.computeIfAbsent(route, _ -> new HeldReports());
       held.payloads.addAll(payloads);
-      held.byteCount += payloads.stream().mapToInt(payload -> payload.length).sum();
+      for (byte[] payload : payloads) {
+        held.byteCount += payload.length;
+      }
       held.maxDelayMillis = Math.min(held.maxDelayMillis, maxDelayMillis);
       if (maxDelayMillis == 0 || held.byteCount >= MAX_HELD_BYTES) {
         sendHeldReports(route, held);
@@ -173,6 +184,14 @@ public final class RelayTree {
               route.origin().address(),
               (_, _) -> route.relayAddresses().isEmpty() ? null : route.getLastAddress());
           receiver.handleMessage(Message.decodeMessage(payload), payload.length, route);
+        }
+      }
+      case Distribute(int maxDelayMillis, List<Envelope> envelopes) -> {
+        for (Envelope envelope : envelopes) {
+          for (Holder recipient : envelope.recipients()) {
+            forwardReports(
+                Route.createDirect(recipient), List.of(envelope.payload()), maxDelayMillis);
+          }
         }
       }
       case Gather(Route route, int maxDelayMillis, List<byte[]> payloads) -> {

@@ -43,6 +43,9 @@ final class BlockedInputCalls {
    * Returns whether {@code target} must not be called. The delay doubles with each failed retry.
    */
   synchronized boolean isRejected(CallTarget target, long nowNanos) {
+    if (calls.isEmpty()) {
+      return false;
+    }
     LongSummaryStatistics ages =
         findAffectingCalls(target).stream()
             .mapToLong(call -> nowNanos - call.timeNanos())
@@ -57,9 +60,6 @@ final class BlockedInputCalls {
 
   /** Returns the calls under a hung directory on the mount of {@code target}, or at its path. */
   private List<Call> findAffectingCalls(CallTarget target) {
-    if (calls.isEmpty()) {
-      return List.of();
-    }
     String resolvedPath = target.getResolvedPath();
     List<Call> affecting = findDirectoryCalls(resolvedPath, calls);
     // Reading the mount table is too slow for every call.

@@ -197,8 +197,10 @@ final class InputTask {
         listWholeFiles(work.splits()), getReaderBytes(work.inspection(), work.splits()), true);
     InputLayout layout = decodeLayout(work.inspection());
     long recordCount = 0;
+    long byteCount = 0;
     for (TaskWork.SourceSplit split : work.splits()) {
       if (recordCount < work.maxRecords()) {
+        byteCount += split.end() - split.start();
         recordCount +=
             reader.countRecords(
                 layout,
@@ -208,7 +210,8 @@ final class InputTask {
                 work.maxRecords() - recordCount);
       }
     }
-    return RecordCodec.encode(TaskWork.RecordCount.class, new TaskWork.RecordCount(recordCount));
+    return RecordCodec.encode(
+        TaskWork.RecordCount.class, new TaskWork.RecordCount(recordCount, byteCount));
   }
 
   byte[] sampleFile(TaskWork.SampleFile work) {

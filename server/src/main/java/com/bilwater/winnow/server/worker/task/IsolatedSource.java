@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * with each call. The buffer has one window for each announced range, such as a Parquet column,
  * which a call fills up to the end of that range. A single range gets two windows of a large
  * buffer, of which one is read in the background.
+ *
+ * <p>The first call opens the file. The call that ends a scan at the file's end also checks and
+ * closes it, so a small file takes one call. A later read opens it again.
  */
 final class IsolatedSource implements ByteSource {
   /** The largest read for which the JDK keeps a thread's native buffer. */
@@ -47,10 +50,12 @@ final class IsolatedSource implements ByteSource {
   }
 
   private interface FileAction {
-    void run() throws IOException;
+    void applyTo(ByteSource openSource) throws IOException;
   }
 
   private final InputCallExecutor executor;
+  private final ByteSourceOpener opener;
+  private final InputFile file;
   private final CallTarget callTarget;
   private final BooleanSupplier urgent;
 
@@ -64,28 +69,34 @@ final class IsolatedSource implements ByteSource {
   private List<ByteRange> announcedRanges = List.of();
   private @Nullable ByteSource source;
 
+  /** Whether the last call has found the file unchanged, and has closed it. */
+  private boolean checkedAndClosed;
+
   /** Waits for the read in the background, whose window is meanwhile not in {@link #windows}. */
   private @Nullable Supplier<Window> prefetch;
 
   /** Set once a call is abandoned. The executor then owns the source and the buffer. */
   private @Nullable WinnowException timeout;
 
-  private IsolatedSource(InputCallExecutor executor, String location, BooleanSupplier urgent) {
+  private IsolatedSource(
+      InputCallExecutor executor, ByteSourceOpener opener, InputFile file, BooleanSupplier urgent) {
     this.executor = executor;
-    callTarget = new CallTarget(location);
+    this.opener = opener;
+    this.file = file;
+    callTarget = new CallTarget(file.location());
     this.urgent = urgent;
   }
 
-  /** Opens {@code file}; see {@link InputCallExecutor} for {@code urgent}. */
+  /**
+   * Returns a source of {@code file}. A local one that cannot be opened fails at its first access.
+   * See {@link InputCallExecutor} for {@code urgent}.
+   */
   static ByteSource openFile(
       InputCallExecutor executor, ByteSourceOpener opener, InputFile file, BooleanSupplier urgent)
       throws IOException {
-    if (!InputCallExecutor.isLocal(file.location())) {
-      return opener.openFile(file);
-    }
-    IsolatedSource isolated = new IsolatedSource(executor, file.location(), urgent);
-    isolated.runAction(() -> isolated.source = opener.openFile(file));
-    return isolated;
+    return InputCallExecutor.isLocal(file.location())
+        ? new IsolatedSource(executor, opener, file, urgent)
+        : opener.openFile(file);
   }
 
   @Override
@@ -103,14 +114,16 @@ final class IsolatedSource implements ByteSource {
       int readAheadBytes =
           window == null ? 0 : Math.min(2 * window.bytes().limit(), MAX_DOUBLED_BYTES);
       for (ByteRange range : announcedRanges) {
-        if (buffer.isDirect() && !isPrefetching() && containsPosition(range, position)) {
-          readAheadBytes = (int) Math.min(range.endByte() - position, buffer.capacity());
+        if (containsPosition(range, position)) {
+          int maxBytes =
+              buffer.isDirect() && !isPrefetching() ? buffer.capacity() : MAX_DOUBLED_BYTES;
+          readAheadBytes = (int) Math.min(range.endByte() - position, maxBytes);
         }
       }
       window = readWindow(window, position, Math.max(target.remaining(), readAheadBytes));
     }
     windows.add(window);
-    if (prefetch == null && isPrefetching() && window.bytes().limit() > 0) {
+    if (prefetch == null && source != null && isPrefetching() && window.bytes().limit() > 0) {
       startPrefetch(announcedRanges.getFirst(), window.getEndByte());
     }
     int offset = (int) (position - window.startByte());
@@ -138,11 +151,11 @@ final class IsolatedSource implements ByteSource {
     long startByte = DirectIo.alignDown(position);
     ByteBuffer bytes = windows.removeFirst().bytes().clear();
     bytes.limit((int) Math.min(bytes.capacity(), DirectIo.alignUp(range.endByte() - startByte)));
-    ByteSource file = requireNonNull(source);
+    ByteSource openSource = requireNonNull(source);
     Supplier<Window> read =
         () -> {
           try {
-            file.readBytes(startByte, bytes);
+            openSource.readBytes(startByte, bytes);
             return new Window(startByte, bytes.flip());
           } catch (IOException | RuntimeException _) {
             return new Window(-1, bytes.limit(0));
@@ -183,8 +196,28 @@ final class IsolatedSource implements ByteSource {
     }
     ByteBuffer bytes = (divided || previous == null ? windows.removeFirst() : previous).bytes();
     bytes.clear().limit(Math.min(byteCount, bytes.capacity()));
-    runAction(() -> requireNonNull(source).readBytes(position, bytes));
+    // The read of a Parquet footer also reaches the end of the file, but others follow it.
+    boolean scanning = announcedRanges.size() == 1 && (position == 0 || previous != null);
+    runAction(
+        openSource -> {
+          openSource.readBytes(position, bytes);
+          if (scanning && position + bytes.position() == file.sizeBytes()) {
+            closeIfUnchanged(openSource);
+          }
+        });
     return new Window(position, bytes.flip());
+  }
+
+  private void closeIfUnchanged(ByteSource openSource) throws IOException {
+    try {
+      openSource.checkUnchanged();
+    } catch (IOException | WinnowException _) {
+      // The failure is reported only to a reader that asks for the check, which then repeats it.
+      return;
+    }
+    source = null;
+    openSource.close();
+    checkedAndClosed = true;
   }
 
   /** Returns whether it replaced the buffer. Small reads leave the pool to other sources. */
@@ -228,7 +261,10 @@ final class IsolatedSource implements ByteSource {
 
   @Override
   public void checkUnchanged() throws IOException {
-    runAction(() -> requireNonNull(source).checkUnchanged());
+    requireNoTimeout();
+    if (!checkedAndClosed) {
+      runAction(ByteSource::checkUnchanged);
+    }
   }
 
   @Override
@@ -236,7 +272,9 @@ final class IsolatedSource implements ByteSource {
     finishPrefetch();
     if (timeout == null) {
       releaseBuffer();
-      runAction(() -> requireNonNull(source).close());
+      if (source != null) {
+        runAction(ByteSource::close);
+      }
     }
   }
 
@@ -249,11 +287,12 @@ final class IsolatedSource implements ByteSource {
   private void runAction(FileAction action) throws IOException {
     requireNoTimeout();
     finishPrefetch();
+    checkedAndClosed = false;
     try {
       recordTimeout(
           () ->
               executor.runCall(
-                  callTarget, urgent, () -> runUnchecked(action), this::closeAbandonedSource));
+                  callTarget, urgent, () -> applyToSource(action), this::closeAbandonedSource));
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     }
@@ -280,13 +319,16 @@ final class IsolatedSource implements ByteSource {
   private void closeAbandonedSource() {
     releaseBuffer();
     if (source != null) {
-      runUnchecked(source::close);
+      applyToSource(ByteSource::close);
     }
   }
 
-  private static boolean runUnchecked(FileAction action) {
+  private boolean applyToSource(FileAction action) {
     try {
-      action.run();
+      if (source == null) {
+        source = opener.openFile(file);
+      }
+      action.applyTo(source);
       return true;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -123,16 +123,17 @@ final class TaskQueue<T> {
       startCountSinceOldest = (startCountSinceOldest + 1) % (MAX_STARTS_BEFORE_OLDEST + 1);
       return admission;
     }
-    Iterator<Entry<T>> laneCandidates = filterEntries(laneEntries, eligible);
-    if (shortSlotFree && laneCandidates.hasNext()) {
-      admission = tryAdmit(laneCandidates.next(), coreFree, true, false);
+    Entry<T> laneEntry = shortSlotFree ? findNextEntry(laneEntries.iterator(), eligible) : null;
+    if (laneEntry != null) {
+      admission = tryAdmit(laneEntry, coreFree, true, false);
     }
     boolean lacksHeap = !heapCheck.test(first.task());
-    Iterator<Entry<T>> candidates = filterEntries(entriesByRank, eligible);
-    for (int count = 0;
-        admission == null && candidates.hasNext() && count < MAX_SCANNED_ENTRIES;
-        count++) {
-      Entry<T> candidate = candidates.next();
+    Iterator<Entry<T>> candidates = entriesByRank.iterator();
+    for (int count = 0; admission == null && count < MAX_SCANNED_ENTRIES; count++) {
+      Entry<T> candidate = findNextEntry(candidates, eligible);
+      if (candidate == null) {
+        break;
+      }
       boolean needsMemory = lacksHeap || candidate.demand().memoryBytes() > 0;
       if (bypassCount < maxBypassCount || !needsMemory) {
         admission = tryAdmit(candidate, coreFree, shortSlotFree, true);
@@ -142,17 +143,23 @@ final class TaskQueue<T> {
     return admission;
   }
 
-  private Iterator<Entry<T>> filterEntries(NavigableSet<Entry<T>> entries, Predicate<T> eligible) {
-    return entries.stream().filter(entry -> eligible.test(entry.task())).iterator();
+  private @Nullable Entry<T> findNextEntry(Iterator<Entry<T>> entries, Predicate<T> eligible) {
+    while (entries.hasNext()) {
+      Entry<T> entry = entries.next();
+      if (eligible.test(entry.task())) {
+        return entry;
+      }
+    }
+    return null;
   }
 
   /** Returns the eligible task whose turn it is, or null. */
   @Nullable Entry<T> findFirstEntry(Predicate<T> eligible) {
-    Iterator<Entry<T>> candidates = filterEntries(entriesByRank, eligible);
-    if (!candidates.hasNext()) {
+    Iterator<Entry<T>> candidates = entriesByRank.iterator();
+    Entry<T> highest = findNextEntry(candidates, eligible);
+    if (highest == null) {
       return null;
     }
-    Entry<T> highest = candidates.next();
     if (startCountSinceOldest == MAX_STARTS_BEFORE_OLDEST) {
       for (Entry<T> entry : entriesByAge.values()) {
         if (getPriority(entry) == getPriority(highest) && eligible.test(entry.task())) {
@@ -161,8 +168,7 @@ final class TaskQueue<T> {
       }
     }
     Entry<T> first = highest;
-    while (candidates.hasNext()) {
-      Entry<T> entry = candidates.next();
+    for (Entry<T> entry; (entry = findNextEntry(candidates, eligible)) != null; ) {
       if (getPriority(entry) < getPriority(highest)) {
         break;
       }

@@ -134,7 +134,7 @@ final class TaskScheduler implements AutoCloseable {
         runningTasks.add(running);
         TaskQueue.Admission<Task> admitted = admission;
         Runnable action = () -> runTask(admitted, running);
-        if (running.demand.expectedShort()) {
+        if (running.demand.isLatencyBound()) {
           CpuPriority.runAtNormalPriority(() -> shortTaskThreads.execute(action));
         } else {
           longTaskThreads.execute(action);
@@ -246,8 +246,12 @@ final class TaskScheduler implements AutoCloseable {
   private void runSampler() {
     try {
       while (true) {
-        long delayNanos = sampleTasks();
-        RunningTask victim = selectVictim();
+        long delayNanos;
+        RunningTask victim;
+        try (var _ = lock.acquireLock()) {
+          delayNanos = sampleTasks();
+          victim = selectVictim();
+        }
         if (victim != null) {
           victim.task.evictTask();
         }
@@ -260,20 +264,18 @@ final class TaskScheduler implements AutoCloseable {
 
   /** Returns the delay before the next sample, in nanoseconds. */
   private long sampleTasks() throws InterruptedException {
-    try (var _ = lock.acquireLock()) {
-      while (!isSamplingRequired()) {
-        runningTasks.forEach(task -> task.blockedSampleCount = 0);
-        samplingRequired.await();
-      }
-      long delayNanos = SAMPLE_INTERVAL_NANOS;
-      for (RunningTask task : runningTasks) {
-        if (task.sampleThread()) {
-          delayNanos = CONFIRMATION_INTERVAL_NANOS;
-        }
-      }
-      startTasks();
-      return delayNanos;
+    while (!isSamplingRequired()) {
+      runningTasks.forEach(task -> task.blockedSampleCount = 0);
+      samplingRequired.await();
     }
+    long delayNanos = SAMPLE_INTERVAL_NANOS;
+    for (RunningTask task : runningTasks) {
+      if (task.sampleThread()) {
+        delayNanos = CONFIRMATION_INTERVAL_NANOS;
+      }
+    }
+    startTasks();
+    return delayNanos;
   }
 
   private boolean isSamplingRequired() {
@@ -282,30 +284,26 @@ final class TaskScheduler implements AutoCloseable {
 
   /** Returns a task that must make room for the first queued one, and marks it as evicted. */
   private @Nullable RunningTask selectVictim() {
-    try (var _ = lock.acquireLock()) {
-      // A task may have been queued, or have ended, since the sample.
-      startTasks();
-      long nowNanos = runtime.getTimeNanos();
-      FreeThreads threads = findFreeThreads(nowNanos);
-      TaskQueue.Entry<Task> first = queue.findFirstEntry(threads::isEligible);
-      if (first == null
-          || !PreemptionPolicy.hasCore(first.demand().group(), runningTasks, coreCount, nowNanos)) {
-        blockedTask = null;
-        return null;
-      }
-      if (!first.task().equals(blockedTask)) {
-        blockedTask = first.task();
-        blockedSinceNanos = nowNanos;
-      }
-      var shortage =
-          new PreemptionPolicy.Shortage(
-              first.demand(), blockedSinceNanos, threads.forLongTask() && hasHeapFor(first.task()));
-      RunningTask victim =
-          PreemptionPolicy.selectVictim(shortage, runningTasks, sharedBytes, nowNanos);
-      if (victim != null) {
-        victim.evicted = true;
-      }
-      return victim;
+    long nowNanos = runtime.getTimeNanos();
+    FreeThreads threads = findFreeThreads(nowNanos);
+    TaskQueue.Entry<Task> first = queue.findFirstEntry(threads::isEligible);
+    if (first == null
+        || !PreemptionPolicy.hasCore(first.demand().group(), runningTasks, coreCount, nowNanos)) {
+      blockedTask = null;
+      return null;
     }
+    if (!first.task().equals(blockedTask)) {
+      blockedTask = first.task();
+      blockedSinceNanos = nowNanos;
+    }
+    var shortage =
+        new PreemptionPolicy.Shortage(
+            first.demand(), blockedSinceNanos, threads.forLongTask() && hasHeapFor(first.task()));
+    RunningTask victim =
+        PreemptionPolicy.selectVictim(shortage, runningTasks, sharedBytes, nowNanos);
+    if (victim != null) {
+      victim.evicted = true;
+    }
+    return victim;
   }
 }

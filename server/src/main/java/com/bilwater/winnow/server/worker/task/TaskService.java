@@ -279,6 +279,7 @@ public final class TaskService implements AutoCloseable {
     private final long attemptId;
     private AttemptStatus.State state = AttemptStatus.State.UNKNOWN;
     private long lastRequestNanos;
+    private long enqueueNanos;
     private long startNanos;
     private volatile int threadCount;
     private volatile boolean usesS3;
@@ -315,6 +316,7 @@ public final class TaskService implements AutoCloseable {
             Math.clamp(attempt.maxThreadCount(), 1, WorkerInfo.getMaxSplitCount(coreCount));
         usesS3 = S3Access.isRequired(attempt.work());
         context = newContext;
+        enqueueNanos = runtime.getTimeNanos();
         scheduler.enqueueTask(
             this,
             new TaskDemand(
@@ -445,10 +447,19 @@ public final class TaskService implements AutoCloseable {
         running.checkCancellation();
         outputRecords.recordOutput(
             running.getLease().jobId(), running.getAttempt(), getStatus().runMillis(), output);
-        LOG.debug("{} Succeeded, using {} bytes", running, memory.getPeakAllocatedBytes());
         recordOutcome(output, null);
       } catch (RuntimeException | Error e) {
         recordOutcome(null, describeFailure(running, e));
+      }
+      if (LOG.isDebugEnabled()) {
+        AttemptStatus status = getStatus();
+        LOG.debug(
+            "{} Ended as {}: queued {} ms, ran {} ms, used {} bytes",
+            running,
+            status.state(),
+            (startNanos - enqueueNanos) / 1_000_000,
+            status.runMillis(),
+            memory.getPeakAllocatedBytes());
       }
     }
 

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
@@ -14,6 +15,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.leader.LeaderHarness.ProcessState;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,15 +84,18 @@ class MembershipTest {
     long jobId = fleet.submitJob("");
     LeaderHarness.FakeWorker host = fleet.getDriverHost(jobId);
 
-    var hostReply =
-        (MembershipMessage.HeartbeatReply)
-            fleet.sendRequest(CoordinatorFixtures.createHeartbeat(host.info, null, host.leases));
-    var otherReply =
-        (MembershipMessage.HeartbeatReply)
-            fleet.sendRequest(CoordinatorFixtures.createHeartbeat(host.info, null, List.of()));
+    LeaderHarness.FakeWorker other =
+        fleet.workers.values().stream().filter(worker -> !worker.equals(host)).findAny().get();
 
-    assertEquals(2_000, hostReply.intervalMillis());
-    assertEquals(4_000, otherReply.intervalMillis());
+    assertEquals(1_000, requestIntervalMillis(fleet, host, host.leases));
+    assertEquals(1_000, requestIntervalMillis(fleet, host, List.of()));
+    assertEquals(4_000, requestIntervalMillis(fleet, other, List.of()));
+  }
+
+  private static int requestIntervalMillis(
+      LeaderHarness fleet, LeaderHarness.FakeWorker worker, Collection<JobLease> leases) {
+    var reply = fleet.sendRequest(CoordinatorFixtures.createHeartbeat(worker.info, null, leases));
+    return ((MembershipMessage.HeartbeatReply) reply).intervalMillis();
   }
 
   @Test

@@ -3,15 +3,10 @@ package com.bilwater.winnow.server.driver.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.DiskView;
-import com.bilwater.winnow.protocol.message.JobAssignment;
-import com.bilwater.winnow.protocol.message.JobCounters;
-import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.WorkerHealth;
-import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,7 +20,7 @@ class MassSuspicionTest {
   @ParameterizedTest
   @CsvSource({"255, 255", "256, 0"})
   void ignoresATruncatedListOfSuspects(int suspectCount, int expectedLateCount) {
-    WorkerTable workers = new WorkerTable(createContext(createView(suspectCount)));
+    WorkerTable workers = new WorkerTable(WorkerFixtures.createContext(createView(suspectCount)));
 
     workers.refreshWorkers();
 
@@ -50,34 +45,5 @@ class MassSuspicionTest {
 
   private static WorkerInfo createInfo(String id) {
     return new WorkerInfo(id, 1, id + ":1", "", id, "", 1, 1, 1, WorkerInfo.State.UP);
-  }
-
-  private static DriverContext createContext(ClusterView view) {
-    DriverEnvironment environment =
-        (DriverEnvironment)
-            Proxy.newProxyInstance(
-                DriverEnvironment.class.getClassLoader(),
-                new Class<?>[] {DriverEnvironment.class},
-                (_, method, _) ->
-                    switch (method.getName()) {
-                      case "getClusterView" -> view;
-                      case "getHost" -> createInfo("w0");
-                      case "getTimeMillis" -> 0L;
-                      default -> throw new AssertionError("Unexpected call of " + method);
-                    });
-    JobAssignment assignment =
-        new JobAssignment(
-            new JobLease(1, 1),
-            null,
-            1,
-            1,
-            null,
-            List.of(),
-            JobCounters.ZERO,
-            Map.of(),
-            null,
-            List.of(),
-            0);
-    return new DriverContext(assignment, environment, DriverSettings.DEFAULTS, () -> {});
   }
 }

@@ -15,6 +15,7 @@ import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.server.GoldenFiles;
 import com.bilwater.winnow.server.driver.schedule.TaskRecord;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ManifestFormatTest {
@@ -32,7 +33,21 @@ class ManifestFormatTest {
         new Manifest.Input(
             // Version 1 has no bindings, and its omitted rows are unknown rather than 0.
             new InputStatistics(
-                schema, 10, 11, 12, 13, 14, List.of(-0.5), List.of(1.5), 0, null, null, 0, 0, 0),
+                schema,
+                10,
+                11,
+                12,
+                13,
+                14,
+                List.of(-0.5),
+                List.of(1.5),
+                0,
+                null,
+                null,
+                0,
+                0,
+                0,
+                Map.of()),
             new ClusterLimits(15, 16, 17, 19, 18, 0.25),
             tasks,
             List.of());

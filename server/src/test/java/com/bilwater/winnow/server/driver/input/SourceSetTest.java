@@ -1,13 +1,20 @@
 package com.bilwater.winnow.server.driver.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.WorkerFixtures;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceSetTest {
   private static final long GROUP_BYTES = 1000;
@@ -39,6 +46,41 @@ class SourceSetTest {
   @Test
   void splitFilesStartsAGroupWhereTheHoldersChange() {
     assertThat(sources.splitFiles(GROUP_BYTES)).map(List::size).containsExactly(2, 1, 1, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300_000, 2_500_000, 10_000_000})
+  void splitFilesGivesSharedPartsToEqualGroupsThatCoverEachByteOnce(int partBytes) {
+    Random random = new Random(partBytes);
+    List<InputFile> files =
+        IntStream.range(0, 200)
+            .mapToObj(
+                index ->
+                    new InputFile("p" + index, partBytes + random.nextLong(partBytes / 10), ""))
+            .toList();
+    SourceSet shared = SourceSet.createShared(files, null);
+    int groupCount = 7;
+    long groupBytes = Math.ceilDiv(shared.countBytes(), groupCount);
+
+    List<List<SourceSet.FileRange>> groups = shared.splitFiles(groupBytes);
+
+    assertThat(groups)
+        .hasSize(groupCount)
+        .allSatisfy(
+            group -> {
+              assertThat(SourceSet.countBytes(group)).isCloseTo(groupBytes, within(2L << 20));
+              assertThat(
+                      SourceExtent.describeRanges(shared, group)
+                          .findRanges(shared, SourceExtent.indexParts(shared)))
+                  .isEqualTo(group);
+            });
+    Map<InputFile, Long> endsByFile = new LinkedHashMap<>();
+    for (SourceSet.FileRange range : groups.stream().flatMap(List::stream).toList()) {
+      assertThat(range.start()).isEqualTo(endsByFile.getOrDefault(range.part().file(), 0L));
+      endsByFile.put(range.part().file(), range.end());
+    }
+    assertThat(endsByFile.keySet()).containsExactlyElementsOf(files);
+    endsByFile.forEach((file, end) -> assertThat(end).isEqualTo(file.sizeBytes()));
   }
 
   @Test

@@ -26,6 +26,18 @@ class WidthPolicyTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {16, 1000, 2000})
+  void heapOfASmallWorkerLimitsNoJobOfUpTo2000Slots(int workerCount) {
+    assertThat(WidthPolicy.computeMaxSlotCount(workerCount, 40 * MEBIBYTE)).isGreaterThan(2000);
+  }
+
+  @Test
+  void widthOn10000WorkersFollowsTheDriversHeap() {
+    assertThat(WidthPolicy.computeMaxSlotCount(10_000, 40 * MEBIBYTE)).isBetween(256, 1000);
+    assertThat(WidthPolicy.computeMaxSlotCount(10_000, 256 * MEBIBYTE)).isGreaterThan(10_000);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void singleJobMayUseEverySlot(int activeJobCount) {
     assertThat(WidthPolicy.chooseSlotCount(MEBIBYTE, activeJobCount, 2000))

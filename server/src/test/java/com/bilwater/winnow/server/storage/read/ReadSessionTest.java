@@ -171,6 +171,26 @@ class ReadSessionTest extends StorageFixture {
     assertThat(holder.creditedRecordCounts).containsExactly(120L, 320L, 20L);
   }
 
+  @Test
+  void givesTheExtendedPrefetchOfAClosedReaderToLaterOnes() throws IOException {
+    TestNode holder = startNode();
+    maxPageRecords = 10;
+    List<BlockInfo> blocks = writeBlocks(holder, 4000);
+    LocatedRun shortRun = markCapped(locateRun(blocks, 0, 1000, holder));
+    LocatedRun longRun = markCapped(locateRun(blocks, 1000, 3000, holder));
+
+    try (ReadSession session = openSession(startNode())) {
+      session.extendPrefetch(400, List.of(shortRun, longRun));
+      for (LocatedRun run : List.of(longRun, shortRun)) {
+        try (RecordReader reader = session.openRuns(List.of(run), allocateBuffer(1 << 16), 20)) {
+          assertNextBatch(reader, new RecordBatch(TYPES), run.run().offset());
+        }
+      }
+    }
+
+    assertThat(holder.creditedRecordCounts).containsExactly(320L, 420L);
+  }
+
   private static LocatedRun markCapped(LocatedRun located) {
     Run run = located.run();
     return new LocatedRun(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.core.system.PageCache;
@@ -12,6 +13,7 @@ import com.bilwater.winnow.stores.listing.LocalInputFiles;
 import com.bilwater.winnow.stores.local.LocalInputStore;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
+import com.bilwater.winnow.stores.source.ByteSourceOpener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -52,7 +54,7 @@ class IsolatedSourceTest {
       assertThatThrownBy(() -> source.readBytes(0, target))
           .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_UNRESPONSIVE);
     }
-    assertThatThrownBy(this::openSource)
+    assertThatThrownBy(() -> openSource().readBytes(0, target))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_UNRESPONSIVE);
     assertThat(closed.getCount()).isOne();
 
@@ -97,8 +99,63 @@ class IsolatedSourceTest {
       }
     }
 
-    // The first call precedes the buffer.
+    // The first call precedes the buffer, and so reads less.
     assertThat(file.callCount).isEqualTo(1 + ranges.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void opensReadsChecksAndClosesASmallFileWithItsFirstRead(boolean large) throws IOException {
+    ArraySource file = new ArraySource(300_000);
+    try (ByteSource source = openForScan(large ? largeExecutor : executor, file)) {
+      file.checkRead(source, 0, 4);
+      assertThat(closed.getCount()).isZero();
+      file.checkSequentialReads(source, 4, file.bytes.length);
+      source.checkUnchanged();
+    }
+
+    assertThat(List.of(file.openCount, file.callCount, file.checkCount)).containsOnly(1);
+  }
+
+  @Test
+  void reportsAChangeOnlyToTheCheck() throws IOException {
+    ArraySource file = new ArraySource(1000);
+    file.changed = true;
+    try (ByteSource source = openForScan(executor, file)) {
+      file.checkRead(source, 0, file.bytes.length);
+
+      assertThatThrownBy(source::checkUnchanged)
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_CHANGED);
+    }
+    assertThat(closed.getCount()).isZero();
+  }
+
+  @Test
+  void checksAgainAfterAReadThatFollowsTheScan() throws IOException {
+    ArraySource file = new ArraySource();
+    try (ByteSource source = openForScan(executor, file)) {
+      file.checkSequentialReads(source, 0, file.bytes.length);
+      file.changed = true;
+      file.checkRead(source, 5, 10);
+
+      assertThatThrownBy(source::checkUnchanged)
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_CHANGED);
+    }
+    assertThat(file.openCount).isEqualTo(2);
+  }
+
+  private static ByteSource openForScan(InputCallExecutor calls, ArraySource file)
+      throws IOException {
+    ByteSourceOpener opener =
+        _ -> {
+          file.openCount++;
+          return file;
+        };
+    ByteSource source =
+        IsolatedSource.openFile(
+            calls, opener, new InputFile(FILE.location(), file.bytes.length, ""), () -> false);
+    source.announceRanges(List.of(new ByteRange(0, file.bytes.length + 1000L)));
+    return source;
   }
 
   @Test
@@ -209,7 +266,10 @@ class IsolatedSourceTest {
 
   private final class ArraySource implements ByteSource {
     final byte[] bytes;
+    int openCount;
     int callCount;
+    int checkCount;
+    boolean changed;
     LongConsumer beforeRead = _ -> {};
 
     ArraySource() {
@@ -242,6 +302,14 @@ class IsolatedSourceTest {
       int byteCount = (int) Math.min(target.remaining(), bytes.length - position);
       target.put(bytes, (int) position, byteCount);
       return byteCount == 0 ? -1 : byteCount;
+    }
+
+    @Override
+    public void checkUnchanged() {
+      checkCount++;
+      if (changed) {
+        throw new WinnowException(ErrorCode.INPUT_CHANGED, "The file has changed");
+      }
     }
 
     @Override

@@ -3,6 +3,8 @@ package com.bilwater.winnow.server.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.AttemptStatus.State;
@@ -31,6 +33,8 @@ class PreemptionTest implements AttemptExecutor {
   private static final JobLease LEASE = new JobLease(1, 1);
   private static final long MEMORY_BYTES = 1 << 20;
   private static final long WAITING_ID = 100;
+  private static final AttemptWait WAIT =
+      new AttemptWait.ForRun(new Run(1, 0, OutputKind.ROUND_RECORDS, 0, 1, 0, 0), 0, List.of());
 
   private final Map<Long, Thread> threadsById = new ConcurrentHashMap<>();
   private final Set<Long> finishingIds = ConcurrentHashMap.newKeySet();
@@ -102,7 +106,7 @@ class PreemptionTest implements AttemptExecutor {
   void reportsAWaitAndResumesTheAttemptWithItsUpdate() throws InterruptedException {
     startAttempt(WAITING_ID, new ShareGroup(0, 1), 64, true);
     assertThat(changedIds.take()).isEqualTo(WAITING_ID);
-    assertThat(getStatus(WAITING_ID).waits()).containsExactly(new AttemptWait.ForCap());
+    assertThat(getStatus(WAITING_ID).waits()).containsExactly(WAIT);
 
     sendStage(List.of(), List.of(new AttemptUpdate(WAITING_ID, List.of())));
 
@@ -201,7 +205,7 @@ class PreemptionTest implements AttemptExecutor {
     long attemptId = context.getAttempt().attemptId();
     threadsById.put(attemptId, Thread.currentThread());
     if (attemptId == WAITING_ID) {
-      var _ = context.awaitUpdate(new AttemptWait.ForCap());
+      var _ = context.awaitUpdate(WAIT);
     }
     while (!finishingIds.contains(attemptId)) {
       context.checkCancellation();
