@@ -6,7 +6,7 @@
 
   <groupId>com.bilwater.winnow</groupId>
   <artifactId>winnow-parent</artifactId>
-  <version>4.0.0</version>
+  <version>5.0.0</version>
   <packaging>pom</packaging>
   <description>Spanning forests, maximal matchings and k-means in a fixed number of rounds</description>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>com.bilwater.winnow</groupId>
     <artifactId>winnow-parent</artifactId>
-    <version>4.0.0</version>
+    <version>5.0.0</version>
   </parent>
 
   <artifactId>winnow-client</artifactId>

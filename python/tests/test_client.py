@@ -61,7 +61,7 @@ class ClientTest(unittest.TestCase):
                 request_paths.append(self.path)
                 status, body = pending.pop(0) if len(pending) > 1 else pending[0]
                 self.send_response_only(status)
-                self.send_header("Winnow-Version", "4.0.0")
+                self.send_header("Winnow-Version", "5.0.0")
                 if status == 307:
                     self.send_header("Location", body.decode())
                 self.end_headers()
@@ -84,7 +84,7 @@ class ClientTest(unittest.TestCase):
         responses = [
             b"HTTP/1.1 307 Temporary Redirect\r\nLoc",
             b"HTTP/1.1 200 OK\r\nContent-Le",
-            b"HTTP/1.1 200 OK\r\nWinnow-Version: 4.0.0\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body),
+            b"HTTP/1.1 200 OK\r\nWinnow-Version: 5.0.0\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body),
         ]
 
         class Handler(BaseHTTPRequestHandler):
@@ -153,7 +153,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(client.wait_for_job("7").state, "FAILED")
 
     def test_rejects_another_major_version(self) -> None:
-        for status, version, expected_text in ((200, None, "before 4.0.0"), (400, None, "before 4.0.0"), (200, "41.0.0", "41.0.0")):
+        for status, version, expected_text in ((200, None, "before 4.0.0"), (400, None, "before 4.0.0"), (200, "51.0.0", "51.0.0")):
 
             class Handler(BaseHTTPRequestHandler):
                 def do_GET(self) -> None:
@@ -321,7 +321,7 @@ class ClientTest(unittest.TestCase):
                 if len(request_bodies) == 3:
                     (export / "_SUCCESS").touch()
                 self.send_response_only(200)
-                self.send_header("Winnow-Version", "4.0.0")
+                self.send_header("Winnow-Version", "5.0.0")
                 self.end_headers()
                 self.wfile.write(waiting if len(request_bodies) <= 3 else encode_job("ACCEPTED"))
 
@@ -380,7 +380,7 @@ class ClientTest(unittest.TestCase):
         class EndlessHandler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 self.send_response_only(200)
-                self.send_header("Winnow-Version", "4.0.0")
+                self.send_header("Winnow-Version", "5.0.0")
                 self.end_headers()
                 with contextlib.suppress(OSError):
                     while not test_ended.wait(0.05):

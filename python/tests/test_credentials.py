@@ -26,7 +26,7 @@ class CredentialsTest(unittest.TestCase):
             def do_GET(self) -> None:
                 sent_statuses.append(pending.pop(0) if len(pending) > 1 else pending[0])
                 self.send_response_only(sent_statuses[-1])
-                self.send_header("Winnow-Version", "4.0.0")
+                self.send_header("Winnow-Version", "5.0.0")
                 self.end_headers()
                 self.wfile.write(b'{"jobs": [], "code": "UNAUTHENTICATED", "message": "Wrong token"}')
 

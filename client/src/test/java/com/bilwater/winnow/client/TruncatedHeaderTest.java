@@ -35,7 +35,7 @@ class TruncatedHeaderTest {
     ClusterCredentials.generate(directory);
     Queue<String> responses =
         new ConcurrentLinkedQueue<>(
-            List.of(truncated, "HTTP/1.1 200 OK\r\nWinnow-Version: 4.0.0\r\n\r\n{\"id\": \"ID\"}"));
+            List.of(truncated, "HTTP/1.1 200 OK\r\nWinnow-Version: 5.0.0\r\n\r\n{\"id\": \"ID\"}"));
     try (var server = new ServerSocket(0, 5, InetAddress.getByName("127.0.0.1"))) {
       Thread.ofPlatform().daemon().start(() -> sendResponses(server, responses));
       var client =

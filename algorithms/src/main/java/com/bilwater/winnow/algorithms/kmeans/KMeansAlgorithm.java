@@ -39,7 +39,7 @@ public final class KMeansAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 6;
+    return 7;
   }
 
   @Override

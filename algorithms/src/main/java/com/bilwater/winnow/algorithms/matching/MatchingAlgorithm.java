@@ -42,7 +42,7 @@ public final class MatchingAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 4;
+    return 5;
   }
 
   @Override

@@ -68,7 +68,7 @@ public final class MsfAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 5;
+    return 6;
   }
 
   @Override

@@ -77,7 +77,7 @@ class CoordinatorConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"200,,before 4.0.0", "400,,before 4.0.0", "200,5.0.0,5.0.0", "404,41.0.0,41.0.0"})
+  @CsvSource({"200,,before 4.0.0", "400,,before 4.0.0", "200,4.0.0,4.0.0", "404,51.0.0,51.0.0"})
   void rejectsAnotherMajorVersion(int status, @Nullable String version, String expectedText)
       throws Exception {
     this.version = version;
@@ -85,7 +85,7 @@ class CoordinatorConnectionTest {
 
     assertThatThrownBy(() -> sendRequest(connection))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE_VERSION)
-        .hasMessageContainingAll(expectedText, "4.x", "upgrade the cluster");
+        .hasMessageContainingAll(expectedText, "5.x", "upgrade the cluster");
   }
 
   @Test

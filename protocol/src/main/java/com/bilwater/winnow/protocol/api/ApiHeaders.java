@@ -8,11 +8,11 @@ public final class ApiHeaders {
    */
   public static final String NODE_SCHEME = "Winnow-Node-Scheme";
 
-  /** The node's release, such as {@code 4.0.0}. Earlier releases do not send it. */
+  /** The node's release, such as {@code 5.0.0}. Releases before 4.0.0 do not send it. */
   public static final String VERSION = "Winnow-Version";
 
   /** The major version of the nodes that this release's clients work with. */
-  public static final String MAJOR_VERSION = "4";
+  public static final String MAJOR_VERSION = "5";
 
   private ApiHeaders() {}
 }

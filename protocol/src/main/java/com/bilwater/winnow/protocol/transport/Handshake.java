@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * operation.
  */
 final class Handshake {
-  static final int PROTOCOL_VERSION = 4;
+  static final int PROTOCOL_VERSION = 5;
   static final int MAGIC_NUMBER = 0x57494E57;
   static final int GREETING_BYTES = 25;
   static final int PROOF_BYTES = 32;

@@ -26,7 +26,13 @@ class UpgradeIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1.0.0, 9, 0", "2.0.0, 10, 1", "3.0.0, 10, 1", "3.0.0-from-2.0.0, 14, 1"})
+  @CsvSource({
+    "1.0.0, 9, 0",
+    "2.0.0, 10, 1",
+    "3.0.0, 10, 1",
+    "3.0.0-from-2.0.0, 14, 1",
+    "4.0.0, 10, 1"
+  })
   void opensTheDataOfARelease(String release, int jobCount, int exportCount) throws Exception {
     CommandRunner runner = new CommandRunner(directory);
     List<JobStatus> jobs = unpackFixture(runner, release);
