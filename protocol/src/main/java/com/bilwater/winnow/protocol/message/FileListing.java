@@ -20,10 +20,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files of an input, in name order. They are compressed because a driver receives the listings
  * of all workers at once, and each message that carries one takes several times its size in heap.
+ *
+ * @param linkTargets for a {@code worker://} input, the paths to which symbolic links have led the
+ *     listing, or directories above them
+ * @param mountVersion for such an input, the {@link WorkerInfo#mountVersion} that describes the
+ *     listed disks
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record FileListing(
-    byte[] compressedBytes, @Nullable MarkerIdentity marker, @Nullable TableSnapshot table) {
+    byte[] compressedBytes,
+    @Nullable MarkerIdentity marker,
+    @Nullable TableSnapshot table,
+    List<String> linkTargets,
+    int mountVersion) {
   /** The most that a listing may take of one node message, compressed or as an upload offer. */
   public static final int MAX_MESSAGE_BYTES = 6 << 20;
 
@@ -43,12 +52,16 @@ public record FileListing(
               .formatted(
                   files.size(), files.getFirst().location(), bytes.size(), MAX_MESSAGE_BYTES));
     }
-    return new FileListing(bytes.toByteArray(), marker, null);
+    return new FileListing(bytes.toByteArray(), marker, null, List.of(), 0);
   }
 
   /** Returns this listing as that of {@code snapshot}, or of no table. */
   public FileListing withTable(@Nullable TableSnapshot snapshot) {
-    return new FileListing(compressedBytes, marker, snapshot);
+    return new FileListing(compressedBytes, marker, snapshot, linkTargets, mountVersion);
+  }
+
+  public FileListing withDisks(List<String> newLinkTargets, int newMountVersion) {
+    return new FileListing(compressedBytes, marker, table, newLinkTargets, newMountVersion);
   }
 
   public List<InputFile> decompressFiles() {

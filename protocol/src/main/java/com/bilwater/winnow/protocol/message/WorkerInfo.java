@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     before it
  * @param diskChanges those since the last {@code cluster confirm-workers}, oldest first
  * @param zone a failure domain above racks; empty if not configured
+ * @param mountVersion counts the changes of the mounts that this process has registered
  */
 public record WorkerInfo(
     String id,
@@ -38,7 +39,8 @@ public record WorkerInfo(
     State state,
     @Nullable Long drainJobId,
     List<DiskChange> diskChanges,
-    String zone) {
+    String zone,
+    int mountVersion) {
   /** The order of the ring along which further replicas are placed, which defines the copysets. */
   public static final Comparator<WorkerInfo> RING_ORDER =
       Comparator.comparingLong(worker -> Hashing.mixBits(worker.id().hashCode()));
@@ -73,7 +75,8 @@ public record WorkerInfo(
         state,
         null,
         List.of(),
-        "");
+        "",
+        0);
   }
 
   /** Returns the space that jobs can reserve. The rest is for small jobs and for reruns. */
@@ -133,18 +136,23 @@ public record WorkerInfo(
   /** Returns this worker with the components that the catalog maintains. */
   public WorkerInfo withCatalogState(
       State newState, @Nullable Long newDrainJobId, List<DiskChange> newDiskChanges) {
-    return createCopy(newState, newDrainJobId, newDiskChanges, zone);
+    return createCopy(newState, newDrainJobId, newDiskChanges, zone, mountVersion);
   }
 
   public WorkerInfo withZone(String newZone) {
-    return createCopy(state, drainJobId, diskChanges, newZone);
+    return createCopy(state, drainJobId, diskChanges, newZone, mountVersion);
+  }
+
+  public WorkerInfo withMountVersion(int newMountVersion) {
+    return createCopy(state, drainJobId, diskChanges, zone, newMountVersion);
   }
 
   private WorkerInfo createCopy(
       State newState,
       @Nullable Long newDrainJobId,
       List<DiskChange> newDiskChanges,
-      String newZone) {
+      String newZone,
+      int newMountVersion) {
     return new WorkerInfo(
         id,
         incarnation,
@@ -158,7 +166,8 @@ public record WorkerInfo(
         newState,
         newDrainJobId,
         newDiskChanges,
-        newZone);
+        newZone,
+        newMountVersion);
   }
 
   /** A draining worker serves its blocks but gets new work only from jobs that need it. */

@@ -6,7 +6,6 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
-import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -99,7 +98,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerReporter reporter;
   private final CatalogPositionFile catalogPosition;
   private final long directoryId;
-  private final DiskIdentity diskIdentity;
+  private final DiskInspector disks;
   private final ChecksumService checksums;
 
   private WorkerNode(
@@ -169,8 +168,10 @@ public final class WorkerNode implements AutoCloseable {
     partLister = new PartLister(inputs, inputCalls);
     markerChecker = new MarkerChecker(inputs, inputCalls);
     outputStore = new S3OutputStore(configuration.outputRoots(), configuration.environment());
+    disks = startDiskInspector(configuration);
     executor =
-        new WorkExecutor(algorithms, storage, inputs, inputCalls, outputStore, client, budget);
+        new WorkExecutor(
+            algorithms, storage, inputs, inputCalls, disks, outputStore, client, budget);
     tasks =
         resources.add(new TaskService(budget, executor, fences::checkLease, this::reportChange));
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
@@ -184,28 +185,37 @@ public final class WorkerNode implements AutoCloseable {
     fences.addListener(control.getStages()::discardSubscriptions);
     client.addDisconnectListener(drivers::postDisconnect);
     directoryId = DataDirectory.readDirectoryId(directory);
-    diskIdentity = DiskInspector.readIdentity(directory, configuration.inputRoots());
+
     checksums = resources.add(new ChecksumService(storage, client));
     guard.watchPath(directory.resolve(BlockDirectory.NAME));
-    JobCollector collector =
-        resources.add(new JobCollector(fences, storage, tasks.getOutputRecords()));
-    reporter =
-        new WorkerReporter(
-            workerInfo,
-            storage,
-            tasks,
-            drivers,
-            fences,
-            collector,
-            health,
-            credentials,
-            catalogPosition);
+    reporter = createReporter(credentials);
 
     addTransferRoutes(client, coordinators, coreCount);
     guard.requireSameDirectory();
     Thread watcher =
         guard.startWatcher(DIRECTORY_CHECK_INTERVAL, termination::completeExceptionally);
     resources.<AutoCloseable>add(watcher::interrupt);
+  }
+
+  private DiskInspector startDiskInspector(WorkerConfiguration configuration) throws IOException {
+    return resources.add(
+        DiskInspector.start(
+            configuration.dataDirectory(), configuration.inputRoots(), membership::registerMounts));
+  }
+
+  private WorkerReporter createReporter(ClusterCredentials credentials) {
+    JobCollector collector =
+        resources.add(new JobCollector(fences, storage, tasks.getOutputRecords()));
+    return new WorkerReporter(
+        workerInfo,
+        storage,
+        tasks,
+        drivers,
+        fences,
+        collector,
+        health,
+        credentials,
+        catalogPosition);
   }
 
   private static DriverSettings createDriverSettings(WorkerConfiguration configuration) {
@@ -348,22 +358,24 @@ public final class WorkerNode implements AutoCloseable {
         workerInfo.httpUrl(),
         workerInfo.taskMemoryBytes() >> 20,
         workerInfo.slotCount());
-    membership.start(
-        () ->
-            new MembershipMessage.RegisterWorker(
-                workerInfo,
-                ProcessInfo.getVersion(),
-                configuration.memoryBytes(),
-                NodeRuntime.getCurrent().getProcessId(),
-                configuration.dataDirectory().toAbsolutePath().toString(),
-                storage.getHighestJobId(),
-                catalogPosition.getCatalogId(),
-                catalogPosition.getVersion(),
-                directoryId,
-                null,
-                catalogPosition.getUpgradeId(),
-                diskIdentity),
-        reporter);
+    membership.start(() -> createRegistration(configuration), reporter);
+  }
+
+  private MembershipMessage.RegisterWorker createRegistration(WorkerConfiguration configuration) {
+    DiskInspector.Snapshot snapshot = disks.getSnapshot();
+    return new MembershipMessage.RegisterWorker(
+        workerInfo.withMountVersion(snapshot.mountVersion()),
+        ProcessInfo.getVersion(),
+        configuration.memoryBytes(),
+        NodeRuntime.getCurrent().getProcessId(),
+        configuration.dataDirectory().toAbsolutePath().toString(),
+        storage.getHighestJobId(),
+        catalogPosition.getCatalogId(),
+        catalogPosition.getVersion(),
+        directoryId,
+        null,
+        catalogPosition.getUpgradeId(),
+        snapshot.identity());
   }
 
   private HttpEndpoint.Handler guardAgainstRejection(HttpEndpoint.Handler handler) {

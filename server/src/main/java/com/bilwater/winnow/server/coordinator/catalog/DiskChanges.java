@@ -28,8 +28,7 @@ final class DiskChanges {
       return List.of();
     }
     DiskIdentity disks = registration.disks();
-    if (disks == null
-        || previous.getProcess().incarnation() == registration.worker().incarnation()) {
+    if (disks == null || previous.hasRegistered(registration.worker())) {
       return previous.diskChanges();
     }
     List<DiskChange> changes = new ArrayList<>(previous.diskChanges());
@@ -52,7 +51,8 @@ final class DiskChanges {
     List<DiskChange> changes = new ArrayList<>();
     DiskIdentity previousDisks = previous.disks();
     boolean rolledBack =
-        previous.catalogId() == current.catalogId()
+        previous.worker().incarnation() != current.worker().incarnation()
+            && previous.catalogId() == current.catalogId()
             && current.catalogVersion() < previous.catalogVersion();
     boolean copied =
         previousDisks != null
@@ -71,7 +71,7 @@ final class DiskChanges {
                   timeMillis)
               : new DiskChange(DiskChange.Cause.OLD_DIRECTORY, "/", List.of(), timeMillis));
     }
-    for (String path : findRemountedPaths(previousMounts, mounts)) {
+    for (String path : findRemountedPaths(previousMounts, mounts, disks.harmlessAdditions())) {
       changes.add(new DiskChange(DiskChange.Cause.MOUNT, path, List.of(), timeMillis));
     }
     return changes;
@@ -98,10 +98,20 @@ final class DiskChanges {
    * outside the input roots of either process has no mount to compare.
    */
   private static Set<String> findRemountedPaths(
-      Map<String, DiskIdentity.Mount> previous, Map<String, DiskIdentity.Mount> current) {
+      Map<String, DiskIdentity.Mount> previous,
+      Map<String, DiskIdentity.Mount> current,
+      Set<String> harmlessAdditions) {
     Set<String> paths = new TreeSet<>(previous.keySet());
     paths.addAll(current.keySet());
-    paths.removeIf(path -> !isRemounted(findMount(previous, path), findMount(current, path)));
+    paths.removeIf(
+        path -> {
+          DiskIdentity.Mount before = findMount(previous, path);
+          DiskIdentity.Mount after = findMount(current, path);
+          return before == null
+              || after == null
+              || !isRemounted(before, after)
+              || (harmlessAdditions.contains(path) && after.isBelow(before));
+        });
     return paths;
   }
 
@@ -116,12 +126,9 @@ final class DiskChanges {
     return null;
   }
 
-  private static boolean isRemounted(
-      DiskIdentity.@Nullable Mount previous, DiskIdentity.@Nullable Mount current) {
-    return previous != null
-        && current != null
-        && (!previous.mountPoint().equals(current.mountPoint())
-            || isReplaced(previous.birthMillis(), current.birthMillis()));
+  private static boolean isRemounted(DiskIdentity.Mount previous, DiskIdentity.Mount current) {
+    return !previous.mountPoint().equals(current.mountPoint())
+        || isReplaced(previous.birthMillis(), current.birthMillis());
   }
 
   /** An id of 0 is unknown. */

@@ -36,6 +36,14 @@ public record WorkerEntry(
     return new WorkerProcess(getId(), registration.worker().incarnation());
   }
 
+  /**
+   * Returns whether this entry has the process of {@code worker}, with its mounts or later ones.
+   */
+  public boolean hasRegistered(WorkerInfo worker) {
+    return registration.worker().incarnation() == worker.incarnation()
+        && registration.worker().mountVersion() >= worker.mountVersion();
+  }
+
   public WorkerInfo.State getState() {
     if (down) {
       return mode == Mode.REMOVED ? WorkerInfo.State.REMOVED : WorkerInfo.State.DOWN;

@@ -79,9 +79,12 @@ public final class WorkerTable {
   /** Returns whether the table changed. A restart keeps a drain, but undoes a removal. */
   boolean addWorker(MembershipMessage.RegisterWorker registration, LogTime time) {
     WorkerEntry previous = entriesById.get(registration.worker().id());
+    WorkerInfo worker = registration.worker();
     if (previous != null
-        && previous.getProcess().incarnation() == registration.worker().incarnation()
-        && (!previous.down() || previous.mode() == WorkerEntry.Mode.REMOVED)) {
+        && previous.getProcess().incarnation() == worker.incarnation()
+        && (previous.mode() == WorkerEntry.Mode.REMOVED
+            || worker.mountVersion() < previous.getInfo().mountVersion()
+            || (!previous.down() && previous.hasRegistered(worker)))) {
       return false;
     }
     List<DiskChange> changes = DiskChanges.updateChanges(previous, registration, time.wallMillis());

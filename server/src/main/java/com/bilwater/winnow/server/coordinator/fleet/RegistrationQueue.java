@@ -3,7 +3,7 @@ package com.bilwater.winnow.server.coordinator.fleet;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
-import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import java.util.ArrayList;
@@ -37,9 +37,8 @@ public final class RegistrationQueue {
 
   public void registerWorker(
       MembershipMessage.RegisterWorker registration, Consumer<@Nullable Reason> onApplied) {
-    if (workers.findLiveWorker(
-            new WorkerProcess(registration.worker().id(), registration.worker().incarnation()))
-        != null) {
+    WorkerEntry known = workers.findWorker(registration.worker().id());
+    if (known != null && !known.down() && known.hasRegistered(registration.worker())) {
       onApplied.accept(null);
       return;
     }

@@ -46,22 +46,31 @@ final class ListingEvidence {
   ListingEvidence(String location, @Nullable ListingDigest logged) {
     this.location = location;
     this.logged = logged;
-    basePath =
-        Path.of(
-                location
-                    .substring(WorkerPartMode.SCHEME.length())
-                    .replaceFirst("(?s)[^/]*[*?\\[{\\\\\\x00].*", ""))
-            .normalize();
+    basePath = findBasePath(location.substring(WorkerPartMode.SCHEME.length()));
   }
 
-  /** Adds the list of a worker whose process registered with {@code changes}, oldest first. */
-  void addList(String workerId, List<DiskChange> changes, List<InputFile> files) {
+  private static Path findBasePath(String glob) {
+    return Path.of(glob.replaceFirst("(?s)[^/]*[*?\\[{\\\\\\x00].*", "")).normalize();
+  }
+
+  /**
+   * Adds the list of a worker that has registered with {@code changes}, oldest first.
+   *
+   * @param linkTargets where symbolic links have led its listing
+   */
+  void addList(
+      String workerId, List<DiskChange> changes, List<InputFile> files, List<String> linkTargets) {
     if (!files.isEmpty()) {
       checksumsByHolderId.put(workerId, computeChecksum(files));
     }
     changesByWorkerId.remove(workerId);
     changes.stream()
-        .filter(change -> change.affectsPath(basePath))
+        .filter(
+            change ->
+                change.affectsPath(basePath)
+                    || linkTargets.stream()
+                        .map(ListingEvidence::findBasePath)
+                        .anyMatch(change::affectsPath))
         .forEach(change -> changesByWorkerId.put(workerId, change));
   }
 

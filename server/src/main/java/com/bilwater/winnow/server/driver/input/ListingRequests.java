@@ -53,7 +53,11 @@ final class ListingRequests {
 
   /** Receives each worker's parts once. */
   interface PartConsumer {
-    void addParts(WorkerState worker, List<InputFile> files, @Nullable MarkerIdentity marker);
+    void addParts(
+        WorkerState worker,
+        List<InputFile> files,
+        @Nullable MarkerIdentity marker,
+        List<String> linkTargets);
   }
 
   /** A worker that has not listed its parts. */
@@ -261,21 +265,33 @@ final class ListingRequests {
     Reason failure = answer.failure();
     if (answer.listing() != null) {
       FileListing listing = RecordCodec.decode(FileListing.class, answer.listing());
-      finishRequest(worker, listing.decompressFiles(), listing.marker());
+      if (listing.mountVersion() == worker.getInfo().mountVersion()) {
+        finishRequest(worker, listing.decompressFiles(), listing.marker(), listing.linkTargets());
+      } else {
+        // The view lacks the disk changes that may have preceded this listing.
+        request.nextCallMillis = context.getTimeMillis() + CALL_RETRY_MILLIS;
+        context.reportWait(
+            ErrorCode.INPUT_INCOMPLETE,
+            "worker %s to register its changed mounts".formatted(answer.workerId()));
+      }
     } else if (failure == null) {
       request.maxByteCount = Math.max(request.maxByteCount, answer.byteCount());
     } else if (failure.code() == ErrorCode.INPUT_NOT_FOUND) {
-      finishRequest(worker, List.of(), null);
+      finishRequest(worker, List.of(), null, List.of());
     } else {
       recordFailure(worker, request, failure);
     }
   }
 
   /** Passes on the list of {@code worker}, which is then no longer asked. */
-  void finishRequest(WorkerState worker, List<InputFile> files, @Nullable MarkerIdentity marker) {
+  void finishRequest(
+      WorkerState worker,
+      List<InputFile> files,
+      @Nullable MarkerIdentity marker,
+      List<String> linkTargets) {
     requests.remove(worker);
     context.recordProgress();
-    consumer.addParts(worker, files, marker);
+    consumer.addParts(worker, files, marker, linkTargets);
   }
 
   /** Retries as often and for as long as a task would. */

@@ -16,5 +16,6 @@ record RecordedLists(Map<String, WorkerList> listsByWorkerId) {
 
   record Name(String location) {}
 
-  record WorkerList(List<InputFile> files, @Nullable MarkerIdentity marker) {}
+  record WorkerList(
+      List<InputFile> files, @Nullable MarkerIdentity marker, List<String> linkTargets) {}
 }

@@ -124,15 +124,19 @@ final class WorkerPartListing {
   }
 
   private void addParts(
-      WorkerState worker, List<InputFile> files, @Nullable MarkerIdentity marker) {
+      WorkerState worker,
+      List<InputFile> files,
+      @Nullable MarkerIdentity marker,
+      List<String> linkTargets) {
     table.addFiles(worker, files);
-    evidence.addList(worker.getInfo().id(), worker.getInfo().diskChanges(), files);
+    evidence.addList(worker.getInfo().id(), worker.getInfo().diskChanges(), files, linkTargets);
     markers.addWorkerMarker(worker.getInfo(), marker);
     if (!files.isEmpty()
         && (!worker.isHealthy() || sharesFailureDomainWithHost(worker.getInfo()))) {
       recordedListingBytes += InputFile.getListingBytes(files);
       if (recordedListingBytes <= RecordedLists.MAX_LISTING_BYTES) {
-        recordedLists.put(worker.getInfo().id(), new RecordedLists.WorkerList(files, marker));
+        recordedLists.put(
+            worker.getInfo().id(), new RecordedLists.WorkerList(files, marker, linkTargets));
       }
     }
   }
@@ -161,7 +165,7 @@ final class WorkerPartListing {
           && workers.isMember(worker)
           && !isProvenRedundant(worker)
           && evidence.isLoggedList(worker.getInfo().id(), list.files())) {
-        requests.finishRequest(worker, list.files(), list.marker());
+        requests.finishRequest(worker, list.files(), list.marker(), list.linkTargets());
         added = true;
       }
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,8 @@ public final class MembershipAgent implements AutoCloseable {
   /** The sum of the heartbeat intervals since the view was last used, so a pause does not count. */
   private final AtomicLong viewIdleMillis = new AtomicLong();
 
+  private final AtomicInteger mountVersion = new AtomicInteger();
+
   private volatile @Nullable VersionedView view;
   private volatile Set<String> suspectAddresses = Set.of();
   private volatile boolean connected;
@@ -82,6 +85,7 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile @Nullable Reason rejection;
 
   private boolean registered;
+  private int registeredMountVersion;
   private long reportMillis;
   private long generationId;
 
@@ -160,6 +164,12 @@ public final class MembershipAgent implements AutoCloseable {
     return Optional.ofNullable(rejection);
   }
 
+  /** Registers again, because the registration now has {@code version}. */
+  public void registerMounts(int version) {
+    mountVersion.set(version);
+    requestHeartbeat();
+  }
+
   /** Sends the next heartbeat at once. */
   public void requestHeartbeat() {
     heartbeatRequests.release();
@@ -186,7 +196,7 @@ public final class MembershipAgent implements AutoCloseable {
         long delayMillis = Timeouts.REJECTION_RETRY_MILLIS;
         try {
           delayMillis =
-              registered
+              registered && registeredMountVersion >= mountVersion.get()
                   ? sendHeartbeat(participant)
                   : registerWorker(registration.get(), participant);
         } catch (IOException | RuntimeException e) {
@@ -256,6 +266,7 @@ public final class MembershipAgent implements AutoCloseable {
     firstRegistration.countDown();
     LOG.info("Registered as worker {}", registration.worker().id());
     registered = true;
+    registeredMountVersion = registration.worker().mountVersion();
 
     rejection = null;
     VersionedView current = view;

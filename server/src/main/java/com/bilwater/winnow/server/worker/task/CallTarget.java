@@ -34,8 +34,12 @@ final class CallTarget {
 
   /** Ignores a {@code requestedPath} outside the location, such as that of an ancestor's marker. */
   void recordResolution(Path requestedPath, Path resolved) {
-    if (requestedPath.toString().startsWith(literalPrefix)) {
+    if (containsPath(requestedPath)) {
       resolvedPath = resolved.toString();
     }
+  }
+
+  boolean containsPath(Path requestedPath) {
+    return requestedPath.toString().startsWith(literalPrefix);
   }
 }

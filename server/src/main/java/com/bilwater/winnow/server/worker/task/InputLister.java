@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
@@ -14,12 +15,16 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.stores.listing.ExportLister;
 import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.TableFormats;
+import com.bilwater.winnow.stores.local.LocalInputStore;
 import com.bilwater.winnow.stores.source.InputStore;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -31,18 +36,27 @@ import java.util.function.Supplier;
 final class InputLister {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int MAX_LINK_TARGET_COUNT = 16;
+
   private final InputStore store;
   private final InputCallExecutor calls;
+  private final DiskInspector disks;
   private final Duration stallTimeout;
   private final Semaphore permits;
   private final long maxDigestedBytes;
 
-  InputLister(InputStore store, InputCallExecutor calls, long heapBytes) {
-    this(store, calls, heapBytes, STALL_TIMEOUT);
+  InputLister(InputStore store, InputCallExecutor calls, DiskInspector disks, long heapBytes) {
+    this(store, calls, disks, heapBytes, STALL_TIMEOUT);
   }
 
   /** Creates a lister for which a listing hangs once it uses no CPU for {@code stallTimeout}. */
-  InputLister(InputStore store, InputCallExecutor calls, long heapBytes, Duration stallTimeout) {
+  InputLister(
+      InputStore store,
+      InputCallExecutor calls,
+      DiskInspector disks,
+      long heapBytes,
+      Duration stallTimeout) {
+    this.disks = disks;
     this.calls = calls;
     this.stallTimeout = stallTimeout;
     this.store = store;
@@ -130,6 +144,49 @@ final class InputLister {
   }
 
   private byte[] encodeListing(TaskWork.ListInput work, long maxListingBytes) {
+    return RecordCodec.encode(
+        FileListing.class,
+        work.location().startsWith(WorkerPartMode.SCHEME)
+            ? listWorkerParts(work, maxListingBytes)
+            : listFiles(work, maxListingBytes, _ -> {}));
+  }
+
+  /** Also says which disks the listing has seen, because an absent path may be on a lost one. */
+  private FileListing listWorkerParts(TaskWork.ListInput work, long maxListingBytes) {
+    int mountVersion = disks.refreshMounts();
+    PathCover linkTargets = new PathCover(MAX_LINK_TARGET_COUNT);
+    CallTarget target = new CallTarget(work.location());
+    BiConsumer<Path, Path> linkListener =
+        (requestedPath, resolvedPath) -> {
+          if (target.containsPath(requestedPath)) {
+            linkTargets.addPath(resolvedPath);
+          }
+        };
+    FileListing listing;
+    try {
+      listing =
+          ScopedValue.where(
+                  LocalInputStore.LINK_LISTENER,
+                  LocalInputStore.LINK_LISTENER.get().andThen(linkListener))
+              .call(
+                  () ->
+                      listFiles(
+                          work,
+                          maxListingBytes,
+                          files -> disks.recordParts(files, linkTargets.listPaths())));
+    } catch (WinnowException failure) {
+      if (failure.getCode() != ErrorCode.INPUT_NOT_FOUND) {
+        throw failure;
+      }
+      listing = FileListing.compressFiles(List.of(), null);
+    }
+    // A change during the listing makes the driver discard it.
+    return listing.withDisks(
+        linkTargets.listPaths(), disks.refreshMounts() == mountVersion ? mountVersion : -1);
+  }
+
+  private FileListing listFiles(
+      TaskWork.ListInput work, long maxListingBytes, Consumer<List<InputFile>> fileListener) {
     TableStore tables = new TableStore(store, work.selection());
     ExportLister.Export export =
         ScopedValue.where(TableFormats.RELOAD, work.reload())
@@ -137,6 +194,7 @@ final class InputLister {
                 () ->
                     ExportLister.listExport(
                         tables, work.location(), maxListingBytes, work.requirement()));
+    fileListener.accept(export.files());
     List<InputFile> files = export.files().stream().map(ChangeTimes::addToVersion).toList();
     if (work.changeTimeSum() != null
         && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))) {
@@ -147,8 +205,6 @@ final class InputLister {
               + " are not the client's, or have changed; put them on shared storage, and submit the"
               + " job again");
     }
-    return RecordCodec.encode(
-        FileListing.class,
-        FileListing.compressFiles(files, export.marker()).withTable(tables.getSnapshot()));
+    return FileListing.compressFiles(files, export.marker()).withTable(tables.getSnapshot());
   }
 }

@@ -9,10 +9,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Finds the mount of a path without a call to its file system. */
 final class MountTable {
   private static final Path MOUNTS_FILE = Path.of("/proc/self/mounts");
+  private static final Pattern STORAGE_TYPE =
+      Pattern.compile("fuse(\\..*)?|virtiofs|9p|vboxsf|nfs4?|cifs|smb3|ceph|lustre|gpfs|beegfs");
 
   /** A mounted file system. */
   record Entry(String source, String mountPoint, String type) {
@@ -21,6 +24,16 @@ final class MountTable {
       return (source.startsWith("/dev/") && !type.equals("squashfs"))
           || type.equals("zfs")
           || type.equals("tmpfs");
+    }
+
+    /** Returns whether it can have parts, which a FUSE, virtual or network disk can too. */
+    boolean isStorage() {
+      return isLocal() || STORAGE_TYPE.matcher(type).matches();
+    }
+
+    /** Returns whether a file system is mounted at or below it only while that is in use. */
+    boolean isAutomounter() {
+      return type.equals("autofs");
     }
 
     boolean hasBirthTimes() {

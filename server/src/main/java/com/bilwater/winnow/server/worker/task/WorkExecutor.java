@@ -48,6 +48,7 @@ public final class WorkExecutor implements AttemptExecutor {
       StorageService storage,
       InputStore inputStore,
       InputCallExecutor inputCalls,
+      DiskInspector disks,
       S3OutputStore outputStore,
       RpcClient<Message> client,
       MemoryBudget budget) {
@@ -58,7 +59,7 @@ public final class WorkExecutor implements AttemptExecutor {
     this.inputStore = inputStore;
     this.inputCalls = inputCalls;
     this.outputStore = outputStore;
-    this.lister = new InputLister(inputStore, inputCalls, budget.heapBytes());
+    this.lister = new InputLister(inputStore, inputCalls, disks, budget.heapBytes());
     this.helpers = new HelperPools(budget.coreCount());
   }
 

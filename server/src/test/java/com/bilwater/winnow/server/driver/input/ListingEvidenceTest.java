@@ -43,8 +43,9 @@ class ListingEvidenceTest {
       InputFile ownPart = createPart("/data/edges/b", exportMillis);
       for (List<InputFile> ownParts : List.of(List.<InputFile>of(), List.of(ownPart))) {
         ListingEvidence evidence = new ListingEvidence("worker://" + path, null);
-        evidence.addList("a", List.of(), List.of(createPart("/data/edges/a", exportMillis)));
-        evidence.addList("b", changes, ownParts);
+        evidence.addList(
+            "a", List.of(), List.of(createPart("/data/edges/a", exportMillis)), List.of());
+        evidence.addList("b", changes, ownParts, List.of());
 
         assertThat(evidence.findUnprovenWorkerIds("ab"))
             .isEqualTo(unproven ? Set.of("b") : Set.of());
@@ -52,11 +53,33 @@ class ListingEvidenceTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "MOUNT, /disk1, , /disk1/edges, true",
+    "MOUNT, /disk1/2, , /disk1/*/edges, true",
+    "MOUNT, /disk2, , /disk1/edges, false",
+    "EMPTY_DIRECTORY, /, /data, /system/edges, true",
+    "EMPTY_DIRECTORY, /, /data, /data/other, false"
+  })
+  void comparesAChangeWithTheTargetsOfLinks(
+      DiskChange.Cause cause,
+      String changedPath,
+      String intactPath,
+      String target,
+      boolean unproven) {
+    List<String> intactPaths = intactPath == null ? List.of() : List.of(intactPath);
+    var changes = List.of(new DiskChange(cause, changedPath, intactPaths, CHANGE_MILLIS));
+    ListingEvidence evidence = new ListingEvidence(LOCATION, null);
+    evidence.addList("a", changes, List.of(), List.of(target));
+
+    assertThat(evidence.findUnprovenWorkerIds("")).isEqualTo(unproven ? Set.of("a") : Set.of());
+  }
+
   @Test
   void refusesTheEarlierPartOfAnOldDiskWithTheSameSize() {
     ListingEvidence evidence = createSuccessor(Set.of());
-    evidence.addList("a", List.of(), List.of(PART_A));
-    evidence.addList("b", List.of(), List.of(createPart(PART_B.location(), 0)));
+    evidence.addList("a", List.of(), List.of(PART_A), List.of());
+    evidence.addList("b", List.of(), List.of(createPart(PART_B.location(), 0)), List.of());
 
     assertThat(evidence.findContradiction("ab").message()).contains("the parts on b differ");
   }
@@ -66,9 +89,9 @@ class ListingEvidenceTest {
     ListingEvidence proven = createSuccessor(Set.of());
     ListingEvidence unproven = createSuccessor(Set.of("c"));
     for (ListingEvidence evidence : List.of(proven, unproven)) {
-      evidence.addList("a", List.of(), List.of(PART_A));
-      evidence.addList("b", List.of(), List.of(PART_B));
-      evidence.addList("c", List.of(), List.of(createPart("/data/edges/c", 1)));
+      evidence.addList("a", List.of(), List.of(PART_A), List.of());
+      evidence.addList("b", List.of(), List.of(PART_B), List.of());
+      evidence.addList("c", List.of(), List.of(createPart("/data/edges/c", 1)), List.of());
     }
 
     assertThat(proven.findContradiction("abc").message()).contains("the parts on c differ");
@@ -78,9 +101,9 @@ class ListingEvidenceTest {
   @Test
   void keepsThePartsOfAnUnprovenListing() {
     ListingEvidence evidence = createSuccessor(Set.of("c"));
-    evidence.addList("a", List.of(), List.of(PART_A));
-    evidence.addList("b", List.of(), List.of());
-    evidence.addList("c", List.of(), List.of(createPart("/data/edges/c", 1)));
+    evidence.addList("a", List.of(), List.of(PART_A), List.of());
+    evidence.addList("b", List.of(), List.of(), List.of());
+    evidence.addList("c", List.of(), List.of(createPart("/data/edges/c", 1)), List.of());
 
     assertThat(evidence.findContradiction("ac").message()).contains("the parts on b differ");
   }
@@ -90,10 +113,10 @@ class ListingEvidenceTest {
     ListingEvidence evidence = createSuccessor(Set.of("c"));
     var changes =
         List.of(new DiskChange(DiskChange.Cause.EMPTY_DIRECTORY, "/", List.of(), CHANGE_MILLIS));
-    evidence.addList("a", List.of(), List.of(PART_A));
-    evidence.addList("b", List.of(), List.of(PART_B));
-    evidence.addList("c", changes, List.of());
-    evidence.addList("d", changes, List.of());
+    evidence.addList("a", List.of(), List.of(PART_A), List.of());
+    evidence.addList("b", List.of(), List.of(PART_B), List.of());
+    evidence.addList("c", changes, List.of(), List.of());
+    evidence.addList("d", changes, List.of(), List.of());
 
     assertThat(evidence.findUnprovenWorkerIds("ab")).containsExactly("c");
   }
@@ -101,8 +124,8 @@ class ListingEvidenceTest {
   /** Returns the evidence of a driver whose predecessor has logged parts on workers a and b. */
   private static ListingEvidence createSuccessor(Set<String> unprovenIds) {
     ListingEvidence first = new ListingEvidence(LOCATION, null);
-    first.addList("a", List.of(), List.of(PART_A));
-    first.addList("b", List.of(), List.of(PART_B));
+    first.addList("a", List.of(), List.of(PART_A), List.of());
+    first.addList("b", List.of(), List.of(PART_B), List.of());
     return new ListingEvidence(
         LOCATION, new ListingDigest("ab", unprovenIds, unprovenIds, true, first.getChecksums()));
   }

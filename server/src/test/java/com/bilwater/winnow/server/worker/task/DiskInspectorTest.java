@@ -2,57 +2,188 @@ package com.bilwater.winnow.server.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.FileSelection;
+import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.protocol.message.FileListing;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.stores.InputStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskInspectorTest {
-  @TempDir private Path directory;
+  private final List<MountTable.Entry> table =
+      new ArrayList<>(List.of(new MountTable.Entry("overlay", "/", "overlay")));
+  private final Catalog catalog = new Catalog();
+  private Path directory;
+  private DiskInspector inspector;
+  private long incarnation;
+
+  @BeforeEach
+  void resolveDirectory(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory.toRealPath();
+  }
 
   @Test
-  void reportsTheMountsOfALinkedRootByThePathsThatJobsUse() throws IOException {
-    Path disk = Files.createDirectory(directory.toRealPath().resolve("disk"));
+  void reportsTheMountsOfALinkedRootByBothPaths() throws IOException {
+    Path disk = Files.createDirectory(directory.resolve("disk"));
     Path root = Files.createSymbolicLink(directory.resolve("root"), disk);
-    var system = new MountTable.Entry("overlay", "/", "overlay");
-    List<String> roots = List.of(root.toString(), "s3://bucket");
+    startWorker(root);
+    assertThat(getMounts().get(root.toString()).mountPoint()).isEqualTo("/");
 
-    var mounts =
-        DiskInspector.findMounts(
-            directory,
-            roots,
-            List.of(
-                system,
-                new MountTable.Entry("/dev/sdb", disk.toString(), "ext4"),
-                new MountTable.Entry("/dev/sdc", disk + "/second", "xfs"),
-                new MountTable.Entry("host:/export", disk + "/shared", "nfs"),
-                new MountTable.Entry("/dev/sdd", disk + "2", "xfs")));
-
-    assertThat(mounts).containsOnlyKeys(root.toString(), root + "/second");
-    assertThat(mounts.get(root.toString()).mountPoint()).isEqualTo(disk.toString());
-    assertThat(
-            DiskInspector.findMounts(directory, roots, List.of(system))
-                .get(root.toString())
-                .mountPoint())
-        .isEqualTo("/");
+    mountDisk("disk", "ext4");
+    mountDisk("disk/second", "xfs");
+    mountDisk("disk2", "xfs");
+    startWorker(root);
+    assertThat(getMounts())
+        .containsOnlyKeys(root.toString(), root + "/second", disk.toString(), disk + "/second");
+    assertThat(getMounts().get(root.toString()).mountPoint()).isEqualTo(disk.toString());
   }
 
   @Test
   void identifiesADiskThatWasNeverModified() throws IOException {
-    Path disk = Files.createDirectory(directory.toRealPath().resolve("disk"));
+    Path disk = Files.createDirectory(directory.resolve("disk"));
     FileTime birthTime = Files.readAttributes(disk, BasicFileAttributes.class).creationTime();
     Files.setLastModifiedTime(disk, birthTime);
-    var table = List.of(new MountTable.Entry("/dev/sdb", disk.toString(), "ext4"));
-    List<String> roots = List.of(disk.toString());
-
-    assertThat(DiskInspector.findMounts(directory, roots, table).values())
+    mountDisk("disk", "ext4");
+    startWorker(disk);
+    assertThat(getMounts().values())
         .containsExactly(new DiskIdentity.Mount(disk.toString(), birthTime.toMillis(), false));
-    assertThat(DiskInspector.findMounts(disk.resolve("data"), roots, table).values())
-        .allMatch(DiskIdentity.Mount::aboveDataDirectory);
+
+    mountDisk("", "ext4");
+    startWorker(directory.resolve("other"));
+    assertThat(getMounts().values()).allMatch(DiskIdentity.Mount::aboveDataDirectory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ext4", "virtiofs", "fuse.sshfs", "nfs4"})
+  void recordsADiskThatIsUnmountedUnderARunningWorker(String type) {
+    mountDisk("disk", type);
+    startWorker(directory);
+    assertThat(isChanged("disk")).isFalse();
+
+    table.removeLast();
+    assertThat(isChanged("disk")).isTrue();
+    assertThat(isChanged("other")).isFalse();
+  }
+
+  @Test
+  void recordsTheLossOfADiskThatWasMountedAfterTheStart() {
+    startWorker(directory);
+    mountDisk("disk", "ext4");
+    assertThat(isChanged("disk")).isFalse();
+
+    table.removeLast();
+    startWorker(directory);
+    assertThat(isChanged("disk")).isTrue();
+  }
+
+  @Test
+  void recordsAMountThatHidesListedParts() {
+    startWorker(directory);
+    inspector.recordParts(List.of(new InputFile(directory + "/disk/edges/a", 1, "")), List.of());
+    mountDisk("disk", "ext4");
+
+    assertThat(isChanged("disk")).isTrue();
+  }
+
+  @Test
+  void recordsTheLossOfAnyOfManyDisks() {
+    for (int index = 0; index < 2 * DiskIdentity.MAX_MOUNT_COUNT; index++) {
+      mountDisk("disks/" + index, "ext4");
+    }
+    startWorker(directory);
+    startWorker(directory);
+    assertThat(getMounts()).hasSize(2);
+    assertThat(isChanged("disks/63")).isFalse();
+
+    table.removeLast();
+    assertThat(isChanged("disks/63")).isTrue();
+  }
+
+  @Test
+  void ignoresAnExpiredAutomount() {
+    mountDisk("disk", "autofs");
+    mountDisk("disk", "ext4");
+    startWorker(directory);
+    table.removeLast();
+
+    assertThat(isChanged("disk")).isFalse();
+  }
+
+  @Test
+  void reportsTheDisksOfAListingThatFindsNothing() throws IOException {
+    Files.createSymbolicLink(
+        directory.resolve("current"), Files.createDirectory(directory.resolve("disk")));
+    mountDisk("disk", "ext4");
+    startWorker(directory);
+    table.removeLast();
+    var work =
+        new TaskWork.ListInput(
+            "worker://" + directory + "/current/edges", 1000, null, null, false, FileSelection.ALL);
+    try (var calls = new InputCallExecutor(1, 0)) {
+      var lister =
+          new InputLister(InputStores.createUnrestricted(Map.of()), calls, inspector, 64 << 20);
+      FileListing listing =
+          RecordCodec.decode(FileListing.class, lister.listInput(work, () -> false));
+
+      assertThat(listing.linkTargets()).containsExactly(directory + "/disk/edges");
+      assertThat(listing.mountVersion()).isEqualTo(1);
+    }
+  }
+
+  private void mountDisk(String name, String type) {
+    String source = type.equals("ext4") || type.equals("xfs") ? "/dev/sdb" : type;
+    table.add(new MountTable.Entry(source, directory.resolve(name).toString(), type));
+  }
+
+  private void startWorker(Path root) {
+    incarnation++;
+    inspector =
+        new DiskInspector(directory, List.of(root.toString(), "s3://bucket"), () -> table, _ -> {});
+    inspector.resolveRoot(root);
+    registerWorker();
+  }
+
+  private Map<String, DiskIdentity.Mount> getMounts() {
+    return inspector.getSnapshot().identity().mountsByPath();
+  }
+
+  private boolean isChanged(String name) {
+    return registerWorker().stream()
+        .anyMatch(change -> change.affectsPath(directory.resolve(name)));
+  }
+
+  private List<DiskChange> registerWorker() {
+    WorkerInfo info =
+        new WorkerInfo("a", incarnation, "a:1", "", "a", "", 1, 1, 1, WorkerInfo.State.UP)
+            .withMountVersion(inspector.refreshMounts());
+    var disks =
+        new DiskIdentity(0, getMounts(), inspector.getSnapshot().identity().harmlessAdditions());
+    var registration =
+        new MembershipMessage.RegisterWorker(info, "5", 1, 1, "/d", 0, 1, 1, 1, null, 0, disks);
+    assertThat(
+            catalog.applyRecord(
+                new CatalogRecord.AddWorkers(List.of(registration)), new LogTime(0, 0)))
+        .isNull();
+    return catalog.getWorkers().findWorker("a").diskChanges();
   }
 }

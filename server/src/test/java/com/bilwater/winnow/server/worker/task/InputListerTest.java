@@ -48,8 +48,9 @@ class InputListerTest {
   private final BlockingQueue<String> startedLocations = new LinkedBlockingQueue<>();
   private final Semaphore finishPermits = new Semaphore(0);
   @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1, 0);
+  private final DiskInspector disks = new DiskInspector(Path.of("/"), List.of(), List::of, _ -> {});
   private InputLister lister =
-      new InputLister(new BlockingStore(), calls, HEAP_BYTES, Duration.ofHours(1));
+      new InputLister(new BlockingStore(), calls, disks, HEAP_BYTES, Duration.ofHours(1));
 
   private record RunningListing(Thread thread, Future<String> location) {}
 
@@ -87,7 +88,7 @@ class InputListerTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void startsTheNextLargeListingWhileOneHangs() throws Exception {
-    lister = new InputLister(new BlockingStore(), calls, HEAP_BYTES, Duration.ofMillis(20));
+    lister = new InputLister(new BlockingStore(), calls, disks, HEAP_BYTES, Duration.ofMillis(20));
     RunningListing hung = startListing("large-hung");
     RunningListing next = startListing("large-next");
 
@@ -122,7 +123,7 @@ class InputListerTest {
     List<InputFile> files = LocalInputFiles.listFiles(path.toString());
     Long sum = ChangeTimes.computeSum(files);
     var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, null, sum, false);
-    lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
+    lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, disks, HEAP_BYTES);
     byte[] summary = lister.listInput(work, () -> false);
     assertThat(RecordCodec.decode(FileListing.class, summary).decompressFiles())
         .containsExactly(ChangeTimes.addToVersion(files.getFirst()));
@@ -161,7 +162,7 @@ class InputListerTest {
     Files.createDirectory(directory.resolve("_delta_log"));
     Path part = Files.writeString(directory.resolve("part.csv"), "1,2\n");
     String glob = directory + "/*.csv";
-    lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
+    lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, disks, HEAP_BYTES);
 
     byte[] summary =
         lister.listInput(
