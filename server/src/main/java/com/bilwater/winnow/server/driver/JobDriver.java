@@ -293,6 +293,7 @@ public final class JobDriver {
   /** Checks the worker at {@code address}, whose connection to the host has broken. */
   public void handleDisconnect(String address) {
     job.scheduler.recordDisconnect(address);
+    job.storage.recordDisconnect(address);
     job.context.requestAdvance();
   }
 

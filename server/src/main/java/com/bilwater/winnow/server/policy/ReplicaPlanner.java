@@ -139,6 +139,12 @@ public final class ReplicaPlanner {
         && getConfinement(topology, holders, holders.getFirst()) != Confinement.NONE;
   }
 
+  /** Returns whether {@code holders} are all in one zone, although several can store. */
+  public static boolean isConfinedToZone(Topology topology, List<WorkerInfo> holders) {
+    return !holders.isEmpty()
+        && getConfinement(topology, holders, holders.getFirst()) == Confinement.ZONE;
+  }
+
   /**
    * Returns the machines of {@code workers} whose capacity a plan must not count. Half of all
    * replicas are outside the largest zone, so its machines count only up to the number of others.
@@ -162,8 +168,7 @@ public final class ReplicaPlanner {
       machineCount += sharesMachine(holders.subList(0, index), holders.get(index)) ? 0 : 1;
     }
     return machineCount >= replicaCount
-        && (replicaCount < 2
-            || getConfinement(topology, holders, holders.getFirst()) != Confinement.ZONE);
+        && (replicaCount < 2 || !isConfinedToZone(topology, holders));
   }
 
   /**

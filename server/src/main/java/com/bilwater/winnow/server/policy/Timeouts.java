@@ -62,6 +62,9 @@ public record Timeouts(
   /** Then it does without third replicas, having had the time to make room for them. */
   public static final long THIRD_REPLICA_MILLIS = 10_000;
 
+  /** Then an accepted job keeps durable blocks in one zone, unless another one has room. */
+  public static final long SINGLE_ZONE_MILLIS = 12_000;
+
   /** A waiting driver that reaches only a minority of the healthy workers stops after this time. */
   public static final long ISOLATED_DRIVER_MILLIS = 15_000;
 

@@ -38,6 +38,7 @@ class TimeoutsTest {
                 Timeouts.RELAXED_PLACEMENT_MILLIS,
                 Timeouts.STALL_MILLIS,
                 Timeouts.THIRD_REPLICA_MILLIS,
+                Timeouts.SINGLE_ZONE_MILLIS,
                 Timeouts.ISOLATED_DRIVER_MILLIS,
                 Timeouts.RESTART_MILLIS))
         .isSorted()

@@ -8,45 +8,15 @@ import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
-import java.util.List;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Zones, and pairs of machines, that are lost at once. Each source is deleted upon acceptance. */
-class CorrelatedLossTest extends ScriptedScenario {
+class CorrelatedLossTest extends ZoneScenario {
   private static final JobShape SHAPE = new JobShape(3, 24, 12, 20, false, 8);
   private static final long ROW_COUNT = 20_000_000;
-
-  private void startZones(int machineCount, IntFunction<Integer> getZoneIndex) {
-    startCluster(machineCount, 1, LARGE_DISK_BYTES);
-    for (int index = 0; index < machineCount; index++) {
-      cluster.restartInZone(
-          cluster.getWorker("worker-" + index), "zone-" + getZoneIndex.apply(index));
-    }
-    loop.advanceTime(5000);
-  }
-
-  private List<SimulatedWorker> listZone(int zoneIndex) {
-    return cluster.getWorkers().stream()
-        .filter(worker -> worker.info.zone().equals("zone-" + zoneIndex))
-        .toList();
-  }
-
-  private boolean spansZones(SimulatedBlock block) {
-    return getHolders(block).stream()
-            .filter(holder -> block.replicas.get(holder.disk).durable)
-            .map(holder -> holder.info.zone())
-            .distinct()
-            .count()
-        > 1;
-  }
-
-  private void assertEssentialBlocksSpanZones() {
-    assertThat(job.essentialBlocks).isNotEmpty().allMatch(this::spansZones);
-  }
 
   @ParameterizedTest
   @CsvSource({

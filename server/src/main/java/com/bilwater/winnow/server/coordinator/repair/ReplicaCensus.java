@@ -1,11 +1,12 @@
 package com.bilwater.winnow.server.coordinator.repair;
 
 import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.policy.Topology;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,9 +29,10 @@ final class ReplicaCensus {
     /** Parallel to {@link StoredResult#holderIds}. */
     final int[] replicaCounts;
 
-    /** The holders and the replica target from which the next fields were computed. */
+    /** The holders, zones and replica target from which the next fields were computed. */
     List<String> absentHolderIds = List.of();
 
+    List<String> holderZones = List.of();
     int fullReplicaCount = -1;
     long underReplicatedBlockCount;
     long minReplicaCount;
@@ -44,7 +46,8 @@ final class ReplicaCensus {
               .anyMatch(block -> block.workerIds().size() > StoredResult.TARGET_REPLICA_COUNT);
       replicaCounts = new int[result.holderIds().size()];
       for (ResultManifest.Replicas block : blocks) {
-        boolean confined = targets.isConfined(topology, block.workerIds());
+        boolean confined =
+            ReplicaPlanner.isConfined(topology, targets.listWorkers(block.workerIds()));
         for (String workerId : block.workerIds()) {
           int index = Collections.binarySearch(result.holderIds(), workerId);
           replicaCounts[index]++;
@@ -107,7 +110,10 @@ final class ReplicaCensus {
     return Collections.binarySearch(Objects.requireNonNull(job.getResult()).holderIds(), workerId);
   }
 
-  /** Returns the number of blocks with too few replicas on workers that retain them. */
+  /**
+   * Returns the number of blocks with too few replicas on workers that retain them, or in only one
+   * of several zones that are up.
+   */
   long countUnderReplicatedBlocks(JobEntry job) {
     Counts counts = findShortage(job);
     // The holders of a lost block may be up, and yet not answer.
@@ -122,29 +128,40 @@ final class ReplicaCensus {
         || (counts != null && counts.minReplicaCount < ResultRepair.MIN_REPLICA_COUNT);
   }
 
-  /**
-   * Returns the current counts, or null if every block has all its replicas on retaining workers.
-   */
+  /** Returns the current counts, or null if no block can lack a replica or a zone. */
   private @Nullable Counts findShortage(JobEntry job) {
     StoredResult result = Objects.requireNonNull(job.getResult());
     List<String> absentIds =
         result.holderIds().stream().filter(workerId -> !targets.isRetaining(workerId)).toList();
-    if (absentIds.isEmpty() && result.minReplicaCount() >= StoredResult.TARGET_REPLICA_COUNT) {
+    Topology upTopology = targets.getUpTopology();
+    List<String> zones =
+        upTopology.hasSeveralZones()
+            ? targets.listWorkers(result.holderIds()).stream().map(WorkerInfo::zone).toList()
+            : List.of();
+    if (absentIds.isEmpty()
+        && zones.isEmpty()
+        && result.minReplicaCount() >= StoredResult.TARGET_REPLICA_COUNT) {
       return null;
     }
     Counts counts = getCounts(job);
     int fullReplicaCount = Math.max(1, targets.getFullReplicaCount());
-    if (!absentIds.equals(counts.absentHolderIds) || fullReplicaCount != counts.fullReplicaCount) {
+    if (!absentIds.equals(counts.absentHolderIds)
+        || !zones.equals(counts.holderZones)
+        || fullReplicaCount != counts.fullReplicaCount) {
       counts.absentHolderIds = absentIds;
       counts.fullReplicaCount = fullReplicaCount;
-      long[] replicaCounts =
-          result.decodeManifest().blocks().stream()
-              .mapToLong(block -> block.workerIds().stream().filter(targets::isRetaining).count())
-              .toArray();
-      counts.underReplicatedBlockCount =
-          Arrays.stream(replicaCounts).filter(count -> count < fullReplicaCount).count();
-      counts.minReplicaCount =
-          Arrays.stream(replicaCounts).min().orElse(StoredResult.TARGET_REPLICA_COUNT);
+      counts.holderZones = zones;
+      counts.underReplicatedBlockCount = 0;
+      counts.minReplicaCount = StoredResult.TARGET_REPLICA_COUNT;
+      for (ResultManifest.Replicas block : result.decodeManifest().blocks()) {
+        List<WorkerInfo> holders =
+            targets.listWorkers(block.workerIds().stream().filter(targets::isRetaining).toList());
+        counts.minReplicaCount = Math.min(counts.minReplicaCount, holders.size());
+        if (holders.size() < fullReplicaCount
+            || ReplicaPlanner.isConfinedToZone(upTopology, holders)) {
+          counts.underReplicatedBlockCount++;
+        }
+      }
     }
     return counts;
   }

@@ -119,8 +119,7 @@ final class ReplicaTargets {
    * Returns the topology in which a zone or rack counts if it retains replicas. Takes O(n) time.
    */
   Topology createTopology() {
-    var _ = getRing();
-    return topology.withStorageWorkers(worker -> isRetaining(worker.id()));
+    return getUpTopology().withStorageWorkers(worker -> isRetaining(worker.id()));
   }
 
   /** Returns whether a worker outside its zone or rack retains replicas and can copy from it. */
@@ -137,15 +136,19 @@ final class ReplicaTargets {
     return BrokenPath.isReachable(detector.getHealth().getUnusablePaths(), worker, other);
   }
 
-  /** Returns whether all of {@code workerIds} are in one of several zones or racks. */
-  boolean isConfined(Topology topology, List<String> workerIds) {
-    return ReplicaPlanner.isConfined(
-        topology,
-        workerIds.stream()
-            .map(workers::findWorker)
-            .filter(Objects::nonNull)
-            .map(WorkerEntry::getInfo)
-            .toList());
+  /** Returns the topology in which a zone counts if it has a worker that is up, however faulty. */
+  Topology getUpTopology() {
+    var _ = getRing();
+    return topology;
+  }
+
+  /** Returns those of {@code workerIds} that the catalog knows. */
+  List<WorkerInfo> listWorkers(List<String> workerIds) {
+    return workerIds.stream()
+        .map(workers::findWorker)
+        .filter(Objects::nonNull)
+        .map(WorkerEntry::getInfo)
+        .toList();
   }
 
   private int countMachines(Predicate<WorkerInfo> filter) {

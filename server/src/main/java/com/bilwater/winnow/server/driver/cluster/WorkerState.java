@@ -318,6 +318,10 @@ public final class WorkerState {
     return inventoried;
   }
 
+  public void invalidateInventory() {
+    inventoried = false;
+  }
+
   /** Records a listing that was requested when the worker had reported {@code damageCount}. */
   public void recordInventory(long damageCount) {
     inventoried = damageCount == diskFault.damageCount();

@@ -38,6 +38,19 @@ public final class CommitQueue {
     /** Returns the manifest once the blocks that it references are replicated. */
     @Nullable Manifest prepareManifest();
 
+    /**
+     * Returns whether the irreplaceable blocks are replicated, and recovers those that are lost.
+     */
+    default boolean ensureDurable() {
+      return true;
+    }
+
+    /** Returns whether a rerun has replaced an irreplaceable block of the prepared manifest. */
+    default boolean isManifestOutdated() {
+      return false;
+    }
+
+    /** Returns the request, after which the manifest is final. */
     CatalogMessage.DriverRequest createRequest(ManifestPointer manifest);
 
     /** Returns the log message for the committed request. */
@@ -207,9 +220,19 @@ public final class CommitQueue {
         return null;
       }
     }
-    return manifestParts.values().stream().allMatch(replicator::isReplicated)
-        ? createPointer(manifestBytes)
-        : null;
+    // Holders may have failed while the manifest was stored.
+    if (!manifestParts.values().stream().allMatch(replicator::isReplicated)
+        || !commit.ensureDurable()) {
+      return null;
+    }
+    if (commit.isManifestOutdated()) {
+      manifestParts.values().forEach(blocks::retireBlock);
+      manifestParts.clear();
+      manifestBytes = null;
+      context.requestAdvance();
+      return null;
+    }
+    return createPointer(manifestBytes);
   }
 
   private ManifestPointer createPointer(byte[] bytes) {

@@ -140,7 +140,11 @@ public final class GrantTable {
     output.blocksById.put(block.getId(), block);
     // An inventory may have listed the block of an inherited attempt.
     if (block.findReplica(range.target().worker) == null) {
-      addReplica(block, range.target());
+      Replica replica = addReplica(block, range.target());
+      if (!range.target().isCurrent()) {
+        // The restarted worker's inventory omits granted blocks. Its reply restores an intact one.
+        blocks.deleteReplica(block, replica);
+      }
     }
     if (!written.kind().isShuffle()) {
       block.copiedByWriter = !range.copyTargets().isEmpty();

@@ -18,18 +18,33 @@ public final class JobStorage {
   public final ReplicaRebalancer replicaRebalancer;
   public final DiskRebalancer diskRebalancer;
 
+  private final WorkerTable workers;
+
   public JobStorage(DriverContext context, WorkerTable workers) {
+    this.workers = workers;
     blocks = new BlockTable(context);
     earlierOutputs = new EarlierOutputs(blocks);
     inventory = new Inventory(context, workers, blocks, earlierOutputs);
     shares = new ShareIssuer(context, workers);
     placement = new Placement(context, workers, blocks.unusableFiles, shares);
     replicator = new Replicator(context, workers, blocks, placement);
-    reporter = new ReplicaReporter(context, workers, blocks);
+    reporter = new ReplicaReporter(context, workers, blocks, replicator);
     grants = new GrantTable(context, blocks, placement);
 
     replicaRebalancer = new ReplicaRebalancer(blocks, placement, replicator);
     diskRebalancer = new DiskRebalancer(context, workers, blocks, replicator);
+  }
+
+  /**
+   * Keeps the acceptance from counting the replicas at {@code address} until they are listed again.
+   * A holder without attempts would otherwise count until the leader declares it down.
+   */
+  public void recordDisconnect(String address) {
+    if (!placement.isAccepted()) {
+      workers.getRing().stream()
+          .filter(worker -> worker.disk.hasReplicas() && worker.getInfo().address().equals(address))
+          .forEach(WorkerState::invalidateInventory);
+    }
   }
 
   /** Returns whether a block's replication waits for a reply or a report of {@code worker}. */

@@ -66,6 +66,8 @@ public final class Placement {
   private boolean limitsChanged;
   private boolean avoidingUnaccountedMachines;
   private boolean zonesRequiredForAll = true;
+  private boolean zonesRequiredForDurable;
+  private boolean accepted;
 
   Placement(
       DriverContext context, WorkerTable workers, UnusableFiles unusableFiles, ShareIssuer shares) {
@@ -73,6 +75,17 @@ public final class Placement {
     this.shares = shares;
     this.workers = workers;
     this.unusableFiles = unusableFiles;
+    zonesRequiredForDurable = context.assignment.export() == null;
+    accepted = !context.assignment.manifests().isEmpty() || !zonesRequiredForDurable;
+  }
+
+  /** Records that the log has accepted the job, so that a stall can end its wait for a zone. */
+  public void markAccepted() {
+    accepted = true;
+  }
+
+  boolean isAccepted() {
+    return accepted;
   }
 
   public RecordCap getCap() {
@@ -233,7 +246,8 @@ public final class Placement {
 
   /** Returns whether the cap excludes a worker that could otherwise store a block. */
   public boolean isAtCap() {
-    return workers.getRing().stream().anyMatch(worker -> canStore(worker, 0) && isFull(worker));
+    return context.assignment.maxInputFraction() < 1
+        && workers.getRing().stream().anyMatch(worker -> canStore(worker, 0) && isFull(worker));
   }
 
   @Nullable WorkerState findEmptiestWorker() {
@@ -255,21 +269,41 @@ public final class Placement {
     return eligible && hasCapacity(writer, cappedRecords) && hasDiskSpace(writer);
   }
 
-  /** Returns the topology by which the replicas of {@code block} are placed and counted. */
+  /**
+   * Returns the topology by which the replicas of {@code block} are counted. A durable block that
+   * has a second zone never loses it to a move or a deletion.
+   */
   Topology getTopology(Block block) {
-    return block.durable || zonesRequiredForAll
-        ? workers.getTopology()
-        : workers.getTopology().withoutZones();
+    return (block.durable ? isSecondZoneDeferred(block) : !zonesRequiredForAll)
+        ? workers.getTopology().withoutZones()
+        : workers.getTopology();
   }
 
-  /** Stops requiring a second zone for blocks that can be recomputed, once the job has stalled. */
+  /** Returns whether the durable {@code block} lacks a second zone, for which no commit waits. */
+  boolean isSecondZoneDeferred(Block block) {
+    return block.durable
+        && !zonesRequiredForDurable
+        && ReplicaPlanner.isConfinedToZone(workers.getTopology(), block.listConfirmedHolders());
+  }
+
+  /**
+   * Stops requiring a second zone once the job has stalled: first for the blocks that can be
+   * recomputed, and then for all blocks of an accepted job.
+   */
   void relaxZonesIfStalled() {
-    if (zonesRequiredForAll
-        && workers.getTopology().hasSeveralZones()
-        && context.hasWaitedForCapacity(Timeouts.RELAXED_PLACEMENT_MILLIS)) {
+    if (!workers.getTopology().hasSeveralZones()) {
+      return;
+    }
+    if (zonesRequiredForAll && context.hasWaitedForCapacity(Timeouts.RELAXED_PLACEMENT_MILLIS)) {
       zonesRequiredForAll = false;
       context.logEvent(
           "lacks capacity, and no longer waits for recomputable blocks to reach a second zone");
+    }
+    if (zonesRequiredForDurable
+        && accepted
+        && context.hasWaitedForCapacity(Timeouts.SINGLE_ZONE_MILLIS)) {
+      zonesRequiredForDurable = false;
+      context.logEvent("lacks capacity, and continues in one zone while no other has room");
     }
   }
 
@@ -357,15 +391,39 @@ public final class Placement {
   /**
    * Returns a worker on a machine without a replica of {@code block}, if one has capacity.
    *
+   * <p>A durable block gets a second zone if one is reachable and has room. Otherwise it gets its
+   * {@code replicaCount} in one zone, if the log references it or no commit waits for a second.
+   *
    * @param holders the workers whose replicas count or soon will
    * @param isBusy whether a worker has enough pending copies, so that the rest of its cell goes
    *     first
    */
   @Nullable WorkerState chooseReplicaWorker(
-      Block block, List<WorkerInfo> holders, Predicate<WorkerState> isBusy) {
+      Block block, List<WorkerInfo> holders, int replicaCount, Predicate<WorkerState> isBusy) {
+    Topology topology = block.durable ? workers.getTopology() : getTopology(block);
+    WorkerState worker = chooseReplicaWorker(block, topology, holders, isBusy);
+    if (!block.durable || !topology.hasSeveralZones() || canReceiveCopy(worker, block)) {
+      return worker;
+    }
+    Topology singleZone = topology.withoutZones();
+    if ((!zonesRequiredForDurable || block.minReplicaCount > 0)
+        && !ReplicaPlanner.isSpreadSufficient(singleZone, holders, replicaCount)) {
+      return chooseReplicaWorker(block, singleZone, holders, isBusy);
+    }
+    return zonesRequiredForDurable ? worker : null;
+  }
+
+  private boolean canReceiveCopy(@Nullable WorkerState worker, Block block) {
+    return worker != null
+        && !worker.disk.isFull()
+        && workers.isReachable(block.getHolders().getFirst(), worker);
+  }
+
+  private @Nullable WorkerState chooseReplicaWorker(
+      Block block, Topology topology, List<WorkerInfo> holders, Predicate<WorkerState> isBusy) {
     Request request =
         new Request(
-            getTopology(block),
+            topology,
             block.getHolders().getFirst(),
             holders,
             block.getCappedRecords(),
@@ -524,9 +582,11 @@ public final class Placement {
   /** Reports why no worker can store a block. */
   public void reportShortage() {
     long now = context.getTimeMillis();
+    String zones =
+        zonesRequiredForDurable && workers.getTopology().hasSeveralZones() ? " in two zones" : "";
     if (workers.getRing().stream()
         .anyMatch(worker -> now < worker.disk.getUnwritableUntilMillis())) {
-      context.reportWait(ErrorCode.INSUFFICIENT_DISK, "workers with free disk space");
+      context.reportWait(ErrorCode.INSUFFICIENT_DISK, "workers with free disk space" + zones);
     } else if (cap.storedRecords() < RecordCap.UNLIMITED.storedRecords()
         && unusableFiles.hasQuarantinedFiles()) {
       context.reportOperatorWait(
@@ -538,7 +598,7 @@ public final class Placement {
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
           "enough machines to store replicas"
-              + (workers.getTopology().hasSeveralZones() ? " in two zones" : "")
+              + zones
               + " at input fraction "
               + context.assignment.maxInputFraction()
               + "; "

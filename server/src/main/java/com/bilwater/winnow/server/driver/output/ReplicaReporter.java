@@ -4,10 +4,12 @@ import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the blocks that the log references, that cannot be recomputed, and that lack a replica.
+ * Counts the blocks that the log references, that cannot be recomputed, and that lack a replica or
+ * a second zone.
  */
 public final class ReplicaReporter {
   /** Limits the share of the driver's time that the counts take. */
@@ -16,13 +18,16 @@ public final class ReplicaReporter {
   private final DriverContext context;
   private final WorkerTable workers;
   private final BlockTable blocks;
+  private final Replicator replicator;
   private DriverProgress.@Nullable ReplicaReport report;
   private long nextScanMillis;
 
-  ReplicaReporter(DriverContext context, WorkerTable workers, BlockTable blocks) {
+  ReplicaReporter(
+      DriverContext context, WorkerTable workers, BlockTable blocks, Replicator replicator) {
     this.context = context;
     this.workers = workers;
     this.blocks = blocks;
+    this.replicator = replicator;
   }
 
   public DriverProgress.ReplicaReport getReport() {
@@ -52,9 +57,13 @@ public final class ReplicaReporter {
             .count();
   }
 
-  private static boolean isUnderReplicated(Block block, int machineCount) {
+  private boolean isUnderReplicated(Block block, int machineCount) {
+    int replicaCount = Math.max(block.minReplicaCount, replicator.getInputReplicaCount());
     return block.minReplicaCount > 0
         && !block.retired
-        && block.countConfirmedMachines() < Math.min(block.minReplicaCount, machineCount);
+        && (block.countConfirmedMachines() < Math.min(replicaCount, machineCount)
+            || (workers.getTopology().hasSeveralZones()
+                && ReplicaPlanner.isConfinedToZone(
+                    workers.getTopology(), block.listConfirmedHolders())));
   }
 }

@@ -55,15 +55,20 @@ public final class Replicator {
   private static final int MAX_UNPLACEABLE_BLOCKS = 256;
   private static final long COPY_RETRY_MILLIS = 100;
 
+  /** Limits the searches for a second zone, each of which scans all workers. */
+  private static final long SECOND_ZONE_RETRY_MILLIS = 100;
+
   /** The order in which blocks get requests. */
   private enum Priority {
     /** A commit waits for the replica. */
     UNCOMMITTED,
     /** A further failure would lose accepted input. */
     REPAIR,
-    /** The third replica of a result or a manifest. */
+    /** The third replica of a result, of a manifest, or of an input that was accepted with it. */
     REDUNDANT,
-    /** The third replica of the input, which waits until no block needs a repair. */
+    /** A replica in a second zone, for which the job no longer waits. */
+    SECOND_ZONE,
+    /** Any other third replica of the input, which waits until no block needs a repair. */
     OPTIONAL
   }
 
@@ -93,7 +98,8 @@ public final class Replicator {
 
   private int pendingRequestCount;
   private int reachableReplicaCount;
-  private int minDurableCount = ReplicaCounts.MIN_DURABLE_REPLICAS;
+  private int inputReplicaCount;
+  private long nextSecondZoneMillis;
   private boolean severalZones;
   private long optionalDeadlineMillis = Long.MAX_VALUE;
   private boolean thirdReplicasRequired;
@@ -107,6 +113,7 @@ public final class Replicator {
     this.blocks = blocks;
     this.placement = placement;
     surplusDeleter = new SurplusDeleter(context, blocks, placement);
+    inputReplicaCount = context.assignment.inputPolicy().replicaCount();
     for (Priority priority : Priority.values()) {
       queues.put(priority, new LinkedHashSet<>());
     }
@@ -134,20 +141,18 @@ public final class Replicator {
     return isSufficient(block, holders, block.targetReplicaCount);
   }
 
-  /** Sets the replicas that a durable block needs even if machines or capacity are lacking. */
-  public void setMinDurableCount(int replicaCount) {
-    minDurableCount = replicaCount;
-  }
-
-  public int getMinDurableCount() {
-    return minDurableCount;
+  /** Returns the replicas of the input and its manifests that are required and never deleted. */
+  public int getInputReplicaCount() {
+    return inputReplicaCount;
   }
 
   private int getRequiredCount(Block block) {
     int minCount =
         Math.min(
             block.targetReplicaCount,
-            block.durable ? minDurableCount : ReplicaCounts.MIN_DURABLE_REPLICAS);
+            block.durable && !placement.isAccepted()
+                ? inputReplicaCount
+                : ReplicaCounts.MIN_DURABLE_REPLICAS);
     return Math.max(minCount, Math.min(block.targetReplicaCount, getReachableReplicaCount()));
   }
 
@@ -242,8 +247,13 @@ public final class Replicator {
   }
 
   private Priority getPriority(Block block) {
+    if (placement.isSecondZoneDeferred(block) && isReplicated(block)) {
+      return Priority.SECOND_ZONE;
+    }
     if (survivesOneFailure(block)) {
-      return block.accepted ? Priority.OPTIONAL : Priority.REDUNDANT;
+      return block.accepted && inputReplicaCount < ReplicaCounts.FULL_REPLICAS
+          ? Priority.OPTIONAL
+          : Priority.REDUNDANT;
     }
     return block.accepted ? Priority.REPAIR : Priority.UNCOMMITTED;
   }
@@ -264,6 +274,9 @@ public final class Replicator {
     for (int count = Math.min(queue.size(), 2 * requestLimit);
         count > 0 && idleBlockLimit > 0 && pendingRequestCount < requestLimit;
         count--) {
+      if (priority == Priority.SECOND_ZONE && context.getTimeMillis() < nextSecondZoneMillis) {
+        return;
+      }
       Block block = queue.removeFirst();
       int previousCount = pendingRequestCount;
       if (enqueueBlock(block) == priority) {
@@ -293,7 +306,7 @@ public final class Replicator {
         && !block.copiedByWriter
         && block.complete
         && block.targetReplicaCount > 1
-        && !isReplicated(block);
+        && (!isReplicated(block) || placement.isSecondZoneDeferred(block));
   }
 
   private void replicateBlock(Block block, Priority priority) {
@@ -327,18 +340,25 @@ public final class Replicator {
       }
     }
     int requiredCount = getRequiredCount(block);
-    while (!isSufficient(block, expectedHolders, requiredCount) && !areLinksFull(block)) {
+    Topology topology =
+        priority == Priority.SECOND_ZONE ? workers.getTopology() : placement.getTopology(block);
+    while (!ReplicaPlanner.isSpreadSufficient(topology, expectedHolders, requiredCount)
+        && !areLinksFull(block)) {
       // A slow holder does not count for the spread, so that a hedge can replace it.
       WorkerState worker =
           placement.chooseReplicaWorker(
-              block, expectedHolders, target -> isAtCopyLimit(target, block));
+              block, expectedHolders, requiredCount, target -> isAtCopyLimit(target, block));
+      if (worker == null && priority == Priority.SECOND_ZONE) {
+        nextSecondZoneMillis = now + SECOND_ZONE_RETRY_MILLIS;
+        return;
+      }
       if (worker == null && requiredCount == ReplicaCounts.FULL_REPLICAS) {
         worker = placement.chooseFallbackWorker(block);
       }
       // A request to a slow worker is hedged, but only on a healthy one.
       boolean hedge =
-          isSufficient(
-              block,
+          ReplicaPlanner.isSpreadSufficient(
+              topology,
               Stream.concat(expectedHolders.stream(), slowHolders.stream()).toList(),
               requiredCount);
       shortOfCapacity |= worker == null && !hedge;
@@ -403,7 +423,8 @@ public final class Replicator {
         .filter(
             block -> {
               WorkerState worker =
-                  placement.chooseReplicaWorker(block, block.listConfirmedHolders(), _ -> false);
+                  placement.chooseReplicaWorker(
+                      block, block.listConfirmedHolders(), getRequiredCount(block), _ -> false);
               return worker == null || worker.disk.estimateFreeBytes() < block.info.byteCount();
             })
         .toList();
@@ -448,7 +469,7 @@ public final class Replicator {
             block.getCappedRecords(),
             switch (getPriority(block)) {
               case UNCOMMITTED, REDUNDANT -> BlockMessage.CopyPriority.COMMIT;
-              case REPAIR -> BlockMessage.CopyPriority.REPAIR;
+              case REPAIR, SECOND_ZONE -> BlockMessage.CopyPriority.REPAIR;
               case OPTIONAL -> BlockMessage.CopyPriority.BACKGROUND;
             });
     context.callWorker(

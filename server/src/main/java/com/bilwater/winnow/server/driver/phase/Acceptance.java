@@ -65,6 +65,9 @@ final class Acceptance implements CommitQueue.Commit {
   private Planner.@Nullable Choice choice;
   private BooleanSupplier validating = () -> false;
 
+  /** The blocks of the last prepared manifest. */
+  private List<Block> manifestBlocks = List.of();
+
   /**
    * Prepares plans for at most the {@code machineCount} that its blocks were sized for.
    *
@@ -92,8 +95,7 @@ final class Acceptance implements CommitQueue.Commit {
     uploadBytes = loader.getUploadBytes();
     statistics =
         collector.getStatistics(loader.getSources().countBytes()).withSideTables(sideTables);
-    replicaCount = job.context.assignment.inputPolicy().replicaCount();
-    job.storage.replicator.setMinDurableCount(replicaCount);
+    replicaCount = job.storage.replicator.getInputReplicaCount();
     JobSpec spec = job.context.assignment.spec();
     spec.checkRowCounts(statistics, fileCount);
     LatencyCheck.checkWeights(spec, statistics, columns);
@@ -199,19 +201,21 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public @Nullable Manifest prepareManifest() {
-    if (!job.lineage.ensureReplicated(loadStage)
-        || !ensureThirdReplicas()
-        || validating.getAsBoolean()) {
+    if (!ensureDurable() || validating.getAsBoolean()) {
       return null;
     }
-    for (Task task : loadStage.tasks) {
-      job.scheduler.withdrawTask(task);
-      task.forbidReruns();
-    }
-    loadStage
-        .getBlocks(_ -> true)
-        .forEach(block -> block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS));
+    manifestBlocks = loadStage.getBlocks(_ -> true);
     return new Manifest.Input(statistics, getChoice().limits(), loadStage.createRecords(), sources);
+  }
+
+  @Override
+  public boolean isManifestOutdated() {
+    return !manifestBlocks.equals(loadStage.getBlocks(_ -> true));
+  }
+
+  @Override
+  public boolean ensureDurable() {
+    return job.lineage.ensureReplicated(loadStage) && ensureThirdReplicas();
   }
 
   /** The blocks of a task that has run again start with two replicas. */
@@ -233,6 +237,12 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public CatalogMessage.DriverRequest createRequest(ManifestPointer manifest) {
+    for (Task task : loadStage.tasks) {
+      job.scheduler.withdrawTask(task);
+      task.forbidReruns();
+    }
+    manifestBlocks.forEach(block -> block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS));
+    manifestBlocks = List.of();
     InputReport report =
         new InputReport(
             columns,
@@ -255,7 +265,7 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public void finishCommit() {
-    job.storage.replicator.setMinDurableCount(ReplicaCounts.MIN_DURABLE_REPLICAS);
+    job.storage.placement.markAccepted();
     loadStage.discardRunTables();
     job.scheduler.adoption.setCommittedStageCount(1);
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);

@@ -46,7 +46,7 @@ public final class CapacityReclaimer {
     job.storage.blocks.setDeletionDeferrable(false);
     job.storage.diskRebalancer.startMoves();
     if (job.context.pollDiskFailures(MIN_DISK_FAILURES + job.workers.getRing().size() / 16)) {
-      reduceReplication(getInputReplicaCount());
+      reduceReplication();
       deleteUnplannedBlocks();
       if (job.context.getDiskStallMillis() > Timeouts.STALL_MILLIS) {
         discardLaterStages();
@@ -65,7 +65,7 @@ public final class CapacityReclaimer {
     nextDiskCheckMillis = now + WorkerDisk.FAILURE_BACKOFF_MILLIS;
     List<WorkerState> ring = job.workers.getRing();
     if (2 * ring.stream().filter(worker -> worker.disk.isFull()).count() > ring.size()) {
-      reduceReplication(getInputReplicaCount());
+      reduceReplication();
       job.storage.replicaRebalancer.deleteSurplusReplicas();
     }
   }
@@ -108,19 +108,15 @@ public final class CapacityReclaimer {
         stage.getBlocks(OutputKind::isCapped).forEach(job.storage.blocks::retireBlock);
       }
     }
-    reduceReplication(job.storage.replicator.getMinDurableCount());
-  }
-
-  /** Only a stall reduces an accepted input below this count. */
-  private int getInputReplicaCount() {
-    return job.context.assignment.inputPolicy().replicaCount();
+    reduceReplication();
   }
 
   /**
-   * Reduces the input and the manifests to {@code inputReplicaCount}, and postpones the result's
+   * Reduces the input and the manifests to their promised replicas, and postpones the result's
    * third replicas until its shuffle is retired.
    */
-  private void reduceReplication(int inputReplicaCount) {
+  private void reduceReplication() {
+    int inputReplicaCount = job.storage.replicator.getInputReplicaCount();
     job.reloader.discardUnneededReloads();
     boolean shuffleRetained =
         !job.commits.isEmpty()

@@ -19,6 +19,10 @@ public final class WorkerFixtures {
         0, info, new MachineLedger(new SpareWorkerCounter(List.of())), DiskView.Fault.NONE, true);
   }
 
+  public static void updateMembership(WorkerState worker, WorkerInfo info) {
+    worker.updateMembership(info);
+  }
+
   /** Returns the context of a driver that sees {@code view} and sends nothing. */
   static DriverContext createContext(ClusterView view) {
     DriverEnvironment environment =

@@ -2,8 +2,10 @@ package com.bilwater.winnow.server.driver.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -15,6 +17,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.WorkerFixtures;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.worker.membership.VersionedView;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -45,6 +48,29 @@ class BlockTableTest {
 
     replyConsumer.accept(new BlockMessage.BlockList(List.of(block.getInfo()), Set.of()));
     assertThat(block.getHolders()).containsExactly(worker);
+  }
+
+  @Test
+  void countsAGrantedBlockOnARestartedWorkerOnlyOnceThatConfirmsIt() {
+    DriverContext context = createContext();
+    JobStorage storage = new JobStorage(context, new WorkerTable(context));
+    WorkerState worker = createWorker();
+    AttemptOutput output = new AttemptOutput(createWorker(), false);
+    Grant grant = storage.grants.openGrant(output);
+    storage.grants.addRange(grant, worker, List.of(), new GrantTable.RangeSize(1, 1, 1, 1), false);
+    WorkerFixtures.updateMembership(
+        worker, new WorkerInfo("a", 2, "a:1", "", "a", "", 1, 1, 1, WorkerInfo.State.UP));
+    worker.recordInventory(0);
+
+    BlockInfo info = new BlockInfo(grant.ranges.getFirst().target().firstBlockId, 1, 8, true);
+    Block block =
+        storage.grants.registerBlock(
+            output, new DriverMessage.WrittenBlock(OutputKind.ROUND_RECORDS, info));
+    assertThat(block.countConfirmedMachines()).isZero();
+
+    storage.blocks.sendDeletions();
+    replyConsumer.accept(new BlockMessage.BlockList(List.of(info), Set.of()));
+    assertThat(block.countConfirmedMachines()).isEqualTo(1);
   }
 
   @Test

@@ -1,0 +1,82 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A commit counts only replicas that exist, and the input keeps those that it was accepted with.
+ */
+class PromisedReplicaTest extends ScriptedScenario {
+  private static final JobShape SHAPE = new JobShape(2, 6, 2, 10, false, 8);
+
+  private void acceptWithThreeReplicas(long taskMillis) {
+    startCluster(6, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, taskMillis);
+    submitJob(SHAPE, 6_000_000, 1);
+    job.spec = job.spec.toBuilder().inputReplicas(3).build();
+    waitForAcceptance();
+  }
+
+  @Test
+  void stallKeepsTheThirdReplica() {
+    acceptWithThreeReplicas(1000);
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount++);
+    loop.advanceTime(40_000);
+    assertThat(haveReplicaCount(job.essentialBlocks, 3)).isTrue();
+
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void checkWaitsForTheThirdReplica() {
+    acceptWithThreeReplicas(300_000);
+    SimulatedWorker holder = getHolders(job.essentialBlocks.iterator().next()).getLast();
+    cluster.network.delayRule =
+        (_, _, message) -> message instanceof BlockMessage.StoreBlock ? 3000 : 0;
+    faults.destroyWorker(holder);
+    cluster.restartWorker(holder);
+
+    assertThat(runCheck().underReplicatedJobIds()).isEmpty();
+    assertThat(job.essentialBlocks).allMatch(block -> getHolders(block).size() >= 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void acceptanceReplacesTheReplicasThatAreLostWhileItsManifestIsStored(int lostCount) {
+    startCluster(12, 1, LARGE_DISK_BYTES);
+    cluster.layoutBytes = 100_000;
+    delayTasks(_ -> true, 60_000);
+    cluster.network.delayRule =
+        (_, _, message) ->
+            switch (message) {
+              case BlockMessage.PutRawBlock _ -> 300;
+              case BlockMessage.StoreBlock store
+                  when job.blocks.get(store.blockId()).manifestBytes.length == 0 ->
+                  2000;
+              default -> 0;
+            };
+    submitJob(SHAPE, 20_000_000, 1);
+    waitUntil(
+        "the manifest is sent", () -> getMessages(BlockMessage.PutRawBlock.class).count() > 0);
+    List<SimulatedWorker> holders =
+        job.blocks.values().stream()
+            .map(this::getHolders)
+            .filter(workers -> workers.size() == 2 && !workers.contains(getDriverHost()))
+            .findFirst()
+            .orElseThrow();
+    for (SimulatedWorker holder : holders.subList(0, lostCount)) {
+      faults.destroyWorker(holder);
+      // The simulated network has no idle connections that could break.
+      getDriverHost().drivers.get(getEntry().getLease()).handleDisconnect(holder.address);
+    }
+    waitForAcceptance();
+
+    assertThat(job.essentialBlocks).allMatch(block -> getHolders(block).size() >= 2);
+  }
+}
