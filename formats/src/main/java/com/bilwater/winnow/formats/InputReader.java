@@ -141,7 +141,7 @@ public final class InputReader {
       InputShape shape,
       InputOptions options,
       @Nullable TableSnapshot table) {
-    return inspectFiles(files, new InputRequest(shape, options, null, table))
+    return inspectFiles(files, new InputRequest(shape, options, null, table, files.size() > 1))
         .withSkipping(Objects.requireNonNullElse(options.maxInvalidFraction(), 0.0) > 0);
   }
 
@@ -158,7 +158,9 @@ public final class InputReader {
         new InputRequest.Side(declaration, mainLayout.selection(), mainLayout.hasRecords());
     try {
       return inspectFiles(
-          files, new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, side, table));
+          files,
+          new InputRequest(
+              InputShape.POINTS, InputOptions.DEFAULTS, side, table, files.size() > 1));
     } catch (WinnowException e) {
       throw SideInputErrors.adaptRemedy(e, declaration);
     }

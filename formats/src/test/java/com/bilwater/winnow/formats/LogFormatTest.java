@@ -50,6 +50,8 @@ class LogFormatTest {
           {"source":3,"target":4} | column weight is missing
           {"source":3,"target":4,"weight":null} | column weight is missing
           {"source":3,"target":4,"weight":[1]} | is an array
+          {"source":3,"target":{"$numberLong":"4"},"weight":1} | is an object
+          {"source":3,"Source":4,"target":4,"weight":1} | occurs twice
           {"source":3,"source":4,"target":4,"weight":1} | occurs twice
           {"source":3,"target":4,"weight":1 | is not one JSON object
           {"source":3,"target":4,"weight":1}{} | is not one JSON object
@@ -93,6 +95,50 @@ class LogFormatTest {
     assertThat(input.setOption("columns", "x-edge-location,c-ip,time-taken").readRows())
         .containsExactly(
             List.of("AMS1", "198.51.100.2", 1.25), List.of("FRA2", "198.51.100.3", 2.5));
+  }
+
+  @Test
+  void matchesMembersInAnyLetterCaseUnlessOneObjectHasBoth() {
+    String lower = "{\"src\":1,\"dst\":2,\"status\":\"ok\"}\n";
+    String upper = "{\"SRC\":3,\"Dst\":4,\"Status\":\"ok\"}\n";
+
+    for (MemoryInput input : List.of(createEdges(lower, upper), createEdges(lower + upper))) {
+      assertThat(input.setOption("columns", "src,dst").addConditions("status = ok").readRows())
+          .containsExactly(List.of(1L, 2L), List.of(3L, 4L));
+    }
+    assertThat(
+            createPoints("{\"t\":1,\"T\":2}\n{\"T\":4,\"t\":3}\n")
+                .setOption("columns", "t,T")
+                .readRows())
+        .containsExactly(List.of(1.0, 2.0), List.of(3.0, 4.0));
+  }
+
+  @Test
+  void selectsAMemberThatAShortFirstPartOmits() {
+    assertThat(
+            createEdges("{\"src\":1,\"dst\":2}\n", "{\"src\":3,\"dst\":4,\"rtt\":5}\n")
+                .setOption("columns", "src,dst,rtt")
+                .addConditions("rtt > 0")
+                .readRows())
+        .containsExactly(List.of(3L, 4L, 5.0));
+  }
+
+  @Test
+  void readsTheDashOfAnExtendedLogAsAMissingValue() {
+    String rows = "2027-01-08 AMS1 198.51.100.2 1.5\n".repeat(300) + "2027-01-08 FRA2 - 2\n";
+    String columns = "x-edge-location,c-ip,time-taken";
+
+    createEdges(FIELDS + rows)
+        .setOption("columns", columns)
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "stands for a null", "--max-invalid-fraction");
+    assertThat(
+            createEdges(FIELDS + rows)
+                .setOption("columns", columns)
+                .addConditions("c-ip != other")
+                .readRows())
+        .hasSize(300);
+    assertThat(createEdges("day src dst rtt\n" + rows).readRows().getLast())
+        .containsExactly("FRA2", "-", 2.0);
   }
 
   @Test

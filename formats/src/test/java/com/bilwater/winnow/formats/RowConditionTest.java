@@ -74,6 +74,9 @@ class RowConditionTest {
         "probed_at > '2027-01-03T00:00:00Z'",
         "tcp = true",
         "tcp != TRUE",
+        "tcp != 0",
+        "tcp = 1",
+        "tcp != 'true'",
         "loss = 0.1",
         "price >= 41.005",
         "total < 2.5",
@@ -100,6 +103,42 @@ class RowConditionTest {
                   .addConditions("status=ok", condition);
           assertThat(input.readRows(input.inspectInput(), 200_000)).as(format).isEqualTo(expected);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hops >= '10'", "total >= '9'", "card < '9'", "tcp = 'f'"})
+  void readsAQuotedLiteralAsTheTypeOfItsColumn(String condition) throws SQLException {
+    assertThat(createParquetProbes().addConditions(condition).readRows())
+        .isEqualTo(
+            DuckDb.runQuery(
+                "SELECT src, dst FROM (%s) WHERE %s ORDER BY src".formatted(PROBES, condition)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hops != ten", "total < 5%", "tcp != 2", "tcp != ok", "src = text '7'"})
+  void refusesALiteralOfAnotherType(String condition) {
+    createParquetProbes()
+        .addConditions(condition)
+        .assertRefused(ErrorCode.INVALID_PARAMETER, "does not fit the type of its column");
+  }
+
+  @Test
+  void comparesAUuidInAnyLetterCase(@TempDir Path directory) throws Exception {
+    String uuid = "550E8400-E29B-41D4-A716-446655440000";
+    byte[] file =
+        DuckDb.exportParquet(directory, "SELECT 1 src, 2 dst, UUID '%s' run".formatted(uuid), "");
+
+    assertThat(
+            new MemoryInput(InputShape.EDGES, file)
+                .setOption("columns", "src,dst")
+                .addConditions("run = " + uuid)
+                .readRows())
+        .containsExactly(List.of(1L, 2L));
+  }
+
+  private static MemoryInput createParquetProbes() {
+    return new MemoryInput(InputShape.EDGES, Objects.requireNonNull(FILES.get("parquet")))
+        .setOption("columns", "src,dst");
   }
 
   @Test
@@ -196,7 +235,33 @@ class RowConditionTest {
           x >= 2027-01-08           | 2027-01-08-03            | 2027-01-07-23
           x != 2027-01-08           | latest                   | 2027-01-08 00:00:00
           x >= 2027-01-08T02:00:00Z | 2027-01-08 03:00:00 UTC  | 2027-01-08 01:00:00 UTC
-          x < "5ms"                 | 10                       | 6
+          x < text "5ms"            | 10                       | 6
+          x >= text "10"            | 9                        | 09
+          x < TEXT "8"              | 123456                   | 9f
+          x >= "01000"              | 01001                    | 00999
+          x >= "10000"              | K1A                      | 00999
+          x < 5%                    | 0.5%                     | 100%
+          x < "5 ms"                | 4.5ms                    | 10 ms
+          x > $5                    | $10                      | $4
+          x != 0%                   | 1%                       | 0.0%
+          x >= 2027/01/08           | 2027/01/09 03:00         | 2026/12/20
+          x >= 2027-01              | 2027-01-15               | 2026-12
+          x >= 08:00                | 09:30:00                 | 07:59
+          x < 2027-01-08T02         | 2027-01-08T02:30+01:00   | 2027-01-08 02:30:00
+          x != 1/8/2027             | 1/10/2027                | 1/8/2027
+          x != 1.2.3                | 1.2.3-beta               | 1.2.3
+          x != 10.0.0.1             | 10.0.0.12                | 10.0.0.1
+          x != true                 | f                        | t
+          x != "true"               | 0                        | True
+          x = false                 | No                       | 1.0
+          x != 1                    | FALSE                    | true
+          x != t                    | false                    | true
+          x = "f"                   | f                        | 0
+          x = f                     | f                        | n
+          x > 1000                  | 63 516                   | 999
+          x < 5                     | 4                        | timeout
+          x = 5                     | 5                        | 5a
+          x < m                     | abc                      | paris
           x = 5a                    | 5a                       | 5
           """)
   void comparesText(String condition, String accepted, String rejected) {
@@ -217,6 +282,33 @@ class RowConditionTest {
           x != 2027-01-08          | 20270108
           x < 2027-01-08           | 1801440000
           x < 2027-01-08T02:00:00Z | 2027-01-08 03:00:00 PST
+          x >= 01/08/2027          | 2026-12-20
+          x >= "01/08/2027"        | 12/20/2026
+          x >= 08.01.2027          | 20.12.2026
+          x >= 01/2027             | 12/2026
+          x < Jan 8, 2027          | Dec 20, 2026
+          x < 2027/01/08           | 2027-01-09
+          x < 2027-1-8             | 2027-01-09
+          x < 2027-01-08 2:00      | 2027-01-08 10:00
+          x < 08:00                | 01:00 PM
+          x != 20270102            | 2027-01-02
+          x != "20270102"          | 2027-01-02
+          x != 2027-1-8            | 2027-01-08
+          x != 01/08/2027          | 2027-01-08
+          x != 2:00                | 02:00
+          x < 2027                 | 2026-12-20
+          x < today                | 2027-01-08
+          x < inf                  | 5
+          x >= "10"                | 9
+          x < "5ms"                | 10
+          x < 5ms                  | 1s
+          x < 1                    | 0.5%
+          x != 0                   | 0ms
+          x != 0%                  | 0
+          x != true                | 2
+          x > 2                    | true
+          x != 1                   | t
+          x != t                   | T
           """)
   void refusesANumberOrTimeInAnotherNotation(String condition, String value) {
     createProbes(value, value)

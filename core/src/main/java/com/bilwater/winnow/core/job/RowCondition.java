@@ -9,12 +9,14 @@ import java.util.stream.Stream;
 /**
  * One value of {@code --where}.
  *
- * @param quoted whether {@code value} was in quotes, so that it is compared with text as text
+ * @param quoted whether {@code value} was in quotes, so that it is no number in a column of text
+ * @param declaredText whether {@code text} preceded the quotes, so that only bytes are compared
  */
-public record RowCondition(String column, Operator operator, String value, boolean quoted) {
+public record RowCondition(
+    String column, Operator operator, String value, boolean quoted, boolean declaredText) {
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "(?s)\\s*+(?:\"([^\"]++)\"\\s*+|([^=!<>\"]++))(<=|>=|!=|=|<|>)\\s*+(?:'([^']++)'\\s*+|\"([^\"]++)\"\\s*+|([^=!<>'\"]++))");
+          "(?s)\\s*+(?:\"([^\"]++)\"\\s*+|([^=!<>\"]++))(<=|>=|!=|=|<|>)\\s*+((?i:text)\\s++(?=['\"]))?(?:'([^']++)'\\s*+|\"([^\"]++)\"\\s*+|([^=!<>'\"]++))");
 
   /** A comparison. */
   public enum Operator {
@@ -59,26 +61,36 @@ public record RowCondition(String column, Operator operator, String value, boole
   public static RowCondition parseCondition(String text) {
     Matcher parts = SYNTAX.matcher(text);
     ParameterChecks.requireValid(
-        parts.matches() && !Objects.toString(parts.group(6), "").strip().equalsIgnoreCase("null"),
+        parts.matches() && !Objects.toString(parts.group(7), "").strip().equalsIgnoreCase("null"),
         "--where",
         "'" + text + "'",
         "COLUMN OP VALUE with one of =, !=, <, <=, > and >=. Repeat the option for several"
             + " conditions, and quote a value that contains such a sign. No condition selects a"
             + " null");
-    String quotedValue = parts.group(4) != null ? parts.group(4) : parts.group(5);
+    String quotedValue = parts.group(5) != null ? parts.group(5) : parts.group(6);
     return new RowCondition(
         parts.group(1) != null ? parts.group(1) : parts.group(2).strip(),
         Stream.of(Operator.values())
             .filter(operator -> operator.symbol.equals(parts.group(3)))
             .findFirst()
             .orElseThrow(),
-        quotedValue != null ? quotedValue : parts.group(6).strip(),
-        quotedValue != null);
+        quotedValue != null ? quotedValue : parts.group(7).strip(),
+        quotedValue != null,
+        parts.group(4) != null);
+  }
+
+  /** Returns this condition on the bytes of text. */
+  public RowCondition withDeclaredText() {
+    return new RowCondition(column, operator, value, true, true);
   }
 
   /** Returns the option as messages name it. */
   public String formatOption() {
-    return "--where '%s %s %s'"
-        .formatted(column, operator.symbol, quoted ? '"' + value + '"' : value);
+    return "--where '%s %s %s%s'"
+        .formatted(
+            column,
+            operator.symbol,
+            declaredText ? "text " : "",
+            quoted ? '"' + value + '"' : value);
   }
 }

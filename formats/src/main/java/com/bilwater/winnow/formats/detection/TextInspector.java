@@ -264,7 +264,9 @@ public final class TextInspector {
     } else if (table.names().isEmpty()) {
       return null;
     }
-    return resolveTable(sample, dialect, table, commentNames, checks);
+    boolean extendedLog = sample.comments().stream().anyMatch(HeaderDetector::isFieldsDirective);
+    return resolveTable(
+        sample, extendedLog ? dialect.withDashAsNull() : dialect, table, commentNames, checks);
   }
 
   private Inspection resolveTable(

@@ -157,16 +157,21 @@ record ParquetColumn(
       scale = getTimestampScale();
     } else if (!isReadable() && !isBoolean()) {
       return Optional.empty();
-    } else if (getType() == Type.FLOAT || getType() == Type.DOUBLE) {
-      kind = ValuePredicate.Kind.FLOATING_POINT;
+    } else if (isBoolean()) {
+      kind = ValuePredicate.Kind.BOOLEAN;
+    } else if (isFloat16()) {
+      kind = ValuePredicate.Kind.FLOAT16;
+    } else if (isFloatingPoint()) {
+      kind = isNarrowFloat() ? ValuePredicate.Kind.FLOAT : ValuePredicate.Kind.DOUBLE;
     } else if ((getType() == Type.INT32 || getType() == Type.INT64) && !isUnsigned()) {
       kind = ValuePredicate.Kind.INTEGER;
-    } else {
-      kind =
-          getType() == Type.BYTE_ARRAY && !isDecimal()
-              ? ValuePredicate.Kind.STRING
-              : ValuePredicate.Kind.OTHER;
+    } else if (isNumeric()) {
+      kind = ValuePredicate.Kind.DECIMAL;
       scale = 0;
+    } else if (isUuid()) {
+      kind = ValuePredicate.Kind.UUID;
+    } else {
+      kind = getType() == Type.BYTE_ARRAY ? ValuePredicate.Kind.STRING : ValuePredicate.Kind.OTHER;
     }
     return Optional.of(new ValuePredicate(condition, kind, scale));
   }

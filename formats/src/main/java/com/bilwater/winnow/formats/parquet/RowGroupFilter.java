@@ -267,8 +267,11 @@ final class RowGroupFilter implements RecordWriter {
             switch (type) {
               case INT32 -> predicate.matchesInteger((word << Integer.SIZE) >> Integer.SIZE);
               case INT64 -> predicate.matchesInteger(word);
-              case FLOAT -> predicate.matchesNumber(Float.intBitsToFloat((int) word), true);
-              case DOUBLE -> predicate.matchesNumber(Double.longBitsToDouble(word), false);
+              case BOOLEAN -> predicate.matchesInteger(word == 0 ? 0 : 1);
+              case FLOAT -> predicate.matchesNumber(Float.intBitsToFloat((int) word));
+              case DOUBLE -> predicate.matchesNumber(Double.longBitsToDouble(word));
+              case FIXED_LEN_BYTE_ARRAY ->
+                  predicate.matchesNumber(Float.float16ToFloat((short) word));
               default -> predicate.matchesText(formatter.formatWord(word));
             });
       }

@@ -17,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param side null for a main input
  * @param table null unless the files are those of a table
+ * @param hasSeveralParts whether the input has other files than the inspected one
  */
 public record InputRequest(
-    InputShape shape, InputOptions options, @Nullable Side side, @Nullable TableSnapshot table) {
+    InputShape shape,
+    InputOptions options,
+    @Nullable Side side,
+    @Nullable TableSnapshot table,
+    boolean hasSeveralParts) {
   /**
    * The columns of a side input, and those of the main input, whose coordinates or id type it must
    * have.
@@ -48,7 +53,7 @@ public record InputRequest(
   }
 
   public InputRequest(InputShape shape, InputOptions options, @Nullable Side side) {
-    this(shape, options, side, null);
+    this(shape, options, side, null, false);
   }
 
   public RowSelection getRowSelection() {
@@ -71,7 +76,8 @@ public record InputRequest(
   public InputRequest withTextRowIds() {
     return options.idColumn() == null || options.idType() != null
         ? this
-        : new InputRequest(shape, options.toBuilder().idType("string").build(), side, table);
+        : new InputRequest(
+            shape, options.toBuilder().idType("string").build(), side, table, hasSeveralParts);
   }
 
   public boolean isGraph() {

@@ -27,9 +27,12 @@ public final class NameKeys {
 
   /** Returns the key of each of {@code names}. */
   public List<String> listKeys(List<String> names) {
-    return names.stream()
-        .map(name -> caseSensitiveKeys.contains(foldCase(name)) ? name : foldCase(name))
-        .toList();
+    return names.stream().map(this::getKey).toList();
+  }
+
+  public String getKey(String name) {
+    String key = foldCase(name);
+    return caseSensitiveKeys.contains(key) ? name : key;
   }
 
   private static String foldCase(String name) {

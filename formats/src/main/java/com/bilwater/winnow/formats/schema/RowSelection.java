@@ -132,7 +132,8 @@ public record RowSelection(
         .filter(value -> table == null && !value.isEmpty())
         .map(
             value ->
-                new RowCondition(condition.column(), RowCondition.Operator.NOT_EQUAL, value, false))
+                new RowCondition(
+                    condition.column(), RowCondition.Operator.NOT_EQUAL, value, false, false))
         .orElse(null);
   }
 

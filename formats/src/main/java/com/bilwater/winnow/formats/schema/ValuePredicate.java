@@ -9,45 +9,35 @@ import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
-import java.util.Arrays;
-import java.util.regex.Matcher;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link RowCondition} on the values of one column. No condition accepts a null, an empty string
- * or NaN. Not thread-safe.
- *
- * <p>Text is compared as a number if the literal is an unquoted number, as an instant if both are
- * ISO 8601 dates or times, and otherwise by its bytes. A value is refused if only one of the two is
- * a plain number or time and the other resembles one, because their bytes would select wrong rows.
+ * A {@link RowCondition} on the values of one column, whose type the literal must have. No
+ * condition accepts a null, an empty string or NaN. Not thread-safe.
  */
 public final class ValuePredicate {
-  private static final Pattern TIME =
-      Pattern.compile(
-          "([0-9]{4}-[0-9]{2}-[0-9]{2})(?:[T ]([0-9:.]{5,18}) ?(?:UTC|(Z|[+-][0-9:]{2,5}))?)?");
-  private static final Pattern NUMBER_PREFIX = Pattern.compile("[+-]?[.,]?[0-9]");
-  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
-  private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
-  private static final double MIN_INEXACT_INTEGER = 0x1p53;
   private static final BigDecimal SECONDS_PER_DAY = BigDecimal.valueOf(86_400);
-  private static final int MAX_LITERAL_SCALE = 400;
-  private static final int DATE_LENGTH = 10;
+  private static final Pattern UUID =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){4}\\p{XDigit}{8}");
 
   /** How a column stores its values. */
   public enum Kind {
     /** Signed multiples of 10^-scale. */
     INTEGER,
-    FLOATING_POINT,
+    /** Unsigned integers and wide decimals, which are tested as their exact text. */
+    DECIMAL,
+    FLOAT16,
+    FLOAT,
+    DOUBLE,
+    BOOLEAN,
     /** Days since 1970. */
     DATE,
     /** Multiples of 10^-scale seconds since 1970. */
     TIMESTAMP,
+    /** Tested as lower-case text. */
+    UUID,
     /** UTF-8, whose bounds are in byte order. */
     STRING,
     /** Another type, which is compared as its text and has no usable bounds. */
@@ -56,22 +46,20 @@ public final class ValuePredicate {
 
   private final RowCondition condition;
   private final Kind kind;
-  private final NumberParser numbers;
-  private final byte[] literal;
-  private final boolean numeric;
-  private final boolean logical;
+  private final int scale;
 
-  /** Whether an order is tested against an unquoted literal such as {@code 5ms} or {@code 2,5}. */
-  private final boolean resemblesNumber;
+  /** Set if the values are text. */
+  private final @Nullable TextComparison text;
 
-  private final @Nullable BigDecimal seconds;
-  private final @Nullable BigDecimal decimal;
+  /** The literal of another column, in the unit in which it stores its values. */
+  private final BigDecimal threshold;
+
   private final double number;
 
   /** The largest stored integer that is at most the literal, and its order relative to it. */
-  private long floor;
+  private final long floor;
 
-  private int floorOrder;
+  private final int floorOrder;
 
   /** Creates a predicate on the fields of a text file. */
   public ValuePredicate(RowCondition condition, byte decimalPoint) {
@@ -86,51 +74,32 @@ public final class ValuePredicate {
   private ValuePredicate(RowCondition condition, Kind kind, int scale, byte decimalPoint) {
     this.condition = condition;
     this.kind = kind;
-    numbers = new NumberParser(decimalPoint);
-    literal = condition.value().getBytes(StandardCharsets.UTF_8);
-    logical = !condition.quoted() && condition.value().matches("(?i)true|false");
-    seconds = parseSeconds(condition.value());
-    boolean storesNumbers = kind == Kind.INTEGER || kind == Kind.FLOATING_POINT;
-    decimal = condition.quoted() && !storesNumbers ? null : parseDecimal(condition.value());
-    numeric = decimal != null;
-    resemblesNumber =
-        !numeric
-            && !condition.quoted()
-            && seconds == null
-            && testsOrder()
-            && NUMBER_PREFIX.matcher(condition.value()).lookingAt();
-    number = decimal == null ? Double.NaN : decimal.doubleValue();
-    if (kind == Kind.DATE || kind == Kind.TIMESTAMP) {
-      BigDecimal time =
-          requireLiteral(seconds, "a date or time, such as 2027-01-08 or 2027-01-08T02:00:00Z");
-      setFloor(
-          kind == Kind.DATE
-              ? time.divide(SECONDS_PER_DAY, MathContext.DECIMAL128)
-              : time.movePointRight(scale));
-    } else if (storesNumbers || numeric) {
-      setFloor(requireLiteral(decimal, "a number").movePointRight(scale));
+    this.scale = scale;
+    String literal = condition.value();
+    text =
+        switch (kind) {
+          case STRING, OTHER -> new TextComparison(condition, decimalPoint);
+          case UUID -> {
+            if (!UUID.matcher(literal).matches() && !condition.declaredText()) {
+              throw createTypeMismatch();
+            }
+            yield new TextComparison(
+                new RowCondition(
+                    condition.column(),
+                    condition.operator(),
+                    literal.toLowerCase(Locale.ROOT),
+                    true,
+                    true),
+                decimalPoint);
+          }
+          default -> null;
+        };
+    BigDecimal value = text == null ? parseValue(literal) : BigDecimal.ZERO;
+    if (value == null || (text == null && condition.declaredText())) {
+      throw createTypeMismatch();
     }
-  }
-
-  /** Returns whether the condition can accept a word that it does not name, such as NULL. */
-  public boolean matchesUnnamedWords() {
-    return !numeric && seconds == null && condition.operator() != RowCondition.Operator.EQUAL;
-  }
-
-  private boolean testsOrder() {
-    return condition.operator().acceptsOrder(-1) != condition.operator().acceptsOrder(1);
-  }
-
-  private BigDecimal requireLiteral(@Nullable BigDecimal value, String expected) {
-    if (value == null) {
-      throw InputErrors.createInvalidParameter(
-          "%s does not fit the type of its column; the value must be %s"
-              .formatted(condition.formatOption(), expected));
-    }
-    return value;
-  }
-
-  private void setFloor(BigDecimal threshold) {
+    threshold = value;
+    number = roundNumber(threshold.doubleValue());
     BigDecimal rounded =
         threshold
             .setScale(0, RoundingMode.FLOOR)
@@ -140,34 +109,45 @@ public final class ValuePredicate {
     floorOrder = rounded.compareTo(threshold);
   }
 
-  private static @Nullable BigDecimal parseDecimal(String text) {
-    try {
-      BigDecimal value = new BigDecimal(text);
-      return Math.abs((long) value.scale()) <= MAX_LITERAL_SCALE ? value : null;
-    } catch (NumberFormatException _) {
+  /** Converts the text of a value to the column's unit; returns null if it has another type. */
+  private @Nullable BigDecimal parseValue(String value) {
+    if (kind == Kind.BOOLEAN) {
+      Boolean truth = Notations.parseBoolean(value);
+      return truth == null ? null : truth ? BigDecimal.ONE : BigDecimal.ZERO;
+    }
+    BigDecimal parsed =
+        kind == Kind.DATE || kind == Kind.TIMESTAMP
+            ? Notations.parseSeconds(value)
+            : Notations.parseDecimal(value);
+    if (parsed == null) {
       return null;
     }
+    return kind == Kind.DATE
+        ? parsed.divide(SECONDS_PER_DAY, MathContext.DECIMAL128)
+        : parsed.movePointRight(scale);
   }
 
-  /** Returns the seconds since 1970, or null. A time without an offset is in UTC. */
-  private static @Nullable BigDecimal parseSeconds(String text) {
-    Matcher parts = TIME.matcher(text);
-    if (!parts.matches()) {
-      return null;
-    }
-    try {
-      LocalTime time =
-          parts.group(2) == null ? LocalTime.MIDNIGHT : LocalTime.parse(parts.group(2));
-      ZoneOffset offset = parts.group(3) == null ? ZoneOffset.UTC : ZoneOffset.of(parts.group(3));
-      Instant instant = LocalDate.parse(parts.group(1)).atTime(time).toInstant(offset);
-      return BigDecimal.valueOf(instant.getEpochSecond())
-          .add(BigDecimal.valueOf(instant.getNano(), 9));
-    } catch (DateTimeException _) {
-      return null;
-    }
+  private WinnowException createTypeMismatch() {
+    return InputErrors.createInvalidParameter(
+        "%s does not fit the type of its column; the value must be %s"
+            .formatted(condition.formatOption(), describeType()));
   }
 
-  /** Tests a stored integer, date or timestamp. */
+  private String describeType() {
+    return switch (kind) {
+      case DATE, TIMESTAMP -> "a date or time, such as 2027-01-08 or 2027-01-08T02:00:00Z";
+      case BOOLEAN -> "true or false";
+      case UUID -> "a UUID";
+      default -> "a number";
+    };
+  }
+
+  /** Returns whether the condition can accept a word that it does not name, such as NULL. */
+  public boolean matchesUnnamedWords() {
+    return text != null && text.matchesUnnamedWords();
+  }
+
+  /** Tests a stored integer, date or timestamp, or a boolean as 0 or 1. */
   public boolean matchesInteger(long value) {
     return condition.operator().acceptsOrder(compareInteger(value));
   }
@@ -176,112 +156,52 @@ public final class ValuePredicate {
     return value == floor ? floorOrder : Long.compare(value, floor);
   }
 
-  /**
-   * Tests a floating-point number. For a {@code narrow} one, the literal is rounded to 32 bits too.
-   */
-  public boolean matchesNumber(double value, boolean narrow) {
-    return !Double.isNaN(value) && condition.operator().acceptsOrder(compareNumber(value, narrow));
+  /** Tests a floating-point number against the literal in the precision of the column's type. */
+  public boolean matchesNumber(double value) {
+    return !Double.isNaN(value) && condition.operator().acceptsOrder(compareNumber(value));
   }
 
-  private int compareNumber(double value, boolean narrow) {
-    return Double.compare(value + 0.0, (narrow ? (float) number : number) + 0.0);
+  private int compareNumber(double value) {
+    return Double.compare(value + 0.0, number + 0.0);
   }
 
-  public boolean matchesText(String text) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    return matchesText(bytes, 0, bytes.length);
+  private double roundNumber(double value) {
+    return switch (kind) {
+      case FLOAT16 -> Float.float16ToFloat(Float.floatToFloat16((float) value));
+      case FLOAT -> (float) value;
+      default -> value;
+    };
+  }
+
+  private boolean isFloatingPoint() {
+    return kind == Kind.FLOAT16 || kind == Kind.FLOAT || kind == Kind.DOUBLE;
+  }
+
+  /** Tests a value of any kind by its text, such as that of a table's partition. */
+  public boolean matchesText(String value) {
+    if (text != null || value.isEmpty()) {
+      byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+      return matchesText(bytes, 0, bytes.length);
+    }
+    if (isFloatingPoint() && value.matches("NaN|[+-]?Infinity")) {
+      return matchesNumber(Double.parseDouble(value));
+    }
+    BigDecimal parsed = parseValue(value);
+    if (parsed == null) {
+      throw InputErrors.createInvalidParameter(
+          "%s cannot be compared with the value %s, which is not %s"
+              .formatted(condition.formatOption(), InputErrors.quoteText(value), describeType()));
+    }
+    return isFloatingPoint()
+        ? matchesNumber(roundNumber(parsed.doubleValue()))
+        : condition.operator().acceptsOrder(parsed.compareTo(threshold));
   }
 
   public boolean matchesText(byte[] bytes, int start, int end) {
-    if (start == end) {
-      return false;
-    }
-    if (seconds != null) {
-      return matchesTime(bytes, start, end);
-    }
-    if (resemblesNumber && DigitGrouping.isNumeric(decodeText(bytes, start, end))) {
-      throw createMismatch(
-          decodeText(bytes, start, end),
-          "give a plain number with a decimal point, or quote it to compare text");
-    }
-    if (!numeric) {
-      return condition.operator().acceptsOrder(compareText(bytes, start, end));
-    }
-    if (numbers.parseInteger(bytes, start, end)) {
-      return matchesInteger(numbers.getIntegerValue());
-    }
-    double value = numbers.parseDouble(bytes, start, end);
-    if (Double.isNaN(value)) {
-      return matchesNonNumber(decodeText(bytes, start, end));
-    }
-    // Integers beyond 64 bits and wide decimals can differ although they round to the same double.
-    BigDecimal exactValue =
-        value == number && (kind == Kind.OTHER || Math.abs(value) >= MIN_INEXACT_INTEGER)
-            ? parseExactValue(decodeText(bytes, start, end))
-            : null;
-    return exactValue == null
-        ? matchesNumber(value, false)
-        : condition.operator().acceptsOrder(exactValue.compareTo(decimal));
-  }
-
-  /** Returns null for the text of a floating-point number, which stands for its nearest double. */
-  private @Nullable BigDecimal parseExactValue(String text) {
-    return kind == Kind.OTHER || INTEGER.matcher(text).matches() ? parseDecimal(text) : null;
-  }
-
-  private boolean matchesNonNumber(String text) {
-    if (INFINITY.matcher(text).matches()) {
-      return matchesNumber(
-          text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY, false);
-    }
-    if (DigitGrouping.isNumeric(text)) {
-      throw createMismatch(
-          text,
-          "remove its thousands separators and padding, or pass --decimal-mark for a decimal"
-              + " comma");
-    }
-    return condition.operator() == RowCondition.Operator.NOT_EQUAL && !SourceField.isMissing(text);
-  }
-
-  private boolean matchesTime(byte[] bytes, int start, int end) {
-    // A date and any text that starts with one are in the order of their bytes.
-    boolean hasByteOrder =
-        literal.length == DATE_LENGTH
-            && end - start >= DATE_LENGTH
-            && bytes[start + 4] == '-'
-            && bytes[start + 7] == '-';
-    if (hasByteOrder && end - start == DATE_LENGTH) {
-      return condition.operator().acceptsOrder(compareText(bytes, start, end));
-    }
-    String text = decodeText(bytes, start, end);
-    BigDecimal time = parseSeconds(text);
-    if (time != null) {
-      return condition.operator().acceptsOrder(time.compareTo(seconds));
-    }
-    if (SourceField.isMissing(text)) {
-      return false;
-    }
-    if (!hasByteOrder && (testsOrder() || NUMBER_PREFIX.matcher(text).lookingAt())) {
-      throw createMismatch(text, "the column must have ISO 8601 dates or times");
-    }
-    return condition.operator().acceptsOrder(compareText(bytes, start, end));
-  }
-
-  private WinnowException createMismatch(String text, String remedy) {
-    return InputErrors.createInvalidParameter(
-        "%s cannot be compared with the value %s; %s"
-            .formatted(condition.formatOption(), InputErrors.quoteText(text), remedy));
-  }
-
-  private int compareText(byte[] bytes, int start, int end) {
-    int order = Arrays.compareUnsigned(bytes, start, end, literal, 0, literal.length);
-    return order != 0 && logical
-        ? decodeText(bytes, start, end).compareToIgnoreCase(condition.value())
-        : order;
-  }
-
-  private static String decodeText(byte[] bytes, int start, int end) {
-    return new String(bytes, start, end - start, StandardCharsets.UTF_8);
+    return start != end
+        && (text == null
+            ? matchesText(new String(bytes, start, end - start, StandardCharsets.UTF_8))
+            : text.matchesValue(bytes, start, end));
   }
 
   /**
@@ -289,27 +209,20 @@ public final class ValuePredicate {
    * Parquet, which Iceberg shares, and are empty if unknown.
    */
   public boolean mayMatchBounds(byte[] min, byte[] max) {
-    if (min.length == 0 || max.length == 0 || kind == Kind.OTHER) {
+    if (min.length == 0 || max.length == 0 || kind == Kind.DECIMAL || kind == Kind.BOOLEAN) {
       return true;
     }
-    RowCondition.Operator operator = condition.operator();
-    if (kind == Kind.STRING) {
-      return Arrays.equals(min, max)
-          ? matchesText(min, 0, min.length)
-          : numeric
-              || logical
-              || resemblesNumber
-              || seconds != null
-              || operator.acceptsRange(
-                  compareText(min, 0, min.length), compareText(max, 0, max.length));
+    if (text != null) {
+      return kind != Kind.STRING || text.mayMatchBounds(min, max);
     }
     boolean narrow = min.length == Integer.BYTES;
     if (min.length != max.length || !(narrow || min.length == Long.BYTES)) {
       return true;
     }
+    RowCondition.Operator operator = condition.operator();
     ByteBuffer bounds =
         ByteBuffer.allocate(2 * min.length).order(ByteOrder.LITTLE_ENDIAN).put(min).put(max).flip();
-    if (kind != Kind.FLOATING_POINT) {
+    if (!isFloatingPoint()) {
       return operator.acceptsRange(
           compareInteger(narrow ? bounds.getInt() : bounds.getLong()),
           compareInteger(narrow ? bounds.getInt() : bounds.getLong()));
@@ -317,6 +230,6 @@ public final class ValuePredicate {
     double minValue = narrow ? bounds.getFloat() : bounds.getDouble();
     double maxValue = narrow ? bounds.getFloat() : bounds.getDouble();
     return !(minValue <= maxValue)
-        || operator.acceptsRange(compareNumber(minValue, narrow), compareNumber(maxValue, narrow));
+        || operator.acceptsRange(compareNumber(minValue), compareNumber(maxValue));
   }
 }

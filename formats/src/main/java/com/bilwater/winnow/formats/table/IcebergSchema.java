@@ -74,8 +74,8 @@ final class IcebergSchema {
   private static ValuePredicate createPredicate(RowCondition condition, String type) {
     return switch (type) {
       case "int", "long" -> new ValuePredicate(condition, ValuePredicate.Kind.INTEGER, 0);
-      case "float", "double" ->
-          new ValuePredicate(condition, ValuePredicate.Kind.FLOATING_POINT, 0);
+      case "float" -> new ValuePredicate(condition, ValuePredicate.Kind.FLOAT, 0);
+      case "double" -> new ValuePredicate(condition, ValuePredicate.Kind.DOUBLE, 0);
       case "date" -> new ValuePredicate(condition, ValuePredicate.Kind.DATE, 0);
       case "timestamp", "timestamptz" ->
           new ValuePredicate(condition, ValuePredicate.Kind.TIMESTAMP, 6);

@@ -73,9 +73,10 @@ final class FieldParser {
   }
 
   private boolean isNull(byte[] bytes, int start, int end) {
-    return readsNullMarkers
-        && start < end
-        && NullMarkers.DETECT.classifyField(bytes, start, end) == NullMarkers.NULL;
+    return dialect.isNull(bytes, start, end)
+        || (readsNullMarkers
+            && start < end
+            && NullMarkers.DETECT.classifyField(bytes, start, end) == NullMarkers.NULL);
   }
 
   /**
@@ -118,7 +119,8 @@ final class FieldParser {
     }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     if (isNull(bytes, 0, bytes.length)) {
-      return new LineException(subject + "stands for a null; fill it in or remove the row");
+      return new LineException(
+          subject + "stands for a null; fill it in or remove the row" + MissingValues.REMEDY);
     }
     if (values.isAmbiguousId(bytes, 0, bytes.length)) {
       return new LineException(ErrorCode.INPUT_AMBIGUOUS, subject + values.describeAmbiguousId());

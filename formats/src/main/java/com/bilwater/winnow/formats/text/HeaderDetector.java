@@ -88,7 +88,7 @@ public final class HeaderDetector {
         : names;
   }
 
-  static boolean isFieldsDirective(String comment) {
+  public static boolean isFieldsDirective(String comment) {
     return comment.startsWith(FIELDS_DIRECTIVE);
   }
 

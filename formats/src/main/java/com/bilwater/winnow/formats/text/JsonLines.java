@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.NameKeys;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.stores.source.InputErrors;
@@ -13,12 +14,12 @@ import com.google.gson.stream.JsonToken;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,17 +39,20 @@ public final class JsonLines {
 
   /**
    * Passes the path and the text of each field that {@code filter} accepts. A null is the empty
-   * string.
+   * string. {@code objectVisitor} gets the path of each nested object.
    *
    * @throws LineException if the line is not one JSON object
    */
   static void visitFields(
-      String line, Predicate<String> filter, BiConsumer<String, String> visitor) {
+      String line,
+      Predicate<String> filter,
+      BiConsumer<String, String> visitor,
+      Consumer<String> objectVisitor) {
     JsonReader json = new JsonReader(new StringReader(line));
     json.setStrictness(Strictness.STRICT);
     json.setNestingLimit(MAX_DEPTH);
     try {
-      visitObject(json, "", filter, visitor);
+      visitObject(json, "", filter, visitor, objectVisitor);
       if (json.peek() == JsonToken.END_DOCUMENT) {
         return;
       }
@@ -61,13 +65,18 @@ public final class JsonLines {
   }
 
   private static void visitObject(
-      JsonReader json, String prefix, Predicate<String> filter, BiConsumer<String, String> visitor)
+      JsonReader json,
+      String prefix,
+      Predicate<String> filter,
+      BiConsumer<String, String> visitor,
+      Consumer<String> objectVisitor)
       throws IOException {
     for (json.beginObject(); json.hasNext(); ) {
       String path = prefix.isEmpty() ? json.nextName() : prefix + json.nextName();
       JsonToken token = json.peek();
       if (token == JsonToken.BEGIN_OBJECT) {
-        visitObject(json, path + ".", filter, visitor);
+        objectVisitor.accept(path);
+        visitObject(json, path + ".", filter, visitor, objectVisitor);
       } else if (!filter.test(path)) {
         json.skipValue();
       } else if (token == JsonToken.BEGIN_ARRAY || token == JsonToken.NULL) {
@@ -93,7 +102,8 @@ public final class JsonLines {
     }
     List<String> names = new ArrayList<>();
     try {
-      visitFields(sample.lines().getFirst().getText(), _ -> true, (name, _) -> names.add(name));
+      visitFields(
+          sample.lines().getFirst().getText(), _ -> true, (name, _) -> names.add(name), _ -> {});
     } catch (LineException _) {
       return FILE_NAME.matcher(location).matches();
     }
@@ -105,11 +115,11 @@ public final class JsonLines {
   /**
    * Returns the sample as a table, whose columns are the fields in the order of their first
    * occurrence, followed by the names of {@code --columns} and {@code --where} and the optional
-   * columns of a side input that only objects after the sample may have.
+   * columns of a side input that only objects after the sample may have. Letter case counts only
+   * where it distinguishes two members of one object.
    */
   public static HeaderDetector.Table readTable(
       TextFile text, TextSample sample, InputRequest request) {
-    Set<String> names = new LinkedHashSet<>();
     List<Map<String, String>> objects = new ArrayList<>();
     for (TextSample.Line line : sample.lines()) {
       Map<String, String> values = new LinkedHashMap<>();
@@ -117,14 +127,27 @@ public final class JsonLines {
         visitFields(
             line.getText(),
             _ -> true,
-            (path, value) -> values.put(path, value.replace(ARRAY, "[...]")));
+            (path, value) -> values.put(path, value.replace(ARRAY, "[...]")),
+            _ -> {});
       } catch (LineException e) {
         throw new WinnowException(
             e.getCode(), text.describeLine(line.offset()) + ": " + e.getMessage(), e);
       }
-      names.addAll(values.keySet());
       objects.add(values);
     }
+    NameKeys keys =
+        new NameKeys(objects.stream().map(values -> List.copyOf(values.keySet())).toList());
+    Map<String, String> namesByKey = new LinkedHashMap<>();
+    objects.replaceAll(
+        values -> {
+          Map<String, String> valuesByName = new HashMap<>();
+          values.forEach(
+              (path, value) ->
+                  valuesByName.put(
+                      namesByKey.computeIfAbsent(keys.getKey(path), _ -> path), value));
+          return valuesByName;
+        });
+    List<String> names = new ArrayList<>(namesByKey.values());
     InputRequest.Side side = request.side();
     for (SideColumn column : side == null ? List.<SideColumn>of() : side.declaration().columns()) {
       if (column.optional()
@@ -139,7 +162,7 @@ public final class JsonLines {
         .conditions()
         .forEach(condition -> requestedNames.add(condition.column()));
     for (String name : requestedNames) {
-      if (!sample.complete()
+      if ((!sample.complete() || request.hasSeveralParts())
           && !NumberParser.isCount(name)
           && Stream.concat(
                   names.stream(), PartitionValues.listKeys(text.file().getLocation()).stream())

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.NameKeys;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,17 +23,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the objects of a range of JSON Lines into batches. An absent member is a missing value. */
 final class JsonLinesScanner {
-  private final List<String> fieldNames;
   private final RowParser parsers;
   private final RecordBatch batch;
   private final RecordWriter writer;
   private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
+  private final NameKeys keys;
+
   /** The fields that the job stores or tests. */
-  private final Map<String, Integer> fieldsByName = new LinkedHashMap<>();
+  private final Map<String, Integer> fieldsByKey = new LinkedHashMap<>();
 
   /** Set if a member that the sample lacks may be a weight or a further coordinate. */
-  private final @Nullable Set<String> expectedNames;
+  private final @Nullable Set<String> expectedKeys;
 
   // The fields of the current line. An offset is -1 until its field occurs.
   private final int[] startOffsets;
@@ -42,14 +44,15 @@ final class JsonLinesScanner {
 
   JsonLinesScanner(
       ColumnSelection selection, RowParser parsers, RecordBatch batch, RecordWriter writer) {
-    fieldNames = selection.fieldNames();
+    List<String> fieldNames = selection.fieldNames();
     InputSchema schema = selection.schema();
     boolean inferenceOpen =
         selection.evidence().columnsInferred()
             && schema.side() == null
             && !schema.geographic()
             && (!schema.weighted() || schema.getMetricName() != null);
-    expectedNames = inferenceOpen ? Set.copyOf(fieldNames) : null;
+    keys = new NameKeys(List.of(fieldNames));
+    expectedKeys = inferenceOpen ? Set.copyOf(keys.listKeys(fieldNames)) : null;
     this.parsers = parsers;
     this.batch = batch;
     this.writer = writer;
@@ -58,7 +61,7 @@ final class JsonLinesScanner {
     RowFilter filter = parsers.getFilter();
     for (int field = 0; field < fieldNames.size(); field++) {
       if (parsers.getFieldParser(field) != null || (filter != null && filter.readsField(field))) {
-        fieldsByName.put(fieldNames.get(field), field);
+        fieldsByKey.put(keys.getKey(fieldNames.get(field)), field);
       }
     }
   }
@@ -76,7 +79,7 @@ final class JsonLinesScanner {
       Arrays.fill(startOffsets, -1);
       Arrays.fill(endOffsets, -1);
       valueBytes = 0;
-      JsonLines.visitFields(line, this::isRequired, this::addField);
+      JsonLines.visitFields(line, this::isRequired, this::addField, this::checkObject);
       if (filter == null
           || filter.acceptRow(values, field -> startOffsets[field], field -> endOffsets[field])) {
         storeRow();
@@ -108,23 +111,33 @@ final class JsonLinesScanner {
   }
 
   private boolean isRequired(String path) {
-    if (expectedNames != null && !expectedNames.contains(path)) {
+    String key = keys.getKey(path);
+    if (expectedKeys != null && !expectedKeys.contains(key)) {
       throw new LineException(
           ErrorCode.INPUT_AMBIGUOUS,
           "the member %s may be a weight or a coordinate, but the first lines lack it; select the columns with --columns"
               .formatted(InputErrors.quoteText(path)));
     }
-    return fieldsByName.containsKey(path);
+    return fieldsByKey.containsKey(key);
+  }
+
+  private void checkObject(String path) {
+    if (fieldsByKey.containsKey(keys.getKey(path))) {
+      throw createMemberError(path, "is an object");
+    }
+  }
+
+  private static LineException createMemberError(String path, String problem) {
+    return new LineException(
+        "the member %s %s, but must be one number or string"
+            .formatted(InputErrors.quoteText(path), problem));
   }
 
   private void addField(String path, String text) {
-    int field = Objects.requireNonNull(fieldsByName.get(path));
+    int field = Objects.requireNonNull(fieldsByKey.get(keys.getKey(path)));
     if (startOffsets[field] >= 0 || text.equals(JsonLines.ARRAY)) {
-      throw new LineException(
-          "the member %s %s, but must be one number or string"
-              .formatted(
-                  InputErrors.quoteText(fieldNames.get(field)),
-                  startOffsets[field] >= 0 ? "occurs twice" : "is an array"));
+      throw createMemberError(
+          path, startOffsets[field] >= 0 ? "occurs twice, in any letter case" : "is an array");
     }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     if (values.length < valueBytes + bytes.length) {
@@ -138,7 +151,7 @@ final class JsonLinesScanner {
 
   private void storeRow() {
     int row = batch.getRowCount();
-    for (int field : fieldsByName.values()) {
+    for (int field : fieldsByKey.values()) {
       FieldParser parser = parsers.getFieldParser(field);
       int start = Math.max(0, startOffsets[field]);
       int end = Math.max(0, endOffsets[field]);

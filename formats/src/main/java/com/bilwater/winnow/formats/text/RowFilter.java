@@ -25,6 +25,7 @@ final class RowFilter {
   private final int[] fields;
   private final ValuePredicate[] predicates;
   private final NullMarkers nullMarkers;
+  private final TextDialect dialect;
 
   /** The conditions that a spelling of null may pass as a word. */
   private final RowSelection.FieldCondition[] wordConditions;
@@ -39,6 +40,7 @@ final class RowFilter {
       NullMarkers nullMarkers,
       TextDialect dialect) {
     this.nullMarkers = dialect.format() == InputFormat.JSON_LINES ? NullMarkers.TEXT : nullMarkers;
+    this.dialect = dialect;
     matchesPath = bound.isPresent();
     List<RowSelection.FieldCondition> conditions = bound.orElse(List.of());
     fields = conditions.stream().mapToInt(RowSelection.FieldCondition::field).toArray();
@@ -97,7 +99,7 @@ final class RowFilter {
       int start = startOffsets.applyAsInt(entry.field());
       int end = endOffsets.applyAsInt(entry.field());
       NullMarkers reading = nullMarkers.classifyField(values, start, end);
-      if (reading == NullMarkers.NULL) {
+      if (reading == NullMarkers.NULL || dialect.isNull(values, start, end)) {
         return true;
       }
       if (reading == NullMarkers.DETECT) {

@@ -8,6 +8,7 @@ import com.bilwater.winnow.formats.schema.InputFormat;
  * @param delimiter an ASCII character; {@link #WHITESPACE} stands for any run of spaces and tabs
  * @param multiline whether a quoted field may contain line breaks
  * @param ruleVersion the version of the reading rules; 0 in the layouts of releases before 3.0.0
+ * @param dashIsNull whether {@code -} is a missing value, as in a W3C extended log
  */
 public record TextDialect(
     InputFormat format,
@@ -15,7 +16,8 @@ public record TextDialect(
     Quoting quoting,
     boolean decimalComma,
     boolean multiline,
-    int ruleVersion) {
+    int ruleVersion,
+    boolean dashIsNull) {
   public static final int WHITESPACE = ' ';
 
   private static final int RULE_VERSION = 1;
@@ -30,15 +32,30 @@ public record TextDialect(
 
   /** Creates a dialect with doubled quotes, decimal points and one line per record. */
   public TextDialect(InputFormat format, int delimiter) {
-    this(format, delimiter, Quoting.DOUBLED, false, false, RULE_VERSION);
+    this(format, delimiter, Quoting.DOUBLED, false, false, RULE_VERSION, false);
   }
 
   public TextDialect withQuoting(Quoting newQuoting, boolean hasLineBreaks) {
-    return new TextDialect(format, delimiter, newQuoting, decimalComma, hasLineBreaks, ruleVersion);
+    return new TextDialect(
+        format, delimiter, newQuoting, decimalComma, hasLineBreaks, ruleVersion, dashIsNull);
   }
 
   public TextDialect withDecimalComma(boolean hasDecimalComma) {
-    return new TextDialect(format, delimiter, quoting, hasDecimalComma, multiline, ruleVersion);
+    return new TextDialect(
+        format, delimiter, quoting, hasDecimalComma, multiline, ruleVersion, dashIsNull);
+  }
+
+  public TextDialect withDashAsNull() {
+    return new TextDialect(format, delimiter, quoting, decimalComma, multiline, ruleVersion, true);
+  }
+
+  /** Returns whether the format defines a field that is not empty as a missing value. */
+  boolean isNull(byte[] bytes, int start, int end) {
+    return dashIsNull && isDash(bytes, start, end);
+  }
+
+  static boolean isDash(byte[] bytes, int start, int end) {
+    return end - start == 1 && bytes[start] == '-';
   }
 
   /**

@@ -218,6 +218,7 @@ final class WindowParser {
       if (bytes[start - 1] != separator
           || !isPlainText(bytes, start, end)
           || end - start > InputLimits.MAX_ID_BYTES
+          || TextDialect.isDash(bytes, start, end)
           || IdForms.isNullMarker(bytes, start, end)) {
         return row;
       }

@@ -1,0 +1,266 @@
+package com.bilwater.winnow.formats.schema;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.RowCondition;
+import com.bilwater.winnow.formats.schema.Notations.Quantity;
+import com.bilwater.winnow.stores.source.InputErrors;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link RowCondition} on values that have no type but text. The literal and each value together
+ * decide the comparison: as numbers, as numbers of one unit, as instants, as booleans, or by bytes.
+ * A value is refused if its bytes and its meaning may select different rows. Not thread-safe.
+ */
+final class TextComparison {
+  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
+  private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
+  private static final Pattern LETTERS = Pattern.compile("[A-Za-z]{2}");
+  private static final double MIN_INEXACT_INTEGER = 0x1p53;
+  private static final int DATE_LENGTH = 10;
+  private static final int MAX_CACHED_BYTES = 64;
+  private static final String NOTATION_REMEDY =
+      "write both as plain numbers, in one unit, or as ISO 8601 dates or times";
+
+  private final RowCondition condition;
+  private final NumberParser numbers;
+  private final byte[] literal;
+  private final boolean testsOrder;
+  private final @Nullable Boolean truth;
+  private final @Nullable BigDecimal seconds;
+  private final @Nullable Quantity quantity;
+
+  /** Set if the literal is an unquoted number. */
+  private final @Nullable BigDecimal decimal;
+
+  private final double number;
+  private final boolean resemblesNumber;
+  private final boolean hasRegularOrder;
+
+  /** Whether no value can be equal to the literal, or be in order with it, except by its bytes. */
+  private final boolean comparesOnlyBytes;
+
+  // The last value that needed a pattern. Columns of conditions often repeat their values.
+  private final byte[] cachedValue = new byte[MAX_CACHED_BYTES];
+  private int cachedLength;
+  private boolean cachedResult;
+
+  TextComparison(RowCondition condition, byte decimalPoint) {
+    this.condition = condition;
+    String value = condition.value();
+    numbers = new NumberParser(decimalPoint);
+    literal = value.getBytes(StandardCharsets.UTF_8);
+    testsOrder = condition.operator().acceptsOrder(-1) != condition.operator().acceptsOrder(1);
+    boolean interpreted = !condition.declaredText();
+    truth = interpreted ? Notations.parseBoolean(value) : null;
+    seconds = interpreted ? Notations.parseSeconds(value) : null;
+    quantity = testsOrder || !condition.quoted() ? Notations.parseQuantity(value) : null;
+    decimal = condition.quoted() ? null : Notations.parseDecimal(value);
+    number = decimal == null ? Double.NaN : decimal.doubleValue();
+    resemblesNumber = Notations.resemblesNumber(value);
+    hasRegularOrder = Notations.hasRegularOrder(value);
+    comparesOnlyBytes = !interpreted || (!testsOrder && truth == null && !resemblesNumber);
+  }
+
+  /** Returns whether the condition can accept a word that it does not name, such as NULL. */
+  boolean matchesUnnamedWords() {
+    return decimal == null
+        && seconds == null
+        && condition.operator() != RowCondition.Operator.EQUAL;
+  }
+
+  /** Returns false only if no value from {@code min} to {@code max}, in byte order, matches. */
+  boolean mayMatchBounds(byte[] min, byte[] max) {
+    if (Arrays.equals(min, max)) {
+      return matchesValue(min, 0, min.length);
+    }
+    return (!condition.declaredText() && (resemblesNumber || truth != null))
+        || condition
+            .operator()
+            .acceptsRange(compareBytes(min, 0, min.length), compareBytes(max, 0, max.length));
+  }
+
+  /** Tests a value that is not empty. */
+  boolean matchesValue(byte[] bytes, int start, int end) {
+    if (decimal != null) {
+      double value = numbers.parseDouble(bytes, start, end);
+      if (!Double.isNaN(value)) {
+        return acceptsOrder(compareNumber(value, bytes, start, end));
+      }
+    } else if (hasByteOrder(bytes, start, end)) {
+      return acceptsOrder(compareBytes(bytes, start, end));
+    }
+    if (Arrays.equals(bytes, start, end, cachedValue, 0, cachedLength)) {
+      return cachedResult;
+    }
+    boolean result = matchesNotation(bytes, start, end);
+    if (end - start <= MAX_CACHED_BYTES) {
+      cachedLength = end - start;
+      cachedResult = result;
+      System.arraycopy(bytes, start, cachedValue, 0, cachedLength);
+    }
+    return result;
+  }
+
+  /** Integers can differ although they round to the same double. */
+  private int compareNumber(double value, byte[] bytes, int start, int end) {
+    if (value == number && Math.abs(value) >= MIN_INEXACT_INTEGER) {
+      String text = decodeText(bytes, start, end);
+      BigDecimal exactValue = INTEGER.matcher(text).matches() ? Notations.parseDecimal(text) : null;
+      if (exactValue != null) {
+        return exactValue.compareTo(decimal);
+      }
+    }
+    return Double.compare(value, number + 0.0);
+  }
+
+  /** Recognizes the frequent values whose bytes decide, without decoding them. */
+  private boolean hasByteOrder(byte[] bytes, int start, int end) {
+    if (comparesOnlyBytes) {
+      return true;
+    }
+    if (truth != null) {
+      return false;
+    }
+    if (!resemblesNumber) {
+      return bytes[start] >= 'A';
+    }
+    return end - start == literal.length
+        && (seconds == null ? hasRegularOrder || !testsOrder : literal.length == DATE_LENGTH)
+        && Notations.hasEqualShape(literal, bytes, start, end);
+  }
+
+  private boolean matchesNotation(byte[] bytes, int start, int end) {
+    String text = decodeText(bytes, start, end);
+    int byteOrder = compareBytes(bytes, start, end);
+    if (byteOrder == 0) {
+      return acceptsOrder(0);
+    }
+    Boolean otherTruth = Notations.parseBoolean(text);
+    if (truth != null && otherTruth != null) {
+      if (Notations.isBooleanWord(text) || Notations.isBooleanWord(condition.value())) {
+        return acceptsOrder(Boolean.compare(otherTruth, truth));
+      }
+      if (!condition.quoted() && otherTruth.equals(truth) && !isOtherLetter(text)) {
+        throw createMismatch(text, "both may be the same boolean; write true or false");
+      }
+    }
+    if (decimal != null && numbers.parseInteger(bytes, start, end)) {
+      return acceptsOrder(BigDecimal.valueOf(numbers.getIntegerValue()).compareTo(decimal));
+    }
+    if (decimal != null && INFINITY.matcher(text).matches()) {
+      return acceptsOrder(text.startsWith("-") ? -1 : 1);
+    }
+    if (SourceField.isMissing(text)) {
+      return matchesUnnamedWords() && !(testsOrder && resemblesNumber) && acceptsOrder(byteOrder);
+    }
+    if (seconds != null) {
+      return matchesTime(text, byteOrder);
+    }
+    if (decimal != null) {
+      return matchesNonNumber(text);
+    }
+    if (!resemblesNumber) {
+      if ((testsOrder && Notations.isTime(text))
+          || (DigitGrouping.isNumeric(text)
+              && (Notations.isBooleanWord(condition.value())
+                  || (testsOrder && !condition.quoted())))) {
+        throw createMismatch(text, "give a value of the column's type");
+      }
+      return acceptsOrder(byteOrder);
+    }
+    return acceptsOrder(
+        compareNumericText(text, byteOrder, Notations.hasEqualShape(literal, bytes, start, end)));
+  }
+
+  /** Single letters such as F and N are codes more often than booleans. */
+  private boolean isOtherLetter(String text) {
+    return LETTERS.matcher(text + condition.value()).matches()
+        && !text.equalsIgnoreCase(condition.value());
+  }
+
+  /** Compares a value with a literal that only resembles a number, or is a quoted one. */
+  private int compareNumericText(String text, int byteOrder, boolean hasEqualShape) {
+    Quantity other = quantity == null ? null : Notations.parseQuantity(text);
+    if (quantity != null && other != null) {
+      int order = other.number().compareTo(quantity.number());
+      if (other.unit().equals(quantity.unit())) {
+        if (other.unit().isEmpty() && acceptsOrder(order) != acceptsOrder(byteOrder)) {
+          throw createMismatch(text, "remove the quotes to compare numbers");
+        }
+        return order;
+      }
+      if (testsOrder || order == 0) {
+        throw createMismatch(text, NOTATION_REMEDY);
+      }
+    }
+    boolean comparable =
+        testsOrder
+            ? (hasRegularOrder && hasEqualShape)
+                || (condition.quoted() && !Notations.resemblesNumber(text))
+            : !Notations.mayBeEqualTimes(condition.value(), text);
+    if (!comparable) {
+      throw createMismatch(text, NOTATION_REMEDY);
+    }
+    return byteOrder;
+  }
+
+  /** A word differs from every number, and is neither less nor greater. */
+  private boolean matchesNonNumber(String text) {
+    if (DigitGrouping.isNumeric(text)) {
+      throw createMismatch(
+          text,
+          "remove its thousands separators and padding, or pass --decimal-mark for a decimal"
+              + " comma");
+    }
+    Quantity other = Notations.parseQuantity(text);
+    if (Notations.isBooleanWord(text)
+        || (testsOrder && Notations.resemblesNumber(text))
+        || (other != null && (other.unit().equals("%") || other.number().compareTo(decimal) == 0))
+        || Notations.mayBeEqualTimes(condition.value(), text)) {
+      throw createMismatch(text, NOTATION_REMEDY);
+    }
+    return condition.operator() == RowCondition.Operator.NOT_EQUAL;
+  }
+
+  private boolean matchesTime(String text, int byteOrder) {
+    BigDecimal time = Notations.parseSeconds(text);
+    if (time != null) {
+      return acceptsOrder(time.compareTo(seconds));
+    }
+    // A date and any text that starts with one are in the order of their bytes.
+    boolean hasByteOrder =
+        literal.length == DATE_LENGTH
+            && text.length() > DATE_LENGTH
+            && Notations.parseSeconds(text.substring(0, DATE_LENGTH)) != null;
+    if (!hasByteOrder && (testsOrder || Notations.resemblesNumber(text))) {
+      throw createMismatch(text, "the column must have ISO 8601 dates or times");
+    }
+    return acceptsOrder(byteOrder);
+  }
+
+  private boolean acceptsOrder(int order) {
+    return condition.operator().acceptsOrder(order);
+  }
+
+  private int compareBytes(byte[] bytes, int start, int end) {
+    return Arrays.compareUnsigned(bytes, start, end, literal, 0, literal.length);
+  }
+
+  private WinnowException createMismatch(String text, String remedy) {
+    return InputErrors.createInvalidParameter(
+        "%s cannot be compared with the value %s; %s. To compare bytes, pass %s"
+            .formatted(
+                condition.formatOption(),
+                InputErrors.quoteText(text),
+                remedy,
+                condition.withDeclaredText().formatOption()));
+  }
+
+  private static String decodeText(byte[] bytes, int start, int end) {
+    return new String(bytes, start, end - start, StandardCharsets.UTF_8);
+  }
+}
