@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.stores.InputStores;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.FileSignature;
 import com.bilwater.winnow.stores.source.InputStore;
-import com.bilwater.winnow.stores.source.MetadataPermit;
 import com.bilwater.winnow.stores.source.OpenFile;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -98,6 +99,26 @@ class MetadataPermitTest {
     assertThat(Objects.requireNonNull(inspectSource(source).text()).isSplittable()).isFalse();
   }
 
+  @Test
+  void wideFooterStaysReservedUntilItsSplitHasBeenRead(@TempDir Path directory) throws Exception {
+    String columns =
+        IntStream.range(0, 600)
+            .mapToObj("0.5::FLOAT AS f%01000d"::formatted)
+            .collect(Collectors.joining(","));
+    byte[] content = DuckDb.exportParquet(directory, "SELECT " + columns, "");
+    List<Long> reservedBytes = new ArrayList<>();
+    Runnable probe =
+        () -> reservedBytes.add(HeapAccount.getInstance().getReservedBytes(HeapUse.FOOTERS));
+    ProbingSource source = new ProbingSource(content, new AtomicInteger());
+    InputFile file = new InputFile("s3://bucket/wide", content.length, "");
+    InputLayout layout = inspectSource(source);
+
+    new InputReader(_ -> source).readSplit(layout, file, 0, content.length, _ -> probe.run());
+
+    assertThat(reservedBytes).singleElement().matches(byteCount -> byteCount > 600 * 1000);
+    assertThat(HeapAccount.getInstance().getReservedBytes(HeapUse.FOOTERS)).isZero();
+  }
+
   private static InputLayout inspectSource(ProbingSource source) {
     InputFile file = new InputFile("s3://bucket/wide", source.content().length, "");
     return new InputReader(_ -> source)
@@ -120,14 +141,6 @@ class MetadataPermitTest {
   }
 
   private static void acquireAllPermits() {
-    List<MetadataPermit> permits = new ArrayList<>();
-    try {
-      while (permits.size() < MetadataPermit.PERMIT_COUNT) {
-        permits.add(new MetadataPermit());
-        permits.getLast().ensureAcquired();
-      }
-    } finally {
-      permits.forEach(MetadataPermit::close);
-    }
+    HeapAccount.getInstance().requestBytes(HeapUse.METADATA, Long.MAX_VALUE).join().close();
   }
 }

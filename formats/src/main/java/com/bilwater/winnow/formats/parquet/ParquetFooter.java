@@ -56,6 +56,12 @@ final class ParquetFooter {
 
   private static final int MAX_SMALL_METADATA_BYTES = 128 << 10;
 
+  /** The heap of a schema element with its chunks and descriptions, apart from its name. */
+  private static final long ELEMENT_HEAP_BYTES = 448;
+
+  /** The detection of column roles normalizes each name. */
+  private static final long NAME_COPY_COUNT = 2;
+
   private final OpenFile file;
   private final MetadataPermit permit;
   private final ByteRange range;
@@ -66,6 +72,7 @@ final class ParquetFooter {
   /** The leaves with WKB points. Each is a column of x, and has a column of y after all leaves. */
   private final List<Integer> pointLeaves = new ArrayList<>();
 
+  private final long heapBytes;
   private int remainingElements;
   private int nameLength;
 
@@ -108,15 +115,12 @@ final class ParquetFooter {
     }
     ThriftReader thrift = startPass();
     remainingElements = thrift.openList(SCHEMA_FIELD_ID) - 1;
+    SchemaElement root = thrift.readSchemaElement();
+    heapBytes = estimateHeapBytes(footerBytes, root.getNum_children() == remainingElements);
     readChildren(
         thrift,
         new ParquetColumn(
-            "",
-            thrift.readSchemaElement(),
-            0,
-            ParquetColumn.Nesting.NONE,
-            Structure.NONE,
-            ParquetColumn.NO_AXIS),
+            "", root, 0, ParquetColumn.Nesting.NONE, Structure.NONE, ParquetColumn.NO_AXIS),
         0,
         false);
     checkFormat(remainingElements == 0, "the schema is not a tree");
@@ -133,6 +137,13 @@ final class ParquetFooter {
     if (columns.stream().anyMatch(ParquetColumn::mayBeGeometry)) {
       expandPoints();
     }
+  }
+
+  /** The names of a nested schema repeat their prefixes, and so can exceed {@code footerBytes}. */
+  private long estimateHeapBytes(long footerBytes, boolean flat) {
+    return ELEMENT_HEAP_BYTES * Math.min(remainingElements, InputLimits.MAX_FIELD_COUNT)
+        + NAME_COPY_COUNT
+            * Math.min(InputLimits.MAX_SCHEMA_BYTES, flat ? footerBytes : Long.MAX_VALUE);
   }
 
   private void expandPoints() {
@@ -202,7 +213,9 @@ final class ParquetFooter {
           new ParquetColumn(
               listLevel
                   ? parent.name()
-                  : (depth == 0 ? "" : parent.name() + ".") + element.getName(),
+                  : depth == 0
+                      ? String.valueOf(element.getName())
+                      : parent.name() + "." + element.getName(),
               element,
               parent.maxDefinitionLevel() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
               nesting,
@@ -221,7 +234,7 @@ final class ParquetFooter {
                 .formatted(InputLimits.MAX_FIELD_COUNT, InputLimits.MAX_SCHEMA_BYTES));
       }
       if (columns.size() >= MAX_NARROW_COLUMN_COUNT || nameLength > MAX_SMALL_METADATA_BYTES) {
-        permit.ensureAcquired();
+        permit.reserveFooter(heapBytes);
       }
       if (leaf) {
         columns.add(child);

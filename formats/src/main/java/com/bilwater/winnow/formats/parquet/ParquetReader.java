@@ -178,32 +178,33 @@ public final class ParquetReader {
       long endByte,
       Supplier<MemorySegment> workspace,
       RecordWriter writer) {
-    try (SplitSource source =
-        new SplitSource(file, startByte == 0 && endByte >= file.getSizeBytes(), workspace)) {
+    try (MetadataPermit permit = new MetadataPermit();
+        SplitSource source =
+            new SplitSource(file, startByte == 0 && endByte >= file.getSizeBytes(), workspace)) {
       return new ParquetReader(new OpenFile(file.file(), source, file.signature()), rows)
-          .readRowGroups(selection, new ByteRange(startByte, endByte), source, writer);
+          .readRowGroups(selection, new ByteRange(startByte, endByte), source, permit, writer);
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }
   }
 
   private long readRowGroups(
-      ColumnSelection selection, ByteRange split, SplitSource source, RecordWriter writer) {
-    ParquetFooter footer;
-    ColumnSelection part;
-    try (MetadataPermit permit = new MetadataPermit()) {
-      footer = new ParquetFooter(file, permit, rows.table());
-      FieldDescriptions descriptions = new FieldDescriptions(footer, source::getDecodingMemory);
-      if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
-        permit.releasePermit();
-        checkSignature(split);
-        return 0;
-      }
-      List<SourceField> fields =
-          descriptions.listFields(selection.expandsVectors() ? _ -> 1 : null);
-      part = selection.matchPart(file.getLocation(), fields);
-      checkColumns(footer, fields, part);
+      ColumnSelection selection,
+      ByteRange split,
+      SplitSource source,
+      MetadataPermit permit,
+      RecordWriter writer) {
+    ParquetFooter footer = new ParquetFooter(file, permit, rows.table());
+    FieldDescriptions descriptions = new FieldDescriptions(footer, source::getDecodingMemory);
+    if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
+      permit.releasePermit();
+      checkSignature(split);
+      return 0;
     }
+    List<SourceField> fields = descriptions.listFields(selection.expandsVectors() ? _ -> 1 : null);
+    ColumnSelection part = selection.matchPart(file.getLocation(), fields);
+    checkColumns(footer, fields, part);
+    permit.releasePermit();
     checkEndpointTypes(footer, part);
     List<ParquetColumn> columns =
         part.getStoredFields().stream().map(footer.getColumns()::get).toList();

@@ -13,6 +13,11 @@ record EncodedStream<M>(Class<M> messageType, MessageStream<byte[]> stream)
   }
 
   @Override
+  public Object getConnectionKey() {
+    return stream.getConnectionKey();
+  }
+
+  @Override
   public void sendHeader(M header) {
     stream.sendHeader(RecordCodec.encode(messageType, header));
   }

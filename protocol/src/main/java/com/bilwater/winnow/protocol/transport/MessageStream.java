@@ -19,6 +19,9 @@ public interface MessageStream<M> {
 
   StreamPriority getPriority();
 
+  /** Returns a value that is equal for the streams of one connection. */
+  Object getConnectionKey();
+
   void sendHeader(M header);
 
   /**

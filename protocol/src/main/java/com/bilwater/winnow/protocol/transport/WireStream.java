@@ -133,6 +133,11 @@ final class WireStream implements MessageStream<byte[]> {
   }
 
   @Override
+  public Object getConnectionKey() {
+    return connection;
+  }
+
+  @Override
   public void sendHeader(byte[] header) {
     sendMessage(FrameType.HEADER, header);
   }

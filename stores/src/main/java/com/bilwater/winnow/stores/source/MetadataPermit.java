@@ -2,27 +2,28 @@ package com.bilwater.winnow.stores.source;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the threads that analyze large metadata, such as a wide header or schema. That takes
- * several MiB of heap, which cannot be reserved before the file is read. Not thread-safe.
+ * The heap for large metadata, such as a wide header or schema. That takes several MiB, which
+ * cannot be reserved before the file is read. Not thread-safe.
  *
  * <p>Any read can stall, so a holder must read only through {@link #wrapFile}.
  */
 public final class MetadataPermit implements AutoCloseable {
-  public static final int PERMIT_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 1, 1024);
+  private static final long ANALYSIS_BYTES = 3 << 20;
 
-  private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
   private static final Set<Thread> WAITING_THREADS = ConcurrentHashMap.newKeySet();
 
-  private boolean acquired;
+  private HeapAccount.@Nullable Reservation analysisHeap;
+  private HeapAccount.@Nullable Reservation footerHeap;
 
   /** Returns a view of {@code file} that releases a held permit for the duration of each read. */
   public OpenFile wrapFile(OpenFile file) {
@@ -35,13 +36,25 @@ public final class MetadataPermit implements AutoCloseable {
 
   /** Waits for a permit, unless this instance already holds one. */
   public void ensureAcquired() {
-    if (acquired) {
-      return;
+    if (analysisHeap == null) {
+      analysisHeap = reserveHeap(HeapUse.METADATA, ANALYSIS_BYTES);
     }
+  }
+
+  /**
+   * Waits for the heap of a footer, which stays reserved across reads and until {@link #close}.
+   * Later calls have no effect. The first must precede {@link #ensureAcquired}.
+   */
+  public void reserveFooter(long byteCount) {
+    if (footerHeap == null) {
+      footerHeap = reserveHeap(HeapUse.FOOTERS, byteCount);
+    }
+  }
+
+  private static HeapAccount.Reservation reserveHeap(HeapUse use, long byteCount) {
     WAITING_THREADS.add(Thread.currentThread());
     try {
-      PERMITS.acquire();
-      acquired = true;
+      return HeapAccount.getInstance().reserveBytes(use, byteCount);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new WinnowException(ErrorCode.CANCELLED, "The inspection was interrupted", e);
@@ -53,12 +66,16 @@ public final class MetadataPermit implements AutoCloseable {
   @Override
   public void close() {
     releasePermit();
+    if (footerHeap != null) {
+      footerHeap.close();
+      footerHeap = null;
+    }
   }
 
   public void releasePermit() {
-    if (acquired) {
-      acquired = false;
-      PERMITS.release();
+    if (analysisHeap != null) {
+      analysisHeap.close();
+      analysisHeap = null;
     }
   }
 
@@ -71,7 +88,7 @@ public final class MetadataPermit implements AutoCloseable {
 
     @Override
     public int readBytes(long position, ByteBuffer target) throws IOException {
-      boolean wasAcquired = acquired;
+      boolean wasAcquired = analysisHeap != null;
       releasePermit();
       int byteCount = source.readBytes(position, target);
       if (wasAcquired) {

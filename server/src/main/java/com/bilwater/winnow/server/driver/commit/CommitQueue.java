@@ -70,7 +70,10 @@ public final class CommitQueue {
   /** The limit of an entry with several commits, uncompressed: half of what the log accepts. */
   private static final int MAX_BATCH_BYTES = 500_000;
 
-  private static final int MAX_PART_BYTES = 1 << 20;
+  /** A call and its receiver, which is usually this worker, hold seven copies of a part. */
+  private static final int MAX_PART_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 256, 128 << 10, 1 << 20);
+
   private static final long PUT_TIMEOUT_MILLIS = 10_000;
 
   private final DriverContext context;

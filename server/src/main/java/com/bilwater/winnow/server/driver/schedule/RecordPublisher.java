@@ -28,6 +28,9 @@ final class RecordPublisher {
   /** An attempt takes no further output record once it has this many bytes of summaries. */
   private static final int MAX_COPIED_BYTES = 64 << 10;
 
+  /** A larger summary is that of a wide inspection, which costs less to repeat than to copy. */
+  private static final int MAX_SUMMARY_BYTES = 256 << 10;
+
   /** Limits the heap of the copies while no attempt starts on another machine. */
   private static final long MAX_PENDING_BYTES = 1 << 20;
 
@@ -60,7 +63,9 @@ final class RecordPublisher {
 
   /** Copies {@code record} unless its {@code holder} would outlive the driver's machine. */
   void publishOutput(OutputRecord record, WorkerState holder) {
-    if (isOnHostMachine(holder) && pendingBytes < MAX_PENDING_BYTES) {
+    if (isOnHostMachine(holder)
+        && pendingBytes < MAX_PENDING_BYTES
+        && record.output().summary().length <= MAX_SUMMARY_BYTES) {
       pendingCopies.add(record);
       pendingBytes += record.output().summary().length;
     }

@@ -19,6 +19,7 @@ import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.InputSampler;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.parquet.WorkspaceExceededException;
+import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -161,13 +162,17 @@ final class InputTask {
             .mapToLong(source -> getReadMemoryBytes(layout, source))
             .max()
             .orElse(0);
+    TaskWork.Inspection inspection = InspectionCodec.createInspection(layout, readerBytes);
+    // Columns without a reservation must not wait for the heap of another footer.
+    boolean counted =
+        work.counted() && ColumnHeap.estimateBytes(inspection) <= work.maxColumnBytes();
     return RecordCodec.encode(
         TaskWork.InspectionSummary.class,
         work.createSummary(
-            InspectionCodec.createInspection(layout, readerBytes),
+            inspection,
             layout.hasRecords(),
             layout.isHeaderOptional(),
-            work.counted() ? countFiles(layout, work.files()) : TaskWork.FileCount.NONE));
+            counted ? countFiles(layout, work.files()) : TaskWork.FileCount.NONE));
   }
 
   private TaskWork.FileCount countFiles(InputLayout layout, List<TaskWork.SourceFile> sources) {

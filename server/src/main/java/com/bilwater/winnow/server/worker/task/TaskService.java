@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.protocol.message.AdoptionMessage;
@@ -32,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -52,8 +53,6 @@ public final class TaskService implements AutoCloseable {
   /** Room for the compiler memory that the warm-up has not yet returned to the kernel. */
   private static final long UNPOPULATED_BYTES = 16 << 20;
 
-  private static final int OUTPUT_RECORD_HEAP_DIVISOR = 16;
-
   private static final Duration ORPHAN_TIMEOUT =
       Duration.ofMillis(Timeouts.ORPHANED_ATTEMPT_MILLIS);
   private static final Duration STATUS_RETENTION =
@@ -65,12 +64,7 @@ public final class TaskService implements AutoCloseable {
   private final Consumer<JobLease> leaseChecker;
   private final ObjLongConsumer<JobLease> changeListener;
   private final int coreCount;
-  private final int columnCapacityKib;
-
-  /**
-   * The heap for the columns of queued and running attempts, which come from any number of drivers.
-   */
-  private final Semaphore freeColumnKib;
+  private final HeapAccount heap;
 
   private final MemoryPool pool;
   private final TaskScheduler scheduler;
@@ -98,13 +92,21 @@ public final class TaskService implements AutoCloseable {
       AttemptExecutor executor,
       Consumer<JobLease> leaseChecker,
       ObjLongConsumer<JobLease> changeListener) {
+    this(budget, HeapAccount.getInstance(), executor, leaseChecker, changeListener);
+  }
+
+  TaskService(
+      MemoryBudget budget,
+      HeapAccount heap,
+      AttemptExecutor executor,
+      Consumer<JobLease> leaseChecker,
+      ObjLongConsumer<JobLease> changeListener) {
     this.executor = executor;
     this.leaseChecker = leaseChecker;
     this.changeListener = changeListener;
     coreCount = budget.coreCount();
-    columnCapacityKib = Math.clamp((budget.heapBytes() / 5) >> 10, 1, Integer.MAX_VALUE);
-    freeColumnKib = new Semaphore(columnCapacityKib);
-    outputRecords = new OutputRecordTable(budget.heapBytes() / OUTPUT_RECORD_HEAP_DIVISOR);
+    this.heap = heap;
+    outputRecords = new OutputRecordTable(heap.getCacheBytes());
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
     expiryThread = runtime.startThread("task-expiry", this::runExpiryLoop);
@@ -284,7 +286,7 @@ public final class TaskService implements AutoCloseable {
     private volatile int threadCount;
     private volatile boolean usesS3;
     private volatile @Nullable Thread thread;
-    private int columnKib;
+    private HeapAccount.@Nullable Reservation workHeap;
 
     /** Dropped at the end, because it refers to the attempt's inputs, which can be large. */
     private volatile @Nullable AttemptContext context;
@@ -302,14 +304,13 @@ public final class TaskService implements AutoCloseable {
         return;
       }
       Attempt attempt = newContext.getAttempt();
-      int requiredKib =
-          Math.clamp(ColumnHeap.estimateBytes(attempt.work()) >> 10, 0, columnCapacityKib);
-      if (!freeColumnKib.tryAcquire(requiredKib)) {
+      workHeap = heap.tryReserve(HeapUse.ATTEMPTS, ColumnHeap.estimateBytes(attempt.work()));
+      if (workHeap == null) {
         finalStatus = createStatus(AttemptStatus.State.FAILED, null, AttemptStatus.WORKER_BUSY);
         state = AttemptStatus.State.FAILED;
         return;
       }
-      columnKib = requiredKib;
+
       try {
         long memoryBytes = executor.getMemoryBytes(attempt);
         threadCount =
@@ -487,8 +488,10 @@ public final class TaskService implements AutoCloseable {
       var finalState = failure == null ? AttemptStatus.State.SUCCEEDED : AttemptStatus.State.FAILED;
       finalStatus = createStatus(finalState, output, failure);
       state = finalState;
-      freeColumnKib.release(columnKib);
-      columnKib = 0;
+      if (workHeap != null) {
+        workHeap.close();
+        workHeap = null;
+      }
       interrupter = null;
       outcomeCounts.merge(failure == null ? state.name() : failure.code().name(), 1L, Long::sum);
     }

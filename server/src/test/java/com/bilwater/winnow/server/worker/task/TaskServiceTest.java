@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.protocol.message.Attempt;
@@ -27,7 +29,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,7 @@ class TaskServiceTest {
     service =
         new TaskService(
             new MemoryBudget(1, 0, MEMORY_BYTES, 4096, false),
+            new HeapAccount(1 << 20),
             new BlockingExecutor(),
             _ -> {},
             (changedLease, attemptId) ->
@@ -132,10 +134,7 @@ class TaskServiceTest {
 
   @Test
   void countsAnAttemptThatWaitsForAMetadataPermitAsQueued() throws Exception {
-    List<MetadataPermit> permits =
-        Stream.generate(MetadataPermit::new).limit(MetadataPermit.PERMIT_COUNT).toList();
-    try {
-      permits.forEach(MetadataPermit::ensureAcquired);
+    try (var _ = HeapAccount.getInstance().reserveBytes(HeapUse.METADATA, Long.MAX_VALUE)) {
       startAttempt(1, 0);
       assertThat(startedIds.take()).isEqualTo(1);
       assertThat(firstContext.get().isOtherJobQueued()).isFalse();
@@ -147,8 +146,6 @@ class TaskServiceTest {
       while (!firstContext.get().isOtherJobQueued()) {
         Thread.sleep(5);
       }
-    } finally {
-      permits.forEach(MetadataPermit::close);
     }
   }
 
