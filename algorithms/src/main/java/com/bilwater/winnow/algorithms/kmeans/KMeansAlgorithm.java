@@ -14,11 +14,15 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Parameter;
+import com.bilwater.winnow.core.round.ResultCheck;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * k-means by capped k-means|| seeding (Bahmani, Moseley, Vattani, Kumar, Vassilvitskii 2012).
@@ -85,6 +89,19 @@ public final class KMeansAlgorithm implements Algorithm {
     }
     return new KMeansProgram(
         new KMeansPlanner(schedule, limits), spec.seed(), statistics, input, sideInput);
+  }
+
+  @Override
+  public Optional<String> findResultDefect(
+      JobSpec spec, InputStatistics statistics, Step.Finish result) {
+    ResultCheck check = new ResultCheck(result);
+    check.checkRowCount(ResultTable.PRIMARY_NAME, KMeansParameters.parseSpec(spec).centerCount());
+    check.checkCount(
+        "the sum of point_count",
+        result.internalCounts().getOrDefault(ReportTask.POINT_COUNT, 0L),
+        statistics.recordCount());
+    check.checkRowCount(KMeansParameters.ASSIGNMENT_TABLE, statistics.recordCount());
+    return check.findDefect();
   }
 
   @Override

@@ -335,6 +335,9 @@ final class KMeansProgram implements JobProgram {
       tables.add(surveys.createChangeTable(schema.columns()));
       counts.putAll(surveys.countChanges());
     }
-    return new Step.Finish(tables, new ResultMetrics(counts, values, labels));
+    return new Step.Finish(
+        tables,
+        new ResultMetrics(counts, values, labels),
+        Map.of(ReportTask.POINT_COUNT, ReportTask.countPoints(reduceOutput.summaries())));
   }
 }

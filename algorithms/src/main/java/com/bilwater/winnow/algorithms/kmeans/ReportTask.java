@@ -29,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 record ReportTask(CenterRange range, int centerCount, @Nullable SiteSpec sites)
     implements KMeansTask {
+  static final String POINT_COUNT = "point_count";
+
   /**
    * What follows the number of rows with no point in the task's summary: encoded {@link ExactSum}s
-   * of scaled weights, which are 0 without candidates.
+   * of scaled weights, which are 0 without candidates, and the sum of its point counts.
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Summary(byte[] load, byte[] overflow) {}
+  record Summary(byte[] load, byte[] overflow, long pointCount) {}
 
   /** Returns the result's columns for an input whose columns start with {@code coordinates}. */
   static List<Column> getColumns(
@@ -42,7 +44,7 @@ record ReportTask(CenterRange range, int centerCount, @Nullable SiteSpec sites)
     List<Column> columns = new ArrayList<>();
     columns.add(new Column("center", ColumnType.INT64));
     columns.addAll(coordinates.subList(0, format.space().getColumnCount()));
-    columns.add(new Column("point_count", ColumnType.INT64));
+    columns.add(new Column(POINT_COUNT, ColumnType.INT64));
     if (format.kind() == CellTotals.Kind.DISTANCES) {
       boolean geographic = format.space().geographic();
       columns.add(
@@ -91,6 +93,7 @@ record ReportTask(CenterRange range, int centerCount, @Nullable SiteSpec sites)
     private final ExactSum overflow = new ExactSum();
     private int center;
     private int emptyCount;
+    private long pointCount;
 
     Rows(ReportTask task, TaskContext context, int rowCount) {
       range = task.range;
@@ -109,6 +112,7 @@ record ReportTask(CenterRange range, int centerCount, @Nullable SiteSpec sites)
     void setValues(double[] position) {
       long rowCount = center < range.end() ? totals.getRowCount(center) : 0;
       emptyCount += rowCount == 0 ? 1 : 0;
+      pointCount += rowCount;
       writer.setLong(0, center);
       writer.setDoubles(1, position);
       int column = position.length + 1;
@@ -147,7 +151,9 @@ record ReportTask(CenterRange range, int centerCount, @Nullable SiteSpec sites)
           RecordCodec.encode(
               Summary.class,
               new Summary(
-                  ExactSum.encodeTotal(List.of(load)), ExactSum.encodeTotal(List.of(overflow))));
+                  ExactSum.encodeTotal(List.of(load)),
+                  ExactSum.encodeTotal(List.of(overflow)),
+                  pointCount));
       return ByteBuffer.allocate(Integer.BYTES + summary.length)
           .putInt(emptyCount)
           .put(summary)
@@ -166,6 +172,11 @@ record ReportTask(CenterRange range, int centerCount, @Nullable SiteSpec sites)
   /** Returns the number of centers without a point from the summaries of all report tasks. */
   static long countEmptyCenters(List<byte[]> summaries) {
     return summaries.stream().mapToLong(summary -> ByteBuffer.wrap(summary).getInt()).sum();
+  }
+
+  /** Returns the sum of the point counts from the summaries of all report tasks. */
+  static long countPoints(List<byte[]> summaries) {
+    return decodeSummaries(summaries).mapToLong(Summary::pointCount).sum();
   }
 
   /** Returns the share of the weight that is above the capacities of the candidates. */

@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.matching;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ResultCheck;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -155,7 +156,7 @@ final class AugmentingProgram implements JobProgram {
   private static long countUnmatchedVertices(Step.Finish result) {
     Map<String, Long> counts = result.metrics().counts();
     return counts.getOrDefault(MatchingProgram.UNMATCHED_COUNT, 0L)
-        - counts.getOrDefault(MatchingProgram.UNLISTED_COUNT, 0L);
+        - counts.getOrDefault(ResultCheck.UNLISTED_COUNT, 0L);
   }
 
   private Step finishJob(Step.Finish previous, StageOutput output) {

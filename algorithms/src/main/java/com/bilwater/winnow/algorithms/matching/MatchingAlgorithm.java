@@ -13,12 +13,16 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Parameter;
+import com.bilwater.winnow.core.round.ResultCheck;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +117,19 @@ public final class MatchingAlgorithm implements Algorithm {
     return plan.getOptions().maximizesPairs()
         ? new AugmentingProgram(greedy, plan, planner, input)
         : greedy;
+  }
+
+  @Override
+  public Optional<String> findResultDefect(
+      JobSpec spec, InputStatistics statistics, Step.Finish result) {
+    ResultCheck check = new ResultCheck(result);
+    check.checkVertexCount(statistics);
+    long matchedCount =
+        check.getCount(ResultCheck.VERTEX_COUNT) - check.getCount(MatchingProgram.UNMATCHED_COUNT);
+    check.checkRowCount(ResultTable.PRIMARY_NAME, matchedCount / 2);
+    check.checkRowCount(
+        MatchingOptions.UNMATCHED_TABLE, check.countListedVertices() - matchedCount);
+    return check.findDefect();
   }
 
   @Override

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ResultCheck;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class MatchingProgram implements JobProgram {
   static final String UNMATCHED_COUNT = "unmatched_vertex_count";
-  static final String UNLISTED_COUNT = "unlisted_vertex_count";
   static final String TOTAL_WEIGHT = "total_weight";
   static final String EXACT_WEIGHT_ORDER = "exact_weight_order";
 
@@ -333,10 +333,10 @@ final class MatchingProgram implements JobProgram {
     }
     long totalVertexCount = Math.max(vertexCount, declaredVertexCount);
     Map<String, Long> counts = new TreeMap<>();
-    counts.put("vertex_count", totalVertexCount);
+    counts.put(ResultCheck.VERTEX_COUNT, totalVertexCount);
     counts.put(UNMATCHED_COUNT, totalVertexCount - countMatchedVertices());
     if (totalVertexCount > vertexCount) {
-      counts.put(UNLISTED_COUNT, totalVertexCount - vertexCount);
+      counts.put(ResultCheck.UNLISTED_COUNT, totalVertexCount - vertexCount);
     }
     Map<String, String> labels =
         new TreeMap<>(

@@ -2,18 +2,14 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
-import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
-import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * Adds the table of components to a forest, without a further round. The edges that the last stage
@@ -96,13 +92,6 @@ final class ComponentProgram implements JobProgram {
   private static Step addTable(Step.Finish finish, List<Run> runs) {
     List<ResultTable> tables = new ArrayList<>(finish.tables());
     tables.add(new ResultTable(TABLE_NAME, ComponentTask.COLUMNS, runs));
-    ResultMetrics metrics = finish.metrics();
-    Map<String, Long> counts = new TreeMap<>(metrics.counts());
-    // A header may declare vertices whose ids are in no row.
-    long unlistedCount = counts.getOrDefault("vertex_count", 0L) - Runs.countRecords(runs);
-    if (unlistedCount > 0) {
-      counts.put("unlisted_vertex_count", unlistedCount);
-    }
-    return new Step.Finish(tables, new ResultMetrics(counts, metrics.values(), metrics.labels()));
+    return new Step.Finish(tables, finish.metrics());
   }
 }

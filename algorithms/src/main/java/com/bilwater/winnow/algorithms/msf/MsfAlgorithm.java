@@ -16,12 +16,16 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Parameter;
+import com.bilwater.winnow.core.round.ResultCheck;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -165,6 +169,18 @@ public final class MsfAlgorithm implements Algorithm {
     return listsComponents
         ? new ComponentProgram(forest, new ComponentPlanner(spec, statistics, limits))
         : forest;
+  }
+
+  @Override
+  public Optional<String> findResultDefect(
+      JobSpec spec, InputStatistics statistics, Step.Finish result) {
+    ResultCheck check = new ResultCheck(result);
+    check.checkVertexCount(statistics);
+    check.checkRowCount(
+        ResultTable.PRIMARY_NAME,
+        check.getCount(ResultCheck.VERTEX_COUNT) - check.getCount(MsfProgram.COMPONENT_COUNT));
+    check.checkRowCount(ComponentProgram.TABLE_NAME, check.countListedVertices());
+    return check.findDefect();
   }
 
   @Override

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ResultCheck;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -21,12 +22,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the passes of an {@link MsfPlan}. The result is the concatenation of their forests. */
 final class MsfProgram implements JobProgram {
+  static final String COMPONENT_COUNT = "component_count";
+
   private final InputStatistics statistics;
   private final List<Run> input;
   private final JobSpec spec;
@@ -240,14 +244,17 @@ final class MsfProgram implements JobProgram {
   private Step createResult(List<Run> lastForest, long seenVertexCount, BigInteger lastWeight) {
     List<Run> forest = concatenateRuns(prefix.forest(), lastForest);
     long vertexCount = Math.max(seenVertexCount, statistics.schema().declaredVertexCount());
+    Map<String, Long> counts = new TreeMap<>();
+    counts.put(ResultCheck.VERTEX_COUNT, vertexCount);
+    counts.put(COMPONENT_COUNT, vertexCount - Runs.countRecords(forest));
+    // A header may declare vertices whose ids are in no row.
+    if (vertexCount > seenVertexCount) {
+      counts.put(ResultCheck.UNLISTED_COUNT, vertexCount - seenVertexCount);
+    }
     return new Step.Finish(
         List.of(createTable(forest)),
         new ResultMetrics(
-            Map.of(
-                "vertex_count",
-                vertexCount,
-                "component_count",
-                vertexCount - Runs.countRecords(forest)),
+            counts,
             Map.of("total_weight", WeightSum.roundSum(prefix.weight().add(lastWeight))),
             Map.of()));
   }

@@ -41,7 +41,7 @@ final class PairProgram implements JobProgram {
   @Override
   public Step planFirstStep() {
     return plan == null
-        ? startProgram(limits, input)
+        ? startProgram(limits)
         : new Step.Round(PairPlan.ROUND_NAME, plan.planMapTasks(input), List.of(), List.of());
   }
 
@@ -49,8 +49,8 @@ final class PairProgram implements JobProgram {
     return plan == null ? jobLimits : plan.reserveStorage(jobLimits);
   }
 
-  private Step startProgram(ClusterLimits programLimits, List<Run> edges) {
-    program = programFactory.apply(getGraphLimits(programLimits), edges);
+  private Step startProgram(ClusterLimits programLimits) {
+    program = programFactory.apply(getGraphLimits(programLimits), plan == null ? input : pairs);
     return wrapStep(program.planFirstStep());
   }
 
@@ -65,7 +65,7 @@ final class PairProgram implements JobProgram {
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
     if (program == null) {
       pairs = reduceOutput.runs();
-      return startProgram(limits, pairs);
+      return startProgram(limits);
     }
     graphRoundFinished = true;
     return wrapStep(program.planNextStep(mapOutput, reduceOutput));
@@ -73,11 +73,13 @@ final class PairProgram implements JobProgram {
 
   @Override
   public Optional<Step> replanRounds(ClusterLimits newLimits) {
+    // After a collision of names, this program starts in the job's second round.
+    if (program == null) {
+      return Optional.empty();
+    }
     return graphRoundFinished
-        ? Objects.requireNonNull(program)
-            .replanRounds(getGraphLimits(newLimits))
-            .map(this::wrapStep)
-        : Optional.of(startProgram(newLimits, pairs));
+        ? program.replanRounds(getGraphLimits(newLimits)).map(this::wrapStep)
+        : Optional.of(startProgram(newLimits));
   }
 
   @Override

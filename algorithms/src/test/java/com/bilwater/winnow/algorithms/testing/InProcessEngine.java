@@ -25,14 +25,19 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,20 +56,29 @@ public final class InProcessEngine {
   private static final int MAX_STAGE_RUNS = 100_000;
 
   private final Algorithm algorithm;
-  private final ClusterLimits limits;
-  private final RecordCap cap;
+  private final Deque<Replan> replans;
   private final SplittableRandom random;
   private final Map<StoredStream.Key, StoredStream> streams = new HashMap<>();
   private final List<RoundBound> measuredRounds = new ArrayList<>();
   private final List<JobOutcome.StateTraffic> stateTraffic = new ArrayList<>();
+  private ClusterLimits limits;
+  private RecordCap cap;
   private long writtenStateBytes;
   private long readStateBytes;
   private List<Run> committedRuns = List.of();
   private int stage;
   private int taskCount;
 
+  /** A change to {@code limits} once {@code roundCount} rounds, at least one, have finished. */
+  public record Replan(int roundCount, ClusterLimits limits) {}
+
   private InProcessEngine(
-      Algorithm algorithm, ClusterLimits limits, long recordCount, long layoutSeed) {
+      Algorithm algorithm,
+      ClusterLimits limits,
+      List<Replan> replans,
+      long recordCount,
+      long layoutSeed) {
+    this.replans = new ArrayDeque<>(replans);
     this.algorithm = algorithm;
     this.limits = limits;
     cap = limits.getRecordCap(recordCount);
@@ -110,7 +124,6 @@ public final class InProcessEngine {
       JobPlan plan,
       ClusterLimits limits,
       long layoutSeed) {
-    InputStatistics statistics = input.statistics();
     checkBound("planned rounds", countLimitedRounds(plan), spec.maxRounds());
     for (RoundBound bound : plan.rounds()) {
       checkBound(
@@ -118,8 +131,36 @@ public final class InProcessEngine {
           bound.taskMemoryBytes(),
           limits.taskMemoryBytes());
     }
+    return runPlan(algorithm, spec, input, plan, limits, List.of(), layoutSeed);
+  }
+
+  /**
+   * Runs a job that changes its limits, so only those and max_rounds bound it. Like a driver, this
+   * repeats the rounds if the program cannot keep them.
+   */
+  public static JobOutcome runWithReplans(
+      Algorithm algorithm,
+      JobSpec spec,
+      LoadedInput input,
+      ClusterLimits limits,
+      List<Replan> replans) {
+    long count = Integer.MAX_VALUE;
+    var bound = new RoundBound("any", Long.MAX_VALUE, count, count, count);
+    var plan = new JobPlan(Collections.nCopies(spec.maxRounds(), bound), count, 0, 0);
+    return runPlan(algorithm, spec, input, plan, limits, replans, 1);
+  }
+
+  private static JobOutcome runPlan(
+      Algorithm algorithm,
+      JobSpec spec,
+      LoadedInput input,
+      JobPlan plan,
+      ClusterLimits limits,
+      List<Replan> replans,
+      long layoutSeed) {
+    InputStatistics statistics = input.statistics();
     InProcessEngine engine =
-        new InProcessEngine(algorithm, limits, statistics.recordCount(), layoutSeed);
+        new InProcessEngine(algorithm, limits, replans, statistics.recordCount(), layoutSeed);
     List<Run> inputRuns = new ArrayList<>();
     List<Run> sideRuns = new ArrayList<>();
     for (int task = 0; task < input.tasks().size(); task++) {
@@ -158,11 +199,14 @@ public final class InProcessEngine {
               true));
       sideRowCount += side.getValue().getRowCount();
     }
-    JobProgram program =
-        new ReplayedProgram(
-            algorithm.createProgram(spec, statistics, limits, inputRuns, sideRuns),
-            algorithm.createProgram(spec, statistics, limits, inputRuns, sideRuns));
-    return engine.runProgram(program, plan, statistics.recordCount());
+    return engine.runProgram(
+        programLimits ->
+            new ReplayedProgram(
+                algorithm.createProgram(spec, statistics, programLimits, inputRuns, sideRuns),
+                algorithm.createProgram(spec, statistics, programLimits, inputRuns, sideRuns)),
+        spec,
+        plan,
+        statistics);
   }
 
   static void checkBound(String quantity, long actual, long bound) {
@@ -205,14 +249,32 @@ public final class InProcessEngine {
     return List.copyOf(runs);
   }
 
-  private JobOutcome runProgram(JobProgram program, JobPlan plan, long inputRecords) {
-    long outputBound = plan.storedRecords() - 2 * inputRecords;
+  private JobOutcome runProgram(
+      Function<ClusterLimits, JobProgram> programFactory,
+      JobSpec spec,
+      JobPlan plan,
+      InputStatistics statistics) {
+    long outputBound = plan.storedRecords() - 2 * statistics.recordCount();
+    JobProgram program = programFactory.apply(limits);
     Step step = program.planFirstStep();
     while (step instanceof Step.Round round) {
+      if (!replans.isEmpty() && replans.getFirst().roundCount() == measuredRounds.size()) {
+        limits = replans.removeFirst().limits();
+        cap = limits.getRecordCap(statistics.recordCount());
+        Optional<Step> replacement = program.replanRounds(limits);
+        if (replacement.isEmpty()) {
+          measuredRounds.clear();
+          committedRuns = List.of();
+          return runProgram(programFactory, spec, plan, statistics);
+        }
+        step = replacement.get();
+        continue;
+      }
       checkBound("executed rounds", measuredRounds.size() + 1L, plan.rounds().size());
       step = runRound(program, round, plan.rounds().get(measuredRounds.size()), outputBound);
     }
     Step.Finish finish = (Step.Finish) step;
+    assertEquals(Optional.empty(), algorithm.findResultDefect(spec, statistics, finish));
     assertEquals(ResultTable.PRIMARY_NAME, finish.tables().getFirst().name());
     Map<String, RecordTable> tables = new LinkedHashMap<>();
     Map<String, List<Column>> columns = new LinkedHashMap<>();
@@ -289,6 +351,7 @@ public final class InProcessEngine {
     for (int index = 0; index < tasks.size(); index++) {
       TaskPlan task = tasks.get(index);
       checkBound("TaskPlan.bufferedRecords", task.bufferedRecords(), cap.bufferedRecords());
+      checkBound("TaskPlan.memoryBytes", task.memoryBytes(), limits.taskMemoryBytes());
       checkBound("task argument bytes", task.arguments().length, MAX_ARGUMENT_BYTES);
       Attempt attempt = runAttempt(task, broadcast);
       if (index == 0 || random.nextInt(3) == 0) {

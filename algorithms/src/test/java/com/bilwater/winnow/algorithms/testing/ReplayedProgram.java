@@ -2,12 +2,14 @@ package com.bilwater.winnow.algorithms.testing;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks that a {@code successor} program plans the same stages as the {@code original}. */
 record ReplayedProgram(JobProgram original, JobProgram successor) implements JobProgram {
@@ -31,6 +33,13 @@ record ReplayedProgram(JobProgram original, JobProgram successor) implements Job
     return compareSteps(
         original.planNextStep(mapOutput, reduceOutput),
         successor.planNextStep(mapOutput, reduceOutput));
+  }
+
+  @Override
+  public Optional<Step> replanRounds(ClusterLimits limits) {
+    return original
+        .replanRounds(limits)
+        .map(step -> compareSteps(step, successor.replanRounds(limits).orElseThrow()));
   }
 
   private static Step compareSteps(Step expected, Step actual) {

@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A job type. Implementations are stateless and use no socket, file, clock or thread. */
@@ -119,6 +120,15 @@ public interface Algorithm {
       ClusterLimits limits,
       List<Run> input,
       List<Run> sideInput);
+
+  /**
+   * Returns how {@code result} contradicts the input's {@code statistics} or its own counts, if it
+   * does. The engine publishes no such result, so every right one must pass.
+   */
+  default Optional<String> findResultDefect(
+      JobSpec spec, InputStatistics statistics, Step.Finish result) {
+    return Optional.empty();
+  }
 
   /**
    * Runs one task. Every attempt must write the same records and return the same summary.

@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.WeightLimits;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,12 @@ public abstract class DelegatingAlgorithm implements Algorithm {
       List<Run> input,
       List<Run> sideInput) {
     return delegate.createProgram(spec, statistics, limits, input, sideInput);
+  }
+
+  @Override
+  public Optional<String> findResultDefect(
+      JobSpec spec, InputStatistics statistics, Step.Finish result) {
+    return delegate.findResultDefect(spec, statistics, result);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.core.round;
 
 import java.util.List;
+import java.util.Map;
 
 /** What a job does next. */
 public sealed interface Step {
@@ -31,6 +32,15 @@ public sealed interface Step {
     }
   }
 
-  /** The end of the job. */
-  record Finish(List<ResultTable> tables, ResultMetrics metrics) implements Step {}
+  /**
+   * The end of the job.
+   *
+   * @param internalCounts totals for {@link Algorithm#findResultDefect}, which are not published
+   */
+  record Finish(List<ResultTable> tables, ResultMetrics metrics, Map<String, Long> internalCounts)
+      implements Step {
+    public Finish(List<ResultTable> tables, ResultMetrics metrics) {
+      this(tables, metrics, Map.of());
+    }
+  }
 }

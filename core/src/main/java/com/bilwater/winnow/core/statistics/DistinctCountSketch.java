@@ -29,6 +29,12 @@ public final class DistinctCountSketch {
   /** Four standard errors, which an estimate exceeds for 1 in 30,000 seeds. */
   private static final double MAX_OVERESTIMATE = 1.033;
 
+  /**
+   * Over 14 standard errors. An overestimate needs a low mean of the registers' nonnegative terms,
+   * whose lower tail is sub-Gaussian, so the probability of a larger one is below 1e-30.
+   */
+  private static final double MAX_POSSIBLE_OVERESTIMATE = 1.12;
+
   private final byte[] registers = new byte[REGISTER_COUNT];
   private final long[] hashes = new long[HASH_GROUP_SIZE];
   private final long hashKey;
@@ -168,6 +174,15 @@ public final class DistinctCountSketch {
    */
   public static long predictUpperBound(long distinctCount) {
     return addMargin((double) distinctCount * MAX_OVERESTIMATE);
+  }
+
+  /**
+   * Returns a lower bound on the distinct values of a sketch whose {@link #getUpperBound} is at
+   * least {@code upperBound}.
+   */
+  public static long computeLowerBound(long upperBound) {
+    double estimate = (double) (upperBound - ADDITIVE_MARGIN) / RELATIVE_MARGIN;
+    return Math.max(Math.min(upperBound, 1), (long) (estimate / MAX_POSSIBLE_OVERESTIMATE));
   }
 
   private static long addMargin(double estimate) {

@@ -33,6 +33,9 @@ final class InvariantChecker {
   /** A result may be published on 2 machines only if no third one was usable at some time. */
   private long minUpMachineCount = Long.MAX_VALUE;
 
+  /** Whether a successor may plan other tasks for a committed round. */
+  boolean allowsChangedTasks;
+
   InvariantChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
@@ -141,12 +144,16 @@ final class InvariantChecker {
                           replicas.workerIds().size()));
       case CatalogMessage.ReplanJob _ -> discardRoundManifests(job, before);
       case CatalogMessage.ChangeLimits change -> {
+        checkInvariant(
+            allowsChangedTasks || !String.valueOf(change.cause()).contains("other tasks"),
+            "Replay: %s",
+            change.cause());
         if (!change.keepsRounds()) {
           discardRoundManifests(job, before);
         }
         Manifest manifest = Manifest.decodeManifest(readManifestBytes(job, change.manifest()));
         checkInvariant(
-            manifest instanceof Manifest.Limits(var limits)
+            manifest instanceof Manifest.Limits(var limits, _)
                 && limits.taskMemoryBytes() == change.taskMemoryBytes(),
             "P4: job %d changes to %d bytes of task memory with the manifest %s",
             job.id,

@@ -67,7 +67,12 @@ class KeptRoundsTest extends ScriptedScenario {
     assertThat(blocks).anyMatch(block -> block.lost);
     sentMessages.clear();
 
-    assertJobSucceedsAfterReplans(2);
+    assertJobSucceedsAfterReplans(1);
+    assertThat(getEntry().events())
+        .filteredOn(event -> event.type().equals("ROUNDS_REPEATED"))
+        .singleElement()
+        .matches(
+            event -> event.message().startsWith("Output of a round of an earlier plan is lost"));
     assertThat(getStartedAttempts(task -> task.roundIndex() == 0)).isNotEmpty();
   }
 

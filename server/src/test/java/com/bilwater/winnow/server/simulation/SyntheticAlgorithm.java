@@ -12,10 +12,13 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** A multi-round algorithm with shuffles, broadcasts and retained output, and exact plan bounds. */
@@ -25,14 +28,18 @@ final class SyntheticAlgorithm implements Algorithm {
       new AlgorithmRegistry(List.of(new SyntheticAlgorithm(1)));
 
   private final int version;
-  private final boolean usesAllTaskMemory;
   private final long minTaskMemoryBytes;
+
+  boolean usesAllTaskMemory;
 
   /** Whether each task has as many splits as the average worker has slots. */
   boolean usesAllSlots;
 
   /** Whether the program keeps its rounds when the limits change, as that of k-means does. */
   boolean replannable;
+
+  /** Decides whether the next result contradicts the input's statistics. */
+  BooleanSupplier rejectsResult = () -> false;
 
   SyntheticAlgorithm(int version) {
     this(version, false);
@@ -137,6 +144,12 @@ final class SyntheticAlgorithm implements Algorithm {
     return replannable
         ? new ReplannableSyntheticProgram(shape, input, factory, limits)
         : factory.apply(limits);
+  }
+
+  @Override
+  public Optional<String> findResultDefect(
+      JobSpec spec, InputStatistics statistics, Step.Finish result) {
+    return rejectsResult.getAsBoolean() ? Optional.of("injected defect") : Optional.empty();
   }
 
   @Override

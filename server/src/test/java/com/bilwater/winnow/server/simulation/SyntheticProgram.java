@@ -50,6 +50,7 @@ class SyntheticProgram implements JobProgram {
 
   /** Plans the latest round again, with the current resources. */
   Step repeatRound() {
+    InvariantChecker.checkInvariant(roundIndex > 0, "A program is planned again before round 1");
     return planRound(roundInput, roundBroadcast);
   }
 

@@ -96,7 +96,13 @@ class UnusableLargeWorkerTest extends ScriptedScenario {
     waitUntil("the job is planned again", () -> getTaskMemoryBytes() == SMALL_TASK_BYTES);
     loop.runUntil(() -> getEntry().isFinished(), 1_000_000);
     assertThat(getEntry().getState()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(getEntry().events()).extracting(JobEvent::type).containsOnlyOnce("REPLANNED");
+    // The replan itself drops the rounds if their manifests are unavailable.
+    assertThat(getEntry().events())
+        .filteredOn(event -> List.of("REPLANNED", "ROUNDS_REPEATED").contains(event.type()))
+        .map(JobEvent::message)
+        .filteredOn(message -> !message.startsWith("The new plan cannot continue"))
+        .singleElement()
+        .matches(message -> message.startsWith("The workers no longer fit the plan"));
   }
 
   private long getTaskMemoryBytes() {

@@ -269,7 +269,9 @@ final class JobTransitions {
             change.keepsRounds() ? job.execution().rounds() : List.of())
         .withEvent(
             time,
-            change.cause() == null || change.keepsRounds() ? "REPLANNED" : "ROUNDS_REPEATED",
+            change.keepsRounds() || job.execution().rounds().isEmpty()
+                ? "REPLANNED"
+                : "ROUNDS_REPEATED",
             "%s; task memory: %s bytes; planned rounds: %s"
                 .formatted(
                     Objects.requireNonNullElse(

@@ -5,10 +5,12 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.statistics.InputStatistics;
+import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.server.driver.input.LoadedSource;
 import com.bilwater.winnow.server.driver.schedule.TaskRecord;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a successor driver needs to know about the input or about one committed round. */
 public sealed interface Manifest {
@@ -26,11 +28,25 @@ public sealed interface Manifest {
       List<LoadedSource> sources)
       implements Manifest {}
 
-  /** The limits of the rounds that follow, in a job that was planned again. */
-  record Limits(ClusterLimits limits) implements Manifest {}
+  /**
+   * The limits of the rounds that follow, in a job that was planned again.
+   *
+   * @param resultRejected whether a result of the job has contradicted the input's statistics
+   */
+  record Limits(ClusterLimits limits, boolean resultRejected) implements Manifest {}
 
-  /** The outputs of a round. Replaying the job's program restores the plans of its tasks. */
-  record Round(List<TaskRecord> mapTasks, List<TaskRecord> reduceTasks) implements Manifest {}
+  /**
+   * The outputs of a round. Replaying the job's program restores the plans of its tasks.
+   *
+   * @param mapWorkKey covers the arguments and inputs of the map tasks; null before release 5.0.0
+   * @param reduceWorkKey the same for the reduce tasks
+   */
+  record Round(
+      List<TaskRecord> mapTasks,
+      List<TaskRecord> reduceTasks,
+      @Nullable TaskKey mapWorkKey,
+      @Nullable TaskKey reduceWorkKey)
+      implements Manifest {}
 
   /** Returns the format version, followed by the encoded manifest. */
   static byte[] encodeManifest(Manifest manifest) {

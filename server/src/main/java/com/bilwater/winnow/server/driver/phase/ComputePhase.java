@@ -33,6 +33,9 @@ final class ComputePhase implements Phase {
   private static final long MAX_SMALL_RESULT_RECORDS = 1 << 16;
 
   private final JobServices job;
+  private final Algorithm algorithm;
+  private final InputStatistics statistics;
+  private final Planner.Choice choice;
   private final ResultPreparation preparation;
   private final GrowthPolicy growth;
   private final int plannedRoundCount;
@@ -42,7 +45,6 @@ final class ComputePhase implements Phase {
   private final RecordCap cap;
   private final RoundBound lastRound;
   private final int maxRounds;
-  private final @Nullable OmittedRows omittedRows;
 
   /** The plan's stored records, with room for the input's third replica and its repair. */
   private final long plannedRecords;
@@ -72,11 +74,13 @@ final class ComputePhase implements Phase {
       Planner.Choice choice) {
     JobPlan plan = choice.plan();
     this.job = job;
+    this.algorithm = algorithm;
+    this.statistics = statistics;
+    this.choice = choice;
     this.loadStage = loadStage;
     preparation = new ResultPreparation(job);
     growth = new GrowthPolicy(job.context, job.workers, choice.limits(), statistics.byteCount());
     plannedRoundCount = plan.rounds().size();
-    omittedRows = statistics.omittedRows();
     lastRound = plan.rounds().getLast();
     // Only the plan of a job that an earlier release accepted can exceed its max_rounds.
     maxRounds = Math.max(job.context.assignment.spec().maxRounds(), plan.rounds().size());
@@ -84,7 +88,8 @@ final class ComputePhase implements Phase {
     job.scheduler.setInputBytes(statistics.byteCount());
     assignRowNumbers(OutputKind.ROUND_RECORDS);
     assignRowNumbers(OutputKind.ROUND_STATE);
-    job.scheduler.adoption.setLimits(choice.limits(), statistics.schema());
+    job.scheduler.adoption.setLimits(
+        choice.limits(), statistics.schema(), job.replanner.isResultRejected());
     StageOutput input = job.lineage.addStage(loadStage);
     program =
         algorithm.createProgram(
@@ -154,16 +159,26 @@ final class ComputePhase implements Phase {
     }
   }
 
-  /** Replays a round that an earlier driver committed, and returns the blocks that outlive it. */
-  Set<Block> replayRound(Manifest.Round manifest) {
-    RoundExecution replayed = new RoundExecution(job, roundCount++, (Step.Round) step);
-    replayed.getCurrentStage().restoreOutputs(manifest.mapTasks(), job.storage.blocks);
+  /**
+   * Replays a round that an earlier driver committed, and returns the blocks that outlive it.
+   * Returns nothing if the program plans other tasks, and this phase is then unusable.
+   */
+  Optional<Set<Block>> replayRound(Manifest.Round manifest) {
+    if (!(step instanceof Step.Round plan)) {
+      return Optional.empty();
+    }
+    RoundExecution replayed = new RoundExecution(job, roundCount++, plan);
+    if (!replayed.tryRestoreStage(manifest)) {
+      return Optional.empty();
+    }
     replayed.finishMapStage(program);
-    replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), job.storage.blocks);
+    if (!replayed.tryRestoreStage(manifest)) {
+      return Optional.empty();
+    }
     step = replayed.finishReduceStage(program);
     writtenRecords += replayed.countCappedReplicaRecords();
     replayed.retireOutputs();
-    return replayed.getLiveBlocks();
+    return Optional.of(replayed.getLiveBlocks());
   }
 
   /** Replays a change of limits, and returns whether the program can keep the rounds before it. */
@@ -193,7 +208,7 @@ final class ComputePhase implements Phase {
         : round.getCurrentStage().checkFinished()) {
       if (round == null) {
         if (step instanceof Step.Finish finish) {
-          return new PublishPhase(job, preparation, addRowCounts(finish));
+          return finishRounds(finish);
         }
         startRound((Step.Round) step);
       } else if (round.isMapping()) {
@@ -217,6 +232,29 @@ final class ComputePhase implements Phase {
     return this;
   }
 
+  /**
+   * Publishes a result that agrees with the input's statistics. Otherwise repeats the rounds once.
+   */
+  private Phase finishRounds(Step.Finish finish) {
+    Optional<String> defect =
+        algorithm.findResultDefect(job.context.assignment.spec(), statistics, finish);
+    if (defect.isEmpty()) {
+      return new PublishPhase(job, preparation, addRowCounts(finish));
+    }
+    if (job.replanner.isResultRejected()) {
+      throw new WinnowException(
+          ErrorCode.INTERNAL_ERROR,
+          "The result failed its check twice and was not published: %s. Report this with the logs"
+              .formatted(defect.get()));
+    }
+    // Rounds run ahead of the acceptance, which must precede a change of limits.
+    if (job.commits.isEmpty()) {
+      job.replanner.markResultRejected();
+      job.replanner.repeatRounds(choice, "The result failed its check: " + defect.get());
+    }
+    return this;
+  }
+
   private boolean replanIfGrown() {
     if (round == null || !program.canWidenRounds()) {
       return false;
@@ -227,6 +265,7 @@ final class ComputePhase implements Phase {
   }
 
   private Step.Finish addRowCounts(Step.Finish finish) {
+    OmittedRows omittedRows = statistics.omittedRows();
     if (omittedRows == null) {
       return finish;
     }

@@ -147,12 +147,11 @@ public final class RecoveryPhase implements Phase {
     return (Manifest.Input) Manifest.decodeManifest(manifests.getFirst());
   }
 
-  private Optional<ClusterLimits> findChangedLimits() {
+  private Optional<Manifest.Limits> findChangedLimits() {
     for (ManifestPointer pointer :
         job.context.assignment.manifests().subList(1, manifests.size()).reversed()) {
       if (pointer instanceof ManifestPointer.Inline inline
-          && Manifest.decodeManifest(inline.bytes())
-              instanceof Manifest.Limits(ClusterLimits limits)) {
+          && Manifest.decodeManifest(inline.bytes()) instanceof Manifest.Limits limits) {
         return Optional.of(limits);
       }
     }
@@ -160,13 +159,16 @@ public final class RecoveryPhase implements Phase {
   }
 
   private ClusterLimits getStoredLimits(Manifest.Input input) {
-    return findChangedLimits().orElse(input.limits());
+    return findChangedLimits().map(Manifest.Limits::limits).orElse(input.limits());
   }
 
   /** Keeps the stored limits, unless a new version of the algorithm refuses them. */
   private Planner.Choice choosePlan() {
     Manifest.Input input = decodeInput();
     ClusterLimits limits = getStoredLimits(input);
+    if (findChangedLimits().filter(Manifest.Limits::resultRejected).isPresent()) {
+      job.replanner.markResultRejected();
+    }
     job.replanner.enableReplans(algorithm, input.statistics(), limits);
     try {
       return new Planner.Choice(
@@ -274,9 +276,10 @@ public final class RecoveryPhase implements Phase {
 
     ClusterLimits initialLimits = input.limits();
     int firstIndex = 1;
-    if (manifests.size() > 1
-        && Manifest.decodeManifest(manifests.get(1))
-            instanceof Manifest.Limits(ClusterLimits limits)) {
+    // A program cannot be planned again before its first round, so it starts with the last limits.
+    while (firstIndex < manifests.size()
+        && Manifest.decodeManifest(manifests.get(firstIndex))
+            instanceof Manifest.Limits(ClusterLimits limits, _)) {
       initialLimits = limits;
       firstIndex++;
     }
@@ -286,15 +289,23 @@ public final class RecoveryPhase implements Phase {
     int roundCount = 0;
     for (byte[] bytes : manifests.subList(firstIndex, manifests.size())) {
       Manifest manifest = Manifest.decodeManifest(bytes);
-      if (manifest instanceof Manifest.Limits(ClusterLimits limits)) {
+      if (manifest instanceof Manifest.Limits(ClusterLimits limits, _)) {
         if (!compute.replayLimits(limits)) {
           job.replanner.repeatRounds(
               choice, "The new plan cannot continue from the committed rounds");
           return this;
         }
       } else {
-        roundBlocks = compute.replayRound((Manifest.Round) manifest);
         roundCount++;
+        Optional<Set<Block>> liveBlocks = compute.replayRound((Manifest.Round) manifest);
+        if (liveBlocks.isEmpty()) {
+          job.replanner.repeatRounds(
+              choice,
+              "Round %d was committed for other tasks than this driver plans"
+                  .formatted(roundCount));
+          return this;
+        }
+        roundBlocks = liveBlocks.get();
       }
     }
     retainBlocks(loadStage.getBlocks(_ -> true), true);

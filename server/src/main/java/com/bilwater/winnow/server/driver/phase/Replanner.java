@@ -51,6 +51,9 @@ final class Replanner {
   /** The last stage that was committed under earlier limits, or 0, which is the load. */
   private int lastKeptStageIndex;
 
+  /** Whether a result has failed its check. Each later change of limits logs that again. */
+  private boolean resultRejected;
+
   Replanner(
       DriverContext context,
       WorkerTable workers,
@@ -66,6 +69,14 @@ final class Replanner {
 
   void setLastKeptStageIndex(int lastKeptStageIndex) {
     this.lastKeptStageIndex = lastKeptStageIndex;
+  }
+
+  boolean isResultRejected() {
+    return resultRejected;
+  }
+
+  void markResultRejected() {
+    resultRejected = true;
   }
 
   /** Records the plan that a successor driver follows. */
@@ -91,7 +102,8 @@ final class Replanner {
    */
   boolean replanIfStalled() {
     if (rerunsKeptRound()) {
-      changeLimits(Objects.requireNonNull(recoveredChoice), /* keepsRounds= */ false);
+      repeatRounds(
+          Objects.requireNonNull(recoveredChoice), "Output of a round of an earlier plan is lost");
       return true;
     }
     boolean waiting = context.hasWaitedFor(ErrorCode.INSUFFICIENT_WORKERS, Timeouts.RESTART_MILLIS);
@@ -115,7 +127,7 @@ final class Replanner {
       changeLimits(choice, commits.areManifestsAvailable());
     } else if (choice != null && lastKeptStageIndex > 0) {
       // The plan fits the workers, so the blocks of the earlier plan may be what does not.
-      changeLimits(choice, /* keepsRounds= */ false);
+      repeatRounds(choice, "The output of an earlier plan may not fit the workers");
     }
     return context.isEnding();
   }
@@ -219,7 +231,7 @@ final class Replanner {
         new CatalogMessage.ChangeLimits(
             context.lease,
             new ManifestPointer.Inline(
-                Manifest.encodeManifest(new Manifest.Limits(choice.limits()))),
+                Manifest.encodeManifest(new Manifest.Limits(choice.limits(), resultRejected))),
             choice.plan(),
             choice.limits().taskMemoryBytes(),
             keepsRounds,

@@ -22,6 +22,7 @@ import com.bilwater.winnow.server.driver.schedule.RunTask;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskKeys;
+import com.bilwater.winnow.server.driver.schedule.TaskRecord;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -81,6 +82,22 @@ final class RoundExecution implements CommitQueue.Commit {
 
   boolean isMapping() {
     return mapStage.getIndex() == Stage.UNFINISHED_INDEX;
+  }
+
+  /**
+   * Gives the current stage its outputs from {@code manifest}. Returns false instead if they were
+   * committed for other tasks.
+   */
+  boolean tryRestoreStage(Manifest.Round manifest) {
+    Stage stage = getCurrentStage();
+    List<TaskRecord> records = isMapping() ? manifest.mapTasks() : manifest.reduceTasks();
+    TaskKey workKey = isMapping() ? manifest.mapWorkKey() : manifest.reduceWorkKey();
+    if (records.size() != stage.tasks.size()
+        || (workKey != null && !workKey.equals(TaskKeys.deriveStageWorkKey(stage)))) {
+      return false;
+    }
+    stage.restoreOutputs(records, job.storage.blocks);
+    return true;
   }
 
   /** Plans the reduce stage from the finished map stage. */
@@ -161,7 +178,11 @@ final class RoundExecution implements CommitQueue.Commit {
   public @Nullable Manifest prepareManifest() {
     boolean mapReplicated = job.lineage.ensureReplicated(mapStage);
     return job.lineage.ensureReplicated(reduceStage) && mapReplicated
-        ? new Manifest.Round(mapStage.createRecords(), reduceStage.createRecords())
+        ? new Manifest.Round(
+            mapStage.createRecords(),
+            reduceStage.createRecords(),
+            TaskKeys.deriveStageWorkKey(mapStage),
+            TaskKeys.deriveStageWorkKey(reduceStage))
         : null;
   }
 

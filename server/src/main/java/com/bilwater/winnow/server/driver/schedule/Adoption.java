@@ -102,8 +102,8 @@ public final class Adoption {
   }
 
   /** Sets what the rounds are planned for, before the load enters the lineage. */
-  public void setLimits(ClusterLimits limits, InputSchema schema) {
-    getKeys().setLimits(limits, schema);
+  public void setLimits(ClusterLimits limits, InputSchema schema, boolean resultRejected) {
+    getKeys().setLimits(limits, schema, resultRejected);
   }
 
   /** Lets workers forget the records of the first {@code stageCount} stages. */

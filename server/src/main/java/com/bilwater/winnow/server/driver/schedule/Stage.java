@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver.schedule;
 
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
@@ -201,14 +200,8 @@ public final class Stage {
         .toList();
   }
 
-  /** Gives the tasks the outputs that an earlier driver committed. */
+  /** Gives the tasks the outputs that an earlier driver committed, one record for each. */
   public void restoreOutputs(List<TaskRecord> records, BlockTable blocks) {
-    if (records.size() != tasks.size()) {
-      throw new WinnowException(
-          ErrorCode.NONDETERMINISTIC_TASK,
-          "%s was committed with %d tasks but is now planned with %d"
-              .formatted(name, records.size(), tasks.size()));
-    }
     for (Task task : tasks) {
       TaskRecord record = records.get(task.index);
       task.output = record.output();

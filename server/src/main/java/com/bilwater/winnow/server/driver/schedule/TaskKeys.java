@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.TaskIdentity;
 import com.bilwater.winnow.protocol.message.TaskKey;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Derives the identity of a task from all that determines its output, so that a driver with another
@@ -20,7 +21,7 @@ import java.util.List;
 public final class TaskKeys {
   record Job(long jobId, long submittedAtMillis, JobSpec spec, int algorithmVersion) {}
 
-  record Limits(ClusterLimits limits, InputSchema schema) {}
+  record Limits(ClusterLimits limits, InputSchema schema, boolean resultRejected) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   record Digests(long[] digests) {}
@@ -61,9 +62,12 @@ public final class TaskKeys {
     return jobKey.deriveKey(type, name);
   }
 
-  /** Sets what the rounds are planned for. It must precede the first {@link #addStage}. */
-  void setLimits(ClusterLimits limits, InputSchema schema) {
-    historyKey = jobKey.deriveKey(Limits.class, new Limits(limits, schema));
+  /**
+   * Sets what the rounds are planned for. It must precede the first {@link #addStage}. Keys change
+   * with {@code resultRejected}, so that no output behind a rejected result is adopted.
+   */
+  void setLimits(ClusterLimits limits, InputSchema schema, boolean resultRejected) {
+    historyKey = jobKey.deriveKey(Limits.class, new Limits(limits, schema, resultRejected));
   }
 
   /** Appends the digests of a finished stage's tasks, the load's first. */
@@ -106,7 +110,13 @@ public final class TaskKeys {
     return operationKey.deriveKey(Inputs.class, new Inputs(inputs.getBytes(), resources));
   }
 
-  /** Returns the key of the locality groups of the stage with {@code taskKeys}. */
+  /** Returns a key that covers the work of all tasks of {@code stage}, which each have a key. */
+  public static TaskKey deriveStageWorkKey(Stage stage) {
+    return deriveStageKey(
+        stage.tasks.stream().map(task -> Objects.requireNonNull(task.computeWorkKey())).toList());
+  }
+
+  /** Returns the key of the stage whose tasks have {@code taskKeys}. */
   static TaskKey deriveStageKey(List<TaskKey> taskKeys) {
     return TaskKey.ROOT.deriveKey(StageTasks.class, new StageTasks(taskKeys));
   }

@@ -51,7 +51,7 @@ class ManifestFormatTest {
             new ClusterLimits(15, 16, 17, 19, 18, 0.25),
             tasks,
             List.of());
-    var round = new Manifest.Round(tasks, List.of());
+    var round = new Manifest.Round(tasks, List.of(), null, null);
 
     assertThat(Manifest.decodeManifest(GoldenFiles.readBytes("input-manifest-v1")))
         .usingRecursiveComparison()

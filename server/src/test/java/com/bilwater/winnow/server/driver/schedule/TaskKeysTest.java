@@ -32,6 +32,7 @@ class TaskKeysTest {
     ClusterLimits limits = new ClusterLimits(8, 8, 8, 1 << 26, 1 << 26, 0.5);
     ColumnType columnType = ColumnType.FLOAT64;
     List<long[]> digests = List.of(new long[] {1, 2}, new long[] {3});
+    boolean resultRejected;
     int taskIndex = 2;
     byte[] arguments = {1};
     Run input = new Run(1, 0, KIND, 0, 10, 0, 0);
@@ -42,7 +43,9 @@ class TaskKeysTest {
       TaskKeys keys =
           new TaskKeys(new TaskKeys.Job(jobId, submittedAtMillis, spec, algorithmVersion));
       keys.setLimits(
-          limits, new InputSchema(List.of(new Column("x", columnType)), false, false, 0));
+          limits,
+          new InputSchema(List.of(new Column("x", columnType)), false, false, 0),
+          resultRejected);
       digests.forEach(keys::addStage);
       return keys;
     }
@@ -66,6 +69,7 @@ class TaskKeysTest {
             Map.entry("task memory", task -> task.limits = task.limits.withTaskMemory(1 << 25)),
             Map.entry("machine count", task -> task.limits = task.limits.withMaxMachineCount(7)),
             Map.entry("schema", task -> task.columnType = ColumnType.INT64),
+            Map.entry("rejected result", task -> task.resultRejected = true),
             Map.entry("load digest", task -> task.digests.getFirst()[1]++),
             Map.entry("producer digest", task -> task.digests.getLast()[0]++),
             Map.entry(

@@ -1,0 +1,200 @@
+package com.bilwater.winnow.algorithms.names;
+
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.bilwater.winnow.algorithms.attributes.DifferentAttributeAlgorithm;
+import com.bilwater.winnow.algorithms.kmeans.KMeansAlgorithm;
+import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
+import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
+import com.bilwater.winnow.algorithms.pairs.PairWeightAlgorithm;
+import com.bilwater.winnow.algorithms.testing.InProcessEngine;
+import com.bilwater.winnow.algorithms.testing.InProcessEngine.Replan;
+import com.bilwater.winnow.algorithms.testing.JobFixtures;
+import com.bilwater.winnow.algorithms.testing.JobInput;
+import com.bilwater.winnow.algorithms.testing.JobOutcome;
+import com.bilwater.winnow.algorithms.testing.LoadedInput;
+import com.bilwater.winnow.algorithms.testing.RecordTable;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.JobSpecBuilder;
+import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.round.Admission;
+import com.bilwater.winnow.core.round.Algorithm;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Runs every sequence of up to three replans between the rounds of each program. The engine also
+ * replays each stage in a successor's program, and reruns tasks as after a loss of their output.
+ */
+class ReplanSequenceTest {
+  private static final long SEED = 1;
+  private static final int ROW_COUNT = 12_000;
+  private static final int VERTEX_COUNT = 120;
+  private static final int COLLIDING_HASH_BITS = 10;
+  private static final int MAX_REPLAN_COUNT = 3;
+  private static final List<ClusterLimits> LIMITS =
+      List.of(createLimits(64, 8 << 20, 0.35), createLimits(64, 2 << 20, 0.35).withMaxSlotCount(5));
+
+  enum IdKind {
+    INTEGER,
+    NAME,
+    COLLIDING_NAME;
+
+    Object convertIds(int[] vertices) {
+      return this == INTEGER
+          ? Arrays.stream(vertices).asLongStream().toArray()
+          : formatValues("site-", vertices);
+    }
+
+    int getHashBits() {
+      return this == COLLIDING_NAME ? COLLIDING_HASH_BITS : NameHash.BIT_COUNT;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "msf, INTEGER, list_components=true",
+    "msf, INTEGER, pair_weight=median max_weight=400 previous",
+    "msf, NAME, list_components=true min_weight=100 previous",
+    "msf, COLLIDING_NAME, list_components=true",
+    "msf, COLLIDING_NAME, pair_weight=mean",
+    "matching, INTEGER, list_unmatched=true maximize_pairs=true",
+    "matching, INTEGER, edge_order=random pair_weight=max",
+    "matching, INTEGER, different=city vertex_table previous max_weight=5",
+    "matching, NAME, different=city vertex_table pair_weight=mean list_unmatched=true",
+    "matching, NAME, previous",
+    "matching, COLLIDING_NAME, maximize_pairs=true",
+    "matching, COLLIDING_NAME, pair_weight=mean"
+  })
+  void graphResultIsIndependentOfReplans(String type, IdKind idKind, String options) {
+    Algorithm algorithm =
+        new NamedVertexAlgorithm(
+            new PairWeightAlgorithm(
+                type.equals("msf")
+                    ? new MsfAlgorithm()
+                    : new DifferentAttributeAlgorithm(new MatchingAlgorithm())),
+            idKind.getHashBits());
+    JobSpec spec = createSpec(type, options);
+    SplittableRandom random = new SplittableRandom(SEED);
+    int[] sources = random.ints(ROW_COUNT, 0, VERTEX_COUNT).toArray();
+    int[] targets = random.ints(ROW_COUNT, 0, VERTEX_COUNT).toArray();
+    double[] weights = random.ints(ROW_COUNT, 0, 500).asDoubleStream().toArray();
+    LoadedInput input =
+        idKind.convertIds(sources) instanceof String[] names
+            ? LoadedInput.encodeStringIds(
+                JobInput.createEdges(names, (String[]) idKind.convertIds(targets), weights),
+                SEED,
+                idKind.getHashBits(),
+                3)
+            : LoadedInput.storeWithSketches(
+                JobInput.createEdges(
+                    (long[]) idKind.convertIds(sources),
+                    (long[]) idKind.convertIds(targets),
+                    weights),
+                SEED);
+    int[] vertices = IntStream.range(0, VERTEX_COUNT).toArray();
+    List<Object> attributes =
+        List.of(
+            idKind.convertIds(vertices),
+            formatValues("city-", Arrays.stream(vertices).map(vertex -> vertex % 3).toArray()));
+    List<Object> links =
+        List.of(
+            idKind.convertIds(IntStream.range(0, 40).toArray()),
+            idKind.convertIds(IntStream.range(40, 80).toArray()));
+    for (var side : algorithm.listSideDeclarations(spec)) {
+      input =
+          input.withSideTable(
+              side, RecordTable.fromColumns(side.name().equals("previous") ? links : attributes));
+    }
+
+    assertEqualResults(algorithm, spec, input);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k=8 list_assignments=true", "k=8 candidates", "k=8 previous"})
+  void centersAreIndependentOfReplans(String options) {
+    Algorithm algorithm = new KMeansAlgorithm();
+    JobSpec spec = createSpec("kmeans", options);
+    SplittableRandom random = new SplittableRandom(SEED);
+    double[][] points = {random.doubles(2000).toArray(), random.doubles(2000).toArray()};
+    LoadedInput input = LoadedInput.storeUnchanged(JobInput.createPoints(points, null, false));
+    for (var side : algorithm.listSideDeclarations(spec)) {
+      int siteCount = side.name().equals("previous") ? 8 : 30;
+      input =
+          input.withSideTable(
+              side,
+              RecordTable.fromColumns(
+                  List.of(
+                      random.doubles(siteCount).toArray(),
+                      random.doubles(siteCount).toArray(),
+                      formatValues("site-", IntStream.range(0, siteCount).toArray()),
+                      IntStream.range(0, siteCount).mapToDouble(_ -> Double.NaN).toArray(),
+                      Collections.nCopies(siteCount, "").toArray(String[]::new))));
+    }
+
+    assertEqualResults(algorithm, spec, input);
+  }
+
+  private static String[] formatValues(String prefix, int[] numbers) {
+    return Arrays.stream(numbers).mapToObj(number -> prefix + number).toArray(String[]::new);
+  }
+
+  /** Each of the {@code options} is NAME=VALUE, or the name of a side input. */
+  private static JobSpec createSpec(String type, String options) {
+    JobSpecBuilder builder = JobFixtures.createSpec(type, SEED, Map.of()).toBuilder();
+    for (String option : options.split(" ", -1)) {
+      String[] parts = option.split("=", -1);
+      builder =
+          parts.length == 1
+              ? builder.sideInput(option, "/" + option)
+              : builder.parameter(parts[0], parts[1]);
+    }
+    return builder.build();
+  }
+
+  private static void assertEqualResults(Algorithm algorithm, JobSpec spec, LoadedInput input) {
+    for (int limitsIndex = 0; limitsIndex < LIMITS.size(); limitsIndex++) {
+      ClusterLimits limits = LIMITS.get(limitsIndex);
+      var _ = Admission.admitJob(algorithm, spec, input.statistics(), limits);
+      JobOutcome expected =
+          InProcessEngine.runWithReplans(algorithm, spec, input, limits, List.of());
+      assertThat(expected.getResult().getRowCount()).isPositive();
+      for (List<Replan> replans :
+          listSequences(1, expected.rounds().size(), limitsIndex, MAX_REPLAN_COUNT)) {
+        JobOutcome outcome =
+            assertDoesNotThrow(
+                () -> InProcessEngine.runWithReplans(algorithm, spec, input, limits, replans),
+                replans::toString);
+        assertEquals(expected.tables(), outcome.tables(), replans::toString);
+        assertEquals(expected.metrics(), outcome.metrics(), replans::toString);
+      }
+    }
+  }
+
+  /** Returns the nonempty sequences, in which each replan takes the next of {@link #LIMITS}. */
+  private static List<List<Replan>> listSequences(
+      int minRoundCount, int jobRoundCount, int limitsIndex, int maxLength) {
+    List<List<Replan>> sequences = new ArrayList<>();
+    int nextIndex = (limitsIndex + 1) % LIMITS.size();
+    for (int count = minRoundCount; count < jobRoundCount && maxLength > 0; count++) {
+      Replan first = new Replan(count, LIMITS.get(nextIndex));
+      sequences.add(List.of(first));
+      for (List<Replan> rest : listSequences(count, jobRoundCount, nextIndex, maxLength - 1)) {
+        sequences.add(Stream.concat(Stream.of(first), rest.stream()).toList());
+      }
+    }
+    return sequences;
+  }
+}
