@@ -46,7 +46,8 @@ public final class NightWriter {
       if (selection.machineCount() > 1) {
         String path = outputDirectory.resolve(input).toAbsolutePath().normalize().toString();
         input = "worker://" + path.replace("\\", "\\\\").replace("\"", "\\\"");
-        options += ", \"min_records\": " + job.dataset().getRecordCount();
+        options +=
+            ", \"worker_parts\": \"copies\", \"min_records\": " + job.dataset().getRecordCount();
       }
       entries.add(
           "  {\"name\": \"%s\", \"type\": \"%s\", \"input\": \"%s\", \"seed\": %s%s}"

@@ -10,7 +10,9 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.ListingMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +78,7 @@ class ListingFailoverTest {
   void waitsForASilentWorkerThatWasDownDuringTheLoggedListing() {
     startCluster(8);
     input.minRecords = 1;
+    input.workerPartMode = "copies";
     SimulatedWorker worker = getHolders(0).getFirst();
     worker.killProcess();
     submitJobAndAwaitListing();
@@ -111,6 +114,37 @@ class ListingFailoverTest {
     int stalledEpoch = getJob().getLease().epoch();
     assertAcceptedAfterFailover();
     assertEquals(stalledEpoch + 1, getJob().getLease().epoch());
+    assertJobSucceeds();
+  }
+
+  @Test
+  void keepsTheOtherLoadTasksWhenOnlyASkippedWorkerStillHasAPart() {
+    startCluster(8);
+    input.workerPartMode = "copies";
+    input.minRecords = input.rows.recordCount();
+    List<SimulatedWorker> holders =
+        List.of(cluster.getWorker("worker-4"), cluster.getWorker("worker-5"));
+    input.setHolders(0, List.of("worker-4", "worker-5"));
+    input.setHolders(1, List.of("worker-6", "worker-7"));
+    List<String> loadedParts = new ArrayList<>();
+    cluster.attemptDelayMillis =
+        attempt ->
+            attempt.work() instanceof TaskWork.LoadInput load
+                    && load.splits().getFirst().source().file().version().startsWith("worker-5")
+                ? 60_000
+                : 0;
+    input.loadListener =
+        (_, load) -> loadedParts.add(load.splits().getFirst().source().file().location());
+    holders.getFirst().killProcess();
+    submitJobAndAwaitListing();
+    loop.advanceTime(3000);
+    assertTrue(loadedParts.contains("/input/part-00001"));
+    loadedParts.clear();
+    cluster.restartWorker(holders.getFirst());
+    holders.getLast().killProcess();
+
+    assertTrue(loop.runUntil(this::isAccepted, 30_000));
+    assertEquals(Set.of("/input/part-00000"), Set.copyOf(loadedParts));
     assertJobSucceeds();
   }
 

@@ -88,6 +88,7 @@ class MergedListingTest {
     SimulatedWorker holder = cluster.getWorker(cluster.addresses.getFirst());
     input.setHolders(List.of(holder.address));
     input.inputWait = inputWait;
+    input.workerPartMode = "copies";
     input.minRecords = input.rows.recordCount();
     runAtFirstListing(holder::killProcess);
     cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);

@@ -114,6 +114,25 @@ class ReplacedDiskTest {
         .anyMatch(event -> event.message().contains("(" + WORKER_WITHOUT_PARTS + "), and is"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decidesByTheRecordCountAfterASkippedHolderReturns(boolean exact) {
+    input.minRecords = exact ? ROW_COUNT : 1;
+    input.workerPartMode = "copies";
+    replaceDisk(WORKER_WITHOUT_PARTS);
+    SimulatedWorker holder = cluster.getWorker(HOLDER);
+    holder.killProcess();
+    submitJobAndAwaitListing();
+    loop.advanceTime(10_000);
+    cluster.restartWorker(holder);
+
+    if (exact) {
+      assertSucceeds();
+    } else {
+      assertRefused(ErrorCode.INPUT_INCOMPLETE, WORKER_WITHOUT_PARTS, "confirm-workers");
+    }
+  }
+
   @Test
   void acceptsTheOperatorsConfirmation() {
     replaceDisk(WORKER_WITHOUT_PARTS);

@@ -91,6 +91,12 @@ final class SimulatedCluster {
     loop.advanceTime(200);
   }
 
+  /** Starts a further worker on the machine of {@code sibling}. */
+  void addWorker(String address, SimulatedWorker sibling) {
+    addresses.add(address);
+    startWorker(address, sibling.info.rack(), "", sibling.disk, sibling.info.slotCount());
+  }
+
   private void startWorker(
       String address, String rack, String zone, SimulatedDisk disk, int slotCount) {
     WorkerInfo info =

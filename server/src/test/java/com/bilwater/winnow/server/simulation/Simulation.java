@@ -328,6 +328,8 @@ final class Simulation {
               cluster, SimulatedInput.Location.WORKERS, rowCount, loop.drawLogUniform(2, 10));
       input.versionByAddress = _ -> "0";
       input.minRecords = loop.drawElement(List.of(0L, 1L, rowCount));
+      // Only this mode lets a count skip a worker.
+      input.workerPartMode = rowCount % 2 == 0 ? "copies" : null;
       if (loop.drawBoolean(0.5)) {
         input.setHolders(0, List.of(loop.drawElement(cluster.addresses)));
       }

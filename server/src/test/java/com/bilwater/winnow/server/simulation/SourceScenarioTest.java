@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.Attempt;
@@ -63,7 +65,7 @@ class SourceScenarioTest {
   @ValueSource(booleans = {false, true})
   void keepsALoadOfWholePartsAfterLosingAnUncomparedCopy(boolean driverStopped) {
     SimulatedInput input = createParts();
-    input.minRecords = ROW_COUNT;
+    sealInput(input);
     SimulatedWorker holder = cluster.getWorker(addresses.get(2));
     delayChecksums(holder.address, 60_000);
     List<Attempt> loads = recordLoads();
@@ -90,7 +92,7 @@ class SourceScenarioTest {
   void loadsADividedPartOnlyFromComparedCopies() {
     SimulatedInput input =
         new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 2_000_000, 1, 16);
-    input.minRecords = input.rows.recordCount();
+    sealInput(input);
     input.setHolders(addresses.subList(1, 3));
     delayChecksums(addresses.get(2), 60_000);
     List<String> loaderAddresses = new ArrayList<>();
@@ -99,6 +101,7 @@ class SourceScenarioTest {
 
     loop.advanceTime(2_500);
     assertThat(loaderAddresses).isEmpty();
+    cluster.getWorker(addresses.get(2)).killProcess();
     assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
     assertThat(loaderAddresses).hasSizeGreaterThan(1).doesNotContain(addresses.get(2));
   }
@@ -108,7 +111,7 @@ class SourceScenarioTest {
   void loadsAPartOfThreeHoldersOnlyFromComparedCopies() {
     SimulatedInput input =
         new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, ROW_COUNT, 2);
-    input.minRecords = ROW_COUNT;
+    sealInput(input);
     input.setHolders(addresses.subList(1, 4));
     delayChecksums(addresses.get(2), 60_000);
     List<String> loaderAddresses = new ArrayList<>();
@@ -117,6 +120,7 @@ class SourceScenarioTest {
 
     loop.advanceTime(2_500);
     assertThat(loaderAddresses).isEmpty();
+    cluster.getWorker(addresses.get(2)).killProcess();
     assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
     assertThat(loaderAddresses).isNotEmpty().doesNotContain(addresses.get(2));
   }
@@ -177,6 +181,7 @@ class SourceScenarioTest {
   void skipsADownWorkerWhenTheRecordCountIsExact() {
     SimulatedInput input = createParts();
     input.minRecords = ROW_COUNT;
+    input.workerPartMode = "copies";
     cluster.getWorker(addresses.get(2)).killProcess();
     submitJob(input);
 
@@ -191,12 +196,14 @@ class SourceScenarioTest {
   @Test
   void recordsTheUncomparedCopiesOfAWorker() {
     SimulatedInput input = createParts();
-    input.minRecords = ROW_COUNT;
+    sealInput(input);
     SimulatedWorker holder = cluster.getWorker(addresses.get(2));
     input.setHolders(addresses.subList(1, 3));
     input.setHolders(0, List.of(holder.address));
     delayChecksums(holder.address, 60_000);
     submitJob(input);
+    loop.advanceTime(2_500);
+    holder.pauseProcess(9_000);
 
     assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
     assertThat(getJob().events()).anyMatch(event -> event.type().equals("WORKERS_SKIPPED"));
@@ -209,6 +216,7 @@ class SourceScenarioTest {
   void skipsADegradedWorkerThatHoldsTheOnlyOtherCopy() {
     SimulatedInput input = createParts();
     input.minRecords = ROW_COUNT;
+    input.workerPartMode = "copies";
     input.setHolders(addresses.subList(0, 2));
     SimulatedHealth health = cluster.getWorker(addresses.getFirst()).health;
     WorkerFault.HUNG_DISK.injectInto(health);
@@ -224,6 +232,7 @@ class SourceScenarioTest {
   void skipsASilentWorkerBeforeItIsDeclaredDown() {
     SimulatedInput input = createParts();
     input.minRecords = ROW_COUNT;
+    input.workerPartMode = "copies";
     loop.advanceTime(1000);
     cluster.getWorker(addresses.get(2)).pauseProcess(9000);
     submitJob(input);
@@ -238,6 +247,7 @@ class SourceScenarioTest {
   void waitsForASkippedWorkerWithoutAProofOfCompleteness(long minRecords, boolean onlyHolder) {
     SimulatedInput input = createParts();
     input.minRecords = minRecords;
+    input.workerPartMode = "copies";
     if (onlyHolder) {
       input.setHolders(1, List.of(addresses.get(2)));
     }
@@ -359,6 +369,67 @@ class SourceScenarioTest {
     assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
     assertThat(reservedBytes.getFirst())
         .isEqualTo(rowCount * SimulatedAttempt.STORED_RECORD_BYTES * 9 / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesTheCopyOfABusyHolder(boolean sealed) {
+    SimulatedInput input = createParts();
+    input.minRecords = ROW_COUNT;
+    if (sealed) {
+      sealInput(input);
+    }
+    input.checksumByAddress = address -> address.equals(addresses.get(2)) ? 1 : 0;
+    delayChecksums(addresses.get(2), 40_000);
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.REFUSED);
+    assertThat(getJob().getReason().code()).isEqualTo(ErrorCode.INPUT_AMBIGUOUS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForTheCopyOfASilentHolderDespiteTheExactRecordCount(boolean listed) {
+    SimulatedInput input = createParts();
+    input.minRecords = ROW_COUNT;
+    input.checksumByAddress = address -> address.equals(addresses.get(2)) ? 1 : 0;
+    delayChecksums(addresses.get(2), 2_000);
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
+    if (listed) {
+      loop.advanceTime(1_000);
+    }
+    SimulatedWorker holder = cluster.getWorker(addresses.get(2));
+    holder.killProcess();
+    loop.advanceTime(30_000);
+    assertThat(getJob().getState()).isEqualTo(JobState.LOADING);
+    assertThat(cluster.coordinator.leader.getJobStatus(getJob()).progress().waitingFor())
+        .contains(holder.address, "sealed", "--worker-parts copies");
+
+    cluster.restartWorker(holder);
+    assertThat(waitForJob().getReason().code()).isEqualTo(ErrorCode.INPUT_AMBIGUOUS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"worker-7:1", "worker-7:2"})
+  void letsAnyWorkerChecksumTheCopyOfItsMachine(String killedAddress) {
+    SimulatedInput input = createParts();
+    cluster.addWorker("worker-7:1", cluster.getWorker("worker-7"));
+    cluster.addWorker("worker-7:2", cluster.getWorker("worker-7"));
+    loop.advanceTime(1_000);
+    input.setHolders(List.of("worker-2", "worker-7:1", "worker-7:2"));
+    input.versionByAddress = address -> address.split(":", 2)[0];
+    delayChecksums("worker-7", 2_000);
+    submitJob(input);
+    loop.advanceTime(1_000);
+    cluster.getWorker(killedAddress).killProcess();
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(getJob().events()).noneMatch(event -> event.type().equals("WORKERS_SKIPPED"));
+  }
+
+  private static void sealInput(SimulatedInput input) {
+    input.inputVersion = "9";
+    input.markerByAddress = _ -> new MarkerIdentity("1", new SealHeader("9", 0, 1, 1, 1), false);
   }
 
   /** Returns two parts, on workers 0 and 1 and on workers 2 and 3. */

@@ -69,6 +69,7 @@ class StoppedWorkerCapTest extends ScriptedScenario {
     SimulatedInput input =
         new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 300_000, 1, 8);
     input.minRecords = 300_000;
+    input.workerPartMode = "copies";
     job = cluster.submitJob(SHAPE, input, 0.99, 0);
     waitUntil(
         "the job has a driver",

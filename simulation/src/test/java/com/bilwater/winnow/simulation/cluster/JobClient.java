@@ -168,7 +168,12 @@ final class JobClient {
         int copyCount = random.nextInt(1, 3);
         installParts(workload, directory, copyCount);
         // Otherwise the removal of a part's only holder declares the input complete without it.
-        builder.minRecords(copyCount == 1 || random.nextBoolean() ? Workload.ROW_COUNT : 0);
+        if (copyCount == 1 || random.nextBoolean()) {
+          builder
+              .minRecords(Workload.ROW_COUNT)
+              .inputOptions(
+                  builder.build().inputOptions().toBuilder().workerParts("copies").build());
+        }
       }
       case UPLOAD -> {
         builder = workload.createBuilder(CLIENT_DIRECTORY);

@@ -77,7 +77,7 @@ enum Workload {
 
   /**
    * Returns {@code jobs} with inputs of which every worker has a copy. The exact {@code minRecords}
-   * lets a job skip a worker that is down.
+   * and the mode {@code copies} let a job skip a worker that is down.
    */
   static List<JobSpec> convertToWorkerParts(List<JobSpec> jobs) throws IOException {
     List<JobSpec> specs = new ArrayList<>();
@@ -85,6 +85,7 @@ enum Workload {
       specs.add(
           job.inputOptions().equals(InputOptions.DEFAULTS)
               ? replaceInput(job, WORKER_SCHEME + job.input())
+                  .inputOptions(job.inputOptions().toBuilder().workerParts("copies").build())
                   .minRecords(countRows(getInputFile(job)))
                   .build()
               : job);

@@ -81,7 +81,8 @@ class WorkerPartResubmissionIT {
         .orElseThrow()
         .destroyForcibly();
 
-    String skippingJobId = submitAndGetId("copied", 1);
+    String copied = "copied --worker-parts copies";
+    String skippingJobId = submitAndGetId(copied, 1);
     assertThat(submitAndGetId(sealed, 2)).isEqualTo(sealedJobId);
     writePart(secondRunner, "distinct/1.csv", "2,3,7");
     assertThat(submitJob(5, "distinct --retry-timeout 2s", 2).readStdout())
@@ -89,9 +90,9 @@ class WorkerPartResubmissionIT {
 
     startLastWorker();
     assertThat(submitJob(1, "distinct", 2).readStdout()).contains("INPUT_CHANGED");
-    assertThat(submitAndGetId("copied", 1)).isEqualTo(skippingJobId);
+    assertThat(submitAndGetId(copied, 1)).isEqualTo(skippingJobId);
     writePart(secondRunner, "copied/1.csv", "2,3,5");
-    assertThat(submitJob(1, "copied", 1).readStdout())
+    assertThat(submitJob(1, copied, 1).readStdout())
         .contains("INPUT_CHANGED", "worker-2, which the job skipped");
   }
 }

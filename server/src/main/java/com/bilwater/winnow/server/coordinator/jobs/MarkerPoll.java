@@ -146,9 +146,13 @@ final class MarkerPoll {
     return true;
   }
 
-  /** With {@code min_records}, the listing may do without a worker. */
+  /**
+   * With {@code min_records} and a mode that compares no copies, the listing may do without a
+   * worker.
+   */
   private boolean requiresEveryWorker() {
-    return spec.minRecords() == 0;
+    return spec.minRecords() == 0
+        || WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.VERIFY;
   }
 
   private void handleReply(WorkerInfo worker, Message reply) {

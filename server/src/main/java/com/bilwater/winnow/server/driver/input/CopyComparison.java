@@ -8,11 +8,11 @@ import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -25,11 +25,6 @@ final class CopyComparison {
 
   private final TaskScheduler scheduler;
   private final List<Group> pendingGroups = new ArrayList<>();
-
-  /**
-   * The workers whose files each task checksums: its holder, and others that see the same files.
-   */
-  private final Map<Task, List<WorkerState>> coveredWorkersByTask = new HashMap<>();
 
   /** Starts the comparison; {@code progressStage} receives its tasks. */
   CopyComparison(TaskScheduler scheduler, Stage progressStage, SourceSet sources) {
@@ -73,24 +68,21 @@ final class CopyComparison {
         .values();
   }
 
+  /** Any of {@code workers} may run the task, because they see the same files. */
   private Task submitTask(List<SourceSet.FileRange> ranges, List<WorkerState> workers) {
-    List<WorkerState> healthyWorkers = workers.stream().filter(WorkerState::isHealthy).toList();
-    List<WorkerState> candidates = healthyWorkers.isEmpty() ? workers : healthyWorkers;
-    WorkerState holder = candidates.get(pendingGroups.size() % candidates.size());
     // A stage per task, because the failure of one copy must not withdraw the other tasks.
     Stage stage = new Stage("comparing copies", Stage.Output.NONE);
     Task task =
         new SourceTask(
             stage,
-            new SourceTask.Source(
-                SourceSet.countBytes(ranges), ranges, List.of(holder), null, null),
+            new SourceTask.Source(SourceSet.countBytes(ranges), ranges, workers, null, null),
             worker ->
                 new TaskWork.ChecksumSplits(
                     SourceSet.locateSplits(SourceSet.removeChangeTimes(ranges), worker, null)),
             null);
     stage.tasks.add(task);
     scheduler.submitStage(stage);
-    coveredWorkersByTask.put(task, workers);
+
     return task;
   }
 
@@ -112,7 +104,7 @@ final class CopyComparison {
     return pendingGroups.stream()
         .flatMap(group -> group.tasks().stream())
         .filter(task -> !task.isFinished())
-        .flatMap(task -> coveredWorkersByTask.getOrDefault(task, List.of()).stream())
+        .flatMap(task -> task.getRequiredWorkers().stream())
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
@@ -128,19 +120,22 @@ final class CopyComparison {
                     .anyMatch(
                         task ->
                             task.isFinished()
-                                && !workers.contains(getHolder(task))
+                                && !workers.containsAll(task.getRequiredWorkers())
                                 && isBestCopy(task, group)));
   }
 
   /** A degraded worker must not become the only source of a part that a healthy one holds. */
   private static boolean isBestCopy(Task task, Group group) {
-    return !getHolder(task).isDegraded()
+    return !task.getRequiredWorkers().stream().allMatch(WorkerState::isDegraded)
         || group.tasks().stream()
-            .noneMatch(other -> other.getFailure() == null && getHolder(other).isHealthy());
+            .noneMatch(
+                other ->
+                    other.getFailure() == null
+                        && other.getRequiredWorkers().stream().anyMatch(WorkerState::isHealthy));
   }
 
-  static WorkerState getHolder(Task task) {
-    return task.getRequiredWorkers().getFirst();
+  private static WorkerState getHolder(Task finishedTask) {
+    return Objects.requireNonNull(finishedTask.getOutputWorker());
   }
 
   /** Returns whether all copies of the group have been compared. */

@@ -101,6 +101,12 @@ final class ListingEvidence {
         && !logged.unprovenWorkerIds().contains(workerId);
   }
 
+  /** Returns whether the logged listing has every worker that has listed parts so far. */
+  boolean hasOnlyLoggedHolders() {
+    return logged != null
+        && logged.checksumsByHolderId().keySet().containsAll(checksumsByHolderId.keySet());
+  }
+
   /** Returns why the lists so far, whose digest is {@code sha256}, violate rule 1, or null. */
   @Nullable Reason findContradiction(String sha256) {
     if (logged == null) {

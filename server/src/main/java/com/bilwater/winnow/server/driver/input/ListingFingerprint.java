@@ -56,8 +56,8 @@ record ListingFingerprint(TaskKey partsKey, Map<String, TaskKey> versionsByHolde
   }
 
   /**
-   * Returns whether the later listing {@code sources} has the same content. It may lack the copies
-   * of failed workers, or have further ones, if an unchanged copy of each part is in both.
+   * Returns whether the later listing {@code sources} has the same parts, and unchanged copies on
+   * the same holders. It may lack the copies of failed workers, or have further ones.
    */
   boolean matchesListing(SourceSet sources) {
     ListingFingerprint later = create(sources);
@@ -67,10 +67,12 @@ record ListingFingerprint(TaskKey partsKey, Map<String, TaskKey> versionsByHolde
                 holder ->
                     versionsByHolderId
                         .getOrDefault(holder.getKey(), holder.getValue())
-                        .equals(holder.getValue()))
-        && sources.parts().stream()
-            .allMatch(
-                part -> listHolderIds(part).stream().anyMatch(versionsByHolderId::containsKey));
+                        .equals(holder.getValue()));
+  }
+
+  /** Returns whether a {@code part} of a matching listing has a copy that this one has too. */
+  boolean hasCopy(SourcePart part) {
+    return listHolderIds(part).stream().anyMatch(versionsByHolderId::containsKey);
   }
 
   private static List<String> listHolderIds(SourcePart part) {

@@ -192,7 +192,12 @@ final class ListingRequests {
     callWorkers(now);
     return allAsked
         ? requests.entrySet().stream()
-            .map(entry -> new PendingWorker(entry.getKey(), entry.getValue().failure))
+            .map(
+                entry ->
+                    new PendingWorker(
+                        entry.getKey(),
+                        entry.getValue().failure,
+                        entry.getValue().inputTimeout != null))
             .toList()
         : null;
   }

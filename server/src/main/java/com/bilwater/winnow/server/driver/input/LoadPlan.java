@@ -5,6 +5,7 @@ import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,22 @@ record LoadPlan(
   boolean matchesInput(SourceSet sources, TaskWork.Inspection inspection) {
     return layoutKey.equals(computeLayoutKey(inspection))
         && listing.matchesListing(compared ? sources.removeChangeTimes() : sources);
+  }
+
+  /**
+   * Returns the work key of each task's ranges. It is {@code planKey} unless a part has only copies
+   * that this plan's listing lacks, which may differ from those that an earlier driver has read.
+   */
+  Function<List<SourceSet.FileRange>, TaskKey> deriveWorkKeys(TaskKey planKey, SourceSet sources) {
+    if (sources.parts().stream().allMatch(listing::hasCopy)) {
+      return _ -> planKey;
+    }
+    TaskKey otherKey =
+        planKey.deriveKey(ListingFingerprint.class, ListingFingerprint.create(sources));
+    return ranges ->
+        ranges.stream().map(SourceSet.FileRange::part).allMatch(listing::hasCopy)
+            ? planKey
+            : otherKey;
   }
 
   /** Returns the ranges of each task in {@code sources}, which must match the plan. */

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -552,6 +553,8 @@ public final class SourceLoader {
     observations = InputObservations.NONE;
     discardComparison();
     TaskKey workKey = publishPlan(sketch, loadStage.tasks.size());
+    Function<List<SourceSet.FileRange>, TaskKey> workKeys =
+        workKey == null ? null : Objects.requireNonNull(plan).deriveWorkKeys(workKey, getSources());
     for (List<SourceSet.FileRange> group : groups) {
       int index = loadStage.tasks.size();
       // A rerun is compared with the digest of the first run.
@@ -576,7 +579,7 @@ public final class SourceLoader {
                 statisticsConsumer.accept(summary.statisticsState());
                 observations = observations.mergeWith(summary.observations());
               });
-      task.setWorkKey(workKey);
+      task.setWorkKey(workKeys == null ? null : workKeys.apply(group));
       if (workers.getUpMachineCount() > NetworkModel.CONNECTED_PEER_COUNT) {
         counter.findTask(group).ifPresent(task::followTask);
       }

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
@@ -68,6 +69,7 @@ public final class SourceLocator {
   private @Nullable SourceIdentity workerPartIdentity;
   private String sha256 = "";
   private boolean provenComplete = true;
+  private @Nullable Reason diskRefusal;
 
   /** Whether the listing may have the full size. */
   private boolean reserved;
@@ -235,6 +237,13 @@ public final class SourceLocator {
     return provenComplete;
   }
 
+  /** Refuses an input without the exact record count if a changed disk may have had parts. */
+  public void requireUnchangedDisks() {
+    if (diskRefusal != null) {
+      throw new WinnowException(diskRefusal);
+    }
+  }
+
   /** Returns whether the listing waits for the host's {@link ListingBudget}. */
   public boolean isQueued() {
     return queued;
@@ -270,7 +279,7 @@ public final class SourceLocator {
   /**
    * Like {@link #findSources}, but also returns {@code worker://} parts that are still being
    * compared or logged. The caller then calls {@link #pollDiscardedCopies} in each pass, and relies
-   * on no outcome of reading them before {@link #awaitComparison} returns true.
+   * on no outcome of reading them before {@link #isCompared} returns true.
    */
   @Nullable SourceSet findProvisionalSources() {
     if (findSources() != null || workerListing == null) {
@@ -297,11 +306,8 @@ public final class SourceLocator {
     return provisionalSources == null && copiesUncompared;
   }
 
-  /** Returns whether no comparison is pending. Otherwise it starts the timeout of the holders. */
-  public boolean awaitComparison() {
-    if (provisionalSources != null && workerListing != null) {
-      workerListing.recordLoadEnd();
-    }
+  /** Returns whether no comparison is pending. */
+  public boolean isCompared() {
     return provisionalSources == null;
   }
 
@@ -309,11 +315,7 @@ public final class SourceLocator {
    * Returns whether a load of {@code groups} may start, because it reads each part from one copy.
    */
   boolean canLoad(List<List<SourceSet.FileRange>> groups) {
-    if (copiesUncompared && !SourceSet.canReadUncompared(groups)) {
-      var _ = awaitComparison();
-      return false;
-    }
-    return true;
+    return !copiesUncompared || SourceSet.canReadUncompared(groups);
   }
 
   /** Keeps a remote reader from continuing a part in another copy, which may differ. */
@@ -330,6 +332,7 @@ public final class SourceLocator {
     skippedWorkers = listing.getSkippedWorkers();
     workerPartIdentity = listing.getIdentity();
     provenComplete = listing.isProvenComplete();
+    diskRefusal = listing.getDiskRefusal();
     sha256 = listing.getSha256();
   }
 

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,18 +47,18 @@ import org.jspecify.annotations.Nullable;
  *   <li>The other workers have every shard of a sealed input.
  *   <li>An earlier driver heard from it, and logged a listing with the same digest.
  *   <li>The input has exactly {@code min_records} records. That is known only after loading, so
- *       until then the skip is <em>unproven</em>; see {@link LoadPhase}.
+ *       until then the skip is <em>unproven</em>; see {@link LoadPhase}. A count does not show that
+ *       copies are equal, so this is no proof in the mode {@link WorkerPartMode#VERIFY}.
  * </ul>
+ *
+ * <p>A worker that answers is never skipped before its copies are compared, however busy it is.
  *
  * <p>A silent worker's list may also come from an earlier driver's {@link RecordedLists}. {@link
  * ListingEvidence} decides whether the lists suffice.
  */
 final class WorkerPartListing {
-  /** A worker that is up gets at least this long for each step. */
+  /** A worker that is up gets at least this long to list its parts. */
   private static final long MIN_WAIT_MILLIS = 1000;
-
-  /** The other holders of a skipped worker's parts load twice as much, which takes far longer. */
-  private static final int COMPARISON_WAIT_FACTOR = 3;
 
   private static final int DEGRADED_WAIT_DIVISOR = 4;
 
@@ -79,20 +80,19 @@ final class WorkerPartListing {
   private long recordedListingBytes;
   private @Nullable CopyComparison comparison;
   private @Nullable SourceIdentity identity;
-  private long stepStartMillis;
+  private final long startMillis;
 
-  /** Twice the time that half of the workers needed for the current step, once they have. */
-  private long stepTimeoutMillis = Long.MAX_VALUE;
+  /** Whether {@code min_records} applies to this input. */
+  private final boolean counted;
+
+  private @Nullable Reason diskRefusal;
+
+  /** Twice the time that half of the workers needed for their lists, once they have them. */
+  private long timeoutMillis = Long.MAX_VALUE;
 
   private boolean listed;
   private boolean finished;
   private boolean logPending;
-
-  /**
-   * Waiting for an answering holder's checksums costs nothing while a load of {@link
-   * #findUncomparedSources} runs. This is the time of that load's end, or 0 without such a load.
-   */
-  private long minComparisonMillis;
 
   /** Starts to run {@code work} on every worker; {@code stage} shows the comparison's progress. */
   WorkerPartListing(
@@ -120,7 +120,11 @@ final class WorkerPartListing {
             purpose == ListingPurpose.RELOAD ? null : context.loggedListings.get(location));
     table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, work.maxListingBytes());
     requests = new ListingRequests(context, workers, work, this::addParts);
-    stepStartMillis = context.getTimeMillis();
+    startMillis = context.getTimeMillis();
+    counted =
+        work.requirement() != null
+            && requirement.inputVersion() == null
+            && context.assignment.spec().minRecords() > 0;
   }
 
   private void addParts(
@@ -207,18 +211,12 @@ final class WorkerPartListing {
             .anyMatch(worker -> worker.isLost() || worker.isDegraded())) {
       return null;
     }
-    minComparisonMillis = Long.MAX_VALUE;
+
     return table.getSources();
   }
 
   boolean isCompared() {
     return finished;
-  }
-
-  /** Records that the load of {@link #findUncomparedSources} only waits for the comparison. */
-  void recordLoadEnd() {
-    minComparisonMillis =
-        Math.min(minComparisonMillis, 1 + context.getTimeMillis() - stepStartMillis);
   }
 
   private boolean finishListing() {
@@ -228,7 +226,14 @@ final class WorkerPartListing {
     if (pendingWorkers != null && addRecordedLists(pendingWorkers)) {
       pendingWorkers = requests.findPendingWorkers();
     }
-    if (pendingWorkers == null || !skipWorkers(pendingWorkers, () -> true)) {
+    if (pendingWorkers == null) {
+      return false;
+    }
+    long elapsedMillis = context.getTimeMillis() - startMillis;
+    if (timeoutMillis == Long.MAX_VALUE && 2 * pendingWorkers.size() <= workers.getRing().size()) {
+      timeoutMillis = Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis);
+    }
+    if (!skipWorkers(pendingWorkers, pending -> canSkipList(pending, elapsedMillis), () -> true)) {
       return false;
     }
     requests.cancelRequests();
@@ -256,8 +261,6 @@ final class WorkerPartListing {
     identity = identifyParts(sources.parts());
     if (mode != WorkerPartMode.COPIES) {
       comparison = new CopyComparison(scheduler, stage, sources);
-      stepStartMillis = context.getTimeMillis();
-      stepTimeoutMillis = Long.MAX_VALUE;
     }
     return true;
   }
@@ -300,17 +303,21 @@ final class WorkerPartListing {
       return;
     }
     Set<String> workerIds = evidence.findUnprovenWorkerIds(table.getSha256());
-    if (!workerIds.isEmpty() && !canProveByRecordCount()) {
-      throw new WinnowException(evidence.describeUnprovenWorkers(workerIds));
+    if (!workerIds.isEmpty()) {
+      diskRefusal = evidence.describeUnprovenWorkers(workerIds);
+      if (!counted || !table.hasData()) {
+        throw new WinnowException(diskRefusal);
+      }
     }
     unprovenWorkerIds.addAll(workerIds);
   }
 
-  private boolean canProveByRecordCount() {
-    return purpose == ListingPurpose.LOAD
-        && requirement.inputVersion() == null
-        && context.assignment.spec().minRecords() > 0
-        && table.hasData();
+  private boolean canSkipByRecordCount() {
+    return counted
+        && purpose == ListingPurpose.LOAD
+        && mode != WorkerPartMode.VERIFY
+        && table.hasData()
+        && evidence.findContradiction(table.getSha256()) == null;
   }
 
   private boolean finishComparison() {
@@ -320,9 +327,15 @@ final class WorkerPartListing {
     List<Task> pendingTasks = comparison.findPendingTasks();
     List<PendingWorker> pendingWorkers =
         pendingTasks.stream()
-            .map(task -> new PendingWorker(CopyComparison.getHolder(task), task.getFailure()))
+            .flatMap(
+                task ->
+                    task.getRequiredWorkers().stream()
+                        .map(
+                            holder ->
+                                new PendingWorker(
+                                    holder, task.getFailure(), task.isInputUnresponsive())))
             .toList();
-    if (!skipWorkers(pendingWorkers, comparison::hasComparedCopies)) {
+    if (!skipWorkers(pendingWorkers, this::canSkipCopies, comparison::hasComparedCopies)) {
       return false;
     }
     pendingTasks.forEach(scheduler::withdrawTask);
@@ -332,22 +345,13 @@ final class WorkerPartListing {
   }
 
   /** Ends the current step if all {@code pendingWorkers}, which may repeat, can be skipped. */
-  private boolean skipWorkers(List<PendingWorker> pendingWorkers, BooleanSupplier isRedundant) {
-    Set<WorkerState> holders =
-        pendingWorkers.stream()
-            .map(PendingWorker::worker)
-            .collect(Collectors.toCollection(LinkedHashSet::new));
-    long elapsedMillis = context.getTimeMillis() - stepStartMillis;
-    if (stepTimeoutMillis == Long.MAX_VALUE
-        && 2 * holders.size() <= workers.getRing().size()
-        && 2 * pendingWorkers.size() <= Math.max(stage.tasks.size(), 2 * holders.size())) {
-      stepTimeoutMillis =
-          Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis)
-              * (comparison == null ? 1 : COMPARISON_WAIT_FACTOR);
-    }
+  private boolean skipWorkers(
+      List<PendingWorker> pendingWorkers,
+      Predicate<PendingWorker> isSkippable,
+      BooleanSupplier isRedundant) {
     boolean skippable = true;
     for (PendingWorker pending : pendingWorkers) {
-      if (!canSkipWorker(pending, elapsedMillis)) {
+      if (isRefusal(pending.failure()) || !isSkippable.test(pending)) {
         reportPendingWorker(pending);
         skippable = false;
       }
@@ -359,61 +363,74 @@ final class WorkerPartListing {
       pendingWorkers.forEach(this::reportPendingWorker);
       return false;
     }
-    skippedWorkers.addAll(holders);
-    holders.stream()
-        .filter(worker -> !isProvenRedundant(worker))
-        .forEach(worker -> unprovenWorkerIds.add(worker.getInfo().id()));
+    for (PendingWorker pending : pendingWorkers) {
+      if (skippedWorkers.add(pending.worker()) && !isProvenRedundant(pending.worker())) {
+        unprovenWorkerIds.add(pending.worker().getInfo().id());
+      }
+    }
     return true;
   }
 
-  private boolean canSkipWorker(PendingWorker pending, long elapsedMillis) {
-    WorkerState worker = pending.worker();
-    Reason failure = pending.failure();
-    if (failure != null
+  private boolean isRefusal(@Nullable Reason failure) {
+    return failure != null
         && (!SourceAccess.isAccessFailure(failure.code())
-            || (failure.code() == ErrorCode.INPUT_NOT_READY
-                && requirement.inputVersion() != null))) {
+            || (failure.code() == ErrorCode.INPUT_NOT_READY && requirement.inputVersion() != null));
+  }
+
+  private boolean canSkipList(PendingWorker pending, long elapsedMillis) {
+    WorkerState worker = pending.worker();
+    if (mode == WorkerPartMode.VERIFY && worker.isHealthy() && isComparisonRequired(pending)) {
       return false;
     }
     // The copies of a healthy worker are alternative sources, so it is awaited for a while.
-    long degradedTimeoutMillis =
-        comparison == null ? stepTimeoutMillis / DEGRADED_WAIT_DIVISOR : -1;
-    boolean late =
-        failure != null
-            || elapsedMillis
-                > (worker.isDegraded() && table.hasCopies()
-                    ? degradedTimeoutMillis
-                    : getTimeoutMillis(worker));
+    boolean late = pending.failure() != null || elapsedMillis > getTimeoutMillis(worker);
     if (isProvenRedundant(worker) || purpose == ListingPurpose.RELOAD) {
-      return late || !(minComparisonMillis > 0 ? isAnswering(worker) : worker.isHealthy());
+      return late || !worker.isHealthy();
     }
     // Without any copies, a worker that is up most likely has parts of its own. But a degraded one
     // may hold the only other copy of a small input.
     boolean likelyRedundant = table.hasCopies() || (worker.isDegraded() && !table.isEmpty());
-    return canProveByRecordCount()
-        && (worker.isDown() || ((late || worker.isLost()) && likelyRedundant))
-        && evidence.findContradiction(table.getSha256()) == null;
+    return (worker.isDown() || ((late || worker.isLost()) && likelyRedundant))
+        && canSkipByRecordCount();
   }
 
-  /** The load may itself wait for the core of a stuck checksum, so its extension is limited. */
   private long getTimeoutMillis(WorkerState worker) {
-    if (comparison == null && !worker.isHealthy()) {
-      return Math.max(MIN_WAIT_MILLIS, stepTimeoutMillis / 2);
+    if (worker.isDegraded() && table.hasCopies()) {
+      return timeoutMillis / DEGRADED_WAIT_DIVISOR;
     }
-    return isAnswering(worker) && stepTimeoutMillis != Long.MAX_VALUE
-        ? Math.clamp(
-            minComparisonMillis, stepTimeoutMillis, COMPARISON_WAIT_FACTOR * stepTimeoutMillis)
-        : stepTimeoutMillis;
+    return worker.isHealthy() ? timeoutMillis : Math.max(MIN_WAIT_MILLIS, timeoutMillis / 2);
   }
 
-  private static boolean isAnswering(WorkerState worker) {
-    return worker.isResponsive() && !worker.isDegraded();
+  private boolean canSkipCopies(PendingWorker pending) {
+    WorkerState worker = pending.worker();
+    boolean answering =
+        pending.failure() == null
+            && !pending.inputUnresponsive()
+            && (isComparisonRequired(pending)
+                ? worker.isResponsive() && !worker.isDegraded()
+                : worker.isHealthy());
+    return !answering
+        && (isProvenRedundant(worker)
+            || purpose == ListingPurpose.RELOAD
+            || canSkipByRecordCount());
+  }
+
+  /** Returns whether the worker can read copies that nothing else has compared. */
+  private boolean isComparisonRequired(PendingWorker pending) {
+    return pending.failure() == null
+        && !pending.inputUnresponsive()
+        && purpose != ListingPurpose.RELOAD
+        && !isProvenByLog(pending.worker());
   }
 
   private boolean isProvenRedundant(WorkerState worker) {
-    return !workers.isMember(worker)
-        || markers.hasAllShards()
-        || evidence.isProvenByLog(worker.getInfo().id(), table.getSha256());
+    return !workers.isMember(worker) || markers.hasAllShards() || isProvenByLog(worker);
+  }
+
+  /** The copy of a new holder has yet to be compared with those of the logged ones. */
+  private boolean isProvenByLog(WorkerState worker) {
+    return evidence.isProvenByLog(worker.getInfo().id(), table.getSha256())
+        && (mode != WorkerPartMode.VERIFY || evidence.hasOnlyLoggedHolders());
   }
 
   private void reportPendingWorker(PendingWorker pending) {
@@ -425,8 +442,8 @@ final class WorkerPartListing {
       String workerId = worker.getInfo().id();
       String remedy =
           requirement.inputVersion() == null
-              ? "restart or remove it, or set --min-records to the exact record count to load"
-                  + " without it"
+              ? "restart or remove it. A job loads without it if the export is sealed, or if it has"
+                  + " the exact --min-records and --worker-parts copies or distinct"
               : "restart it, because the other workers lack a sealed shard";
       try {
         context.reportWait(
@@ -473,6 +490,11 @@ final class WorkerPartListing {
   /** Returns whether no skipped worker can hold other parts. */
   boolean isProvenComplete() {
     return unprovenWorkerIds.isEmpty();
+  }
+
+  /** Returns the refusal that applies unless the record count is exact, or null. */
+  @Nullable Reason getDiskRefusal() {
+    return diskRefusal;
   }
 
   String getSha256() {

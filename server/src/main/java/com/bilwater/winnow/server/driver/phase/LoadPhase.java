@@ -241,6 +241,7 @@ public final class LoadPhase implements Phase {
       resetLoad(completeLocator);
       return false;
     }
+    completeLocator.requireUnchangedDisks();
     return true;
   }
 
@@ -265,12 +266,12 @@ public final class LoadPhase implements Phase {
       }
       return loadStage != null
               && loadStage.checkFinished()
-              && mainLoader.getLocator().awaitComparison()
+              && mainLoader.getLocator().isCompared()
               && listLoaders().stream().allMatch(SourceLoader::confirmLoad)
           ? loadStage
           : null;
     } catch (WinnowException failure) {
-      if (!mainLoader.getLocator().awaitComparison()) {
+      if (!mainLoader.getLocator().isCompared()) {
         // Copies that differ are the cause to report.
         return null;
       }

@@ -366,7 +366,8 @@ public final class TaskScheduler {
   }
 
   private void reportMissingWorkers(Task task) {
-    if (selector.hasEligibleWorker(task)) {
+    // A comparison of copies reports its silent holders itself, with the remedies.
+    if (selector.hasEligibleWorker(task) || context.hasWaitedFor(ErrorCode.INPUT_INCOMPLETE, 0)) {
       return;
     }
     if (task.accessFailure != null && task.getRequiredWorkers().isEmpty()) {

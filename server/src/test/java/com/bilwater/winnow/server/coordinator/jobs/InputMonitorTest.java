@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.SealHeader;
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -33,6 +34,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InputMonitorTest {
+  private static final InputOptions COPIES =
+      InputOptions.DEFAULTS.toBuilder().workerParts("copies").build();
 
   private static final UploadOffer FILES =
       new UploadOffer(List.of(new InputFile("/input/part.csv", 4, "1")), List.of(), false);
@@ -191,6 +194,7 @@ class InputMonitorTest {
     JobSpec spec =
         JobSpec.builder("test", "worker:///input")
             .minRecords(minRecords)
+            .inputOptions(COPIES)
             .waitForInput(Duration.ofSeconds(waitSeconds))
             .build();
     harness.leader.submitJob(
@@ -228,6 +232,7 @@ class InputMonitorTest {
     JobSpec spec =
         JobSpec.builder("test", "worker:///input")
             .minRecords(minRecords)
+            .inputOptions(COPIES)
             .waitForInput(Duration.ofSeconds(10))
             .build();
     harness.leader.submitJob(
