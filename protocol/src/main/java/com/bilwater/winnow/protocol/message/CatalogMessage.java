@@ -178,8 +178,18 @@ public sealed interface CatalogMessage extends Message {
   /** Applies {@code requests}, which all have {@code lease}, in order and atomically. */
   record CommitBatch(JobLease lease, List<DriverRequest> requests) implements DriverRequest {}
 
-  /** Ends the lease with a reason: REFUSED if the job is LOADING, otherwise FAILED. */
-  record FailJob(JobLease lease, Reason reason, JobCounters counters) implements DriverRequest {}
+  /**
+   * Ends the lease with a reason: REFUSED if the job is LOADING, otherwise FAILED.
+   *
+   * @param retryable whether a successor driver may avoid the failure, which then ends the job only
+   *     if it repeats
+   */
+  record FailJob(JobLease lease, Reason reason, JobCounters counters, boolean retryable)
+      implements DriverRequest {
+    public FailJob(JobLease lease, Reason reason, JobCounters counters) {
+      this(lease, reason, counters, false);
+    }
+  }
 
   /** Acknowledges a request, and asks its driver to store all further manifests in blocks. */
   record InlineManifestsFull() implements CatalogMessage {}

@@ -36,6 +36,9 @@ final class InvariantChecker {
   /** Whether a successor may plan other tasks for a committed round. */
   boolean allowsChangedTasks;
 
+  /** Whether a driver may throw, as long as that does not end its job. */
+  boolean allowsDriverErrors;
+
   InvariantChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
@@ -183,6 +186,8 @@ final class InvariantChecker {
         }
       }
       case CatalogMessage.PublishResult publish -> checkPublication(job, publish.manifest());
+      case CatalogMessage.FailJob _
+          when allowsDriverErrors && !cluster.catalog.getJob(job.id).isFinished() -> {}
       case CatalogMessage.FailJob fail -> {
         checkFailure(job, before.getState(), fail.reason());
         if (!before.isFinished()) {

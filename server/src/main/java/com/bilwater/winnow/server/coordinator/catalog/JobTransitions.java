@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a job, as pure functions from one {@link JobEntry} to the next. */
 final class JobTransitions {
+  private static final String DRIVER_ERROR = "DRIVER_ERROR";
+
+  /** This many retryable failures of drivers without a commit end a job. */
+  private static final int MAX_DRIVER_ERROR_COUNT = 3;
+
   private JobTransitions() {}
 
   static JobEntry createJob(
@@ -435,6 +441,17 @@ final class JobTransitions {
   }
 
   private static JobEntry failJob(JobEntry job, CatalogMessage.FailJob fail, LogTime time) {
+    if (fail.retryable()) {
+      List<String> errors = listDriverErrors(job);
+      String prefix = "Epoch " + fail.lease().epoch() + ": ";
+      if (errors.stream().anyMatch(error -> error.startsWith(prefix))) {
+        return job;
+      }
+      if (errors.size() + 1 < MAX_DRIVER_ERROR_COUNT) {
+        // The driver stops, so the leader replaces it.
+        return job.withEvent(time, DRIVER_ERROR, prefix + fail.reason().message());
+      }
+    }
     if (fail.reason().code() == ErrorCode.INPUT_NOT_READY && job.getState() == JobState.LOADING) {
       // The export has started again, or the listing reached a worker that lacks the marker.
       return job.withInput(null, null)
@@ -445,6 +462,15 @@ final class JobTransitions {
         ? finishRepair(
             job, new CatalogRecord.FinishRepair(fail.lease(), null, fail.reason(), false), time)
         : endJob(endLease(job, fail.counters()), fail.reason(), time);
+  }
+
+  /** Returns the messages of the retryable failures since the job's last commit. */
+  private static List<String> listDriverErrors(JobEntry job) {
+    return job.events().reversed().stream()
+        .takeWhile(event -> !List.of("ACCEPTED", "ROUND_COMMITTED").contains(event.type()))
+        .filter(event -> event.type().equals(DRIVER_ERROR))
+        .map(JobEvent::message)
+        .toList();
   }
 
   static JobEntry startRepair(JobEntry job, JobLease lease) {

@@ -222,7 +222,10 @@ public final class DriverContext {
     environment.scheduleAction(delayMillis, () -> runAction(action));
   }
 
-  /** Runs {@code action} unless the job is ending, and fails the job if it throws. */
+  /**
+   * Runs {@code action} unless the job is ending. A {@link WinnowException} fails the job. Any other
+   * exception may depend on the order of messages, so a successor gets to try.
+   */
   public void runAction(Runnable action) {
     if (ending) {
       return;
@@ -233,7 +236,8 @@ public final class DriverContext {
       failureHandler.apply(exception).ifPresent(this::failJob);
     } catch (RuntimeException exception) {
       LOG.error("job={} epoch={} driver failed", lease.jobId(), lease.epoch(), exception);
-      failJob(new Reason(ErrorCode.INTERNAL_ERROR, "The driver failed: " + exception));
+      Reason reason = new Reason(ErrorCode.INTERNAL_ERROR, "The driver failed: " + exception);
+      endJob(new CatalogMessage.FailJob(lease, reason, getCounters(), /* retryable= */ true), () -> {});
     }
   }
 

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.protocol.message.JobCounters;
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createAcceptance;
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createCommit;
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createPublication;
@@ -260,6 +261,17 @@ class JobLifeCycleTest {
     cluster.sendAcknowledged(
         new CatalogMessage.ChangeLimits(lease, acceptance.manifest(), acceptance.plan(), 1, false));
     assertEquals(ErrorCode.STALE_EPOCH, cluster.sendRejected(createPublication(lease, "a")));
+  }
+
+  @Test
+  void repeatedReportOfOneDriverErrorCountsOnce() {
+    long jobId = cluster.submitJob("");
+    Reason reason = new Reason(ErrorCode.INTERNAL_ERROR, "exception");
+    for (int index = 0; index < 3; index++) {
+      cluster.sendAcknowledged(
+          new CatalogMessage.FailJob(cluster.getLease(jobId), reason, JobCounters.ZERO, true));
+    }
+    assertEquals(JobState.LOADING, cluster.getStatus(jobId).state());
   }
 
   @Test
