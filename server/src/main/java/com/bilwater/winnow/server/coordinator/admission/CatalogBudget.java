@@ -198,7 +198,10 @@ public final class CatalogBudget {
             + " ... "
             + message.substring(message.length() - maxLength / 2);
     return new CatalogMessage.FailJob(
-        failure.lease(), new Reason(failure.reason().code(), shortened), failure.counters(), failure.retryable());
+        failure.lease(),
+        new Reason(failure.reason().code(), shortened),
+        failure.counters(),
+        failure.retryable());
   }
 
   private Usage measureUsage() {

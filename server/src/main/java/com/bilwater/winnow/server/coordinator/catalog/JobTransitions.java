@@ -1,11 +1,11 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
-import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import com.bilwater.winnow.protocol.api.SubmitRequest;

@@ -223,8 +223,8 @@ public final class DriverContext {
   }
 
   /**
-   * Runs {@code action} unless the job is ending. A {@link WinnowException} fails the job. Any other
-   * exception may depend on the order of messages, so a successor gets to try.
+   * Runs {@code action} unless the job is ending. A {@link WinnowException} fails the job. Any
+   * other exception may depend on the order of messages, so a successor gets to try.
    */
   public void runAction(Runnable action) {
     if (ending) {
@@ -237,7 +237,9 @@ public final class DriverContext {
     } catch (RuntimeException exception) {
       LOG.error("job={} epoch={} driver failed", lease.jobId(), lease.epoch(), exception);
       Reason reason = new Reason(ErrorCode.INTERNAL_ERROR, "The driver failed: " + exception);
-      endJob(new CatalogMessage.FailJob(lease, reason, getCounters(), /* retryable= */ true), () -> {});
+      endJob(
+          new CatalogMessage.FailJob(lease, reason, getCounters(), /* retryable= */ true),
+          () -> {});
     }
   }
 

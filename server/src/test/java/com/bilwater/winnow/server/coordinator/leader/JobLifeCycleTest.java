@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
-import com.bilwater.winnow.protocol.message.JobCounters;
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createAcceptance;
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createCommit;
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createPublication;
@@ -23,6 +22,7 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
