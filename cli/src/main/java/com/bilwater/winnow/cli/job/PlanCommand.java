@@ -158,7 +158,10 @@ public final class PlanCommand implements Callable<Integer> {
             reason,
             limits.taskMemoryBytes(),
             limits.maxInputFraction(),
-            UploadCap.findMinFraction(recordCount, workerCount),
+            UploadCap.findMinFraction(
+                recordCount,
+                workerCount,
+                JobSpec.DEFAULT_INPUT_REPLICAS + spec.countExtraInputReplicas()),
             plan.storedRecords(),
             plan.diskBytes(),
             sideInputRows,

@@ -1,36 +1,48 @@
 package com.bilwater.winnow.protocol.message;
 
+import java.util.Locale;
 import java.util.Set;
 
 /**
- * Two racks or two workers that cannot reach each other, although both reach the leader.
+ * Two zones, racks or workers that cannot reach each other, although both reach the leader.
  *
- * @param first the lower of the two rack names or worker ids
+ * @param first the lower of the two names or worker ids
  */
-public record BrokenPath(boolean betweenRacks, String first, String second) {
-  public static BrokenPath createForRacks(WorkerInfo worker, WorkerInfo other) {
-    return createOrdered(true, worker.rack(), other.rack());
+public record BrokenPath(Scope scope, String first, String second) {
+  /** What the ends of a path are. */
+  public enum Scope {
+    ZONES,
+    RACKS,
+    WORKERS;
+
+    /** Returns the name of the end that contains {@code worker}, which may be empty. */
+    public String getName(WorkerInfo worker) {
+      return switch (this) {
+        case ZONES -> worker.zone();
+        case RACKS -> worker.rack();
+        case WORKERS -> worker.id();
+      };
+    }
   }
 
-  public static BrokenPath createForWorkers(WorkerInfo worker, WorkerInfo other) {
-    return createOrdered(false, worker.id(), other.id());
-  }
-
-  private static BrokenPath createOrdered(boolean betweenRacks, String name, String otherName) {
+  public static BrokenPath create(Scope scope, WorkerInfo worker, WorkerInfo other) {
+    String name = scope.getName(worker);
+    String otherName = scope.getName(other);
     return name.compareTo(otherName) <= 0
-        ? new BrokenPath(betweenRacks, name, otherName)
-        : new BrokenPath(betweenRacks, otherName, name);
+        ? new BrokenPath(scope, name, otherName)
+        : new BrokenPath(scope, otherName, name);
   }
 
   /** Returns whether none of {@code paths} lies between the two workers. */
   public static boolean isReachable(Set<BrokenPath> paths, WorkerInfo worker, WorkerInfo other) {
     return paths.isEmpty()
-        || !(paths.contains(createForRacks(worker, other))
-            || paths.contains(createForWorkers(worker, other)));
+        || !(paths.contains(create(Scope.ZONES, worker, other))
+            || paths.contains(create(Scope.RACKS, worker, other))
+            || paths.contains(create(Scope.WORKERS, worker, other)));
   }
 
   public boolean endsAt(WorkerInfo worker) {
-    String name = betweenRacks ? worker.rack() : worker.id();
+    String name = scope.getName(worker);
     return name.equals(first) || name.equals(second);
   }
 
@@ -40,6 +52,6 @@ public record BrokenPath(boolean betweenRacks, String first, String second) {
   }
 
   public String describeEnds() {
-    return (betweenRacks ? "racks " : "workers ") + first + " and " + second;
+    return scope.name().toLowerCase(Locale.ROOT) + " " + first + " and " + second;
   }
 }

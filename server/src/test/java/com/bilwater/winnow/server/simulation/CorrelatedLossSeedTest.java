@@ -75,6 +75,16 @@ class CorrelatedLossSeedTest {
   @ParameterizedTest
   @MethodSource("streamSeeds")
   void lostZoneFailsNoJob(int seed) {
+    assertJobSurvivesZone(seed, 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void zoneWithOneSurvivorFailsNoJob(int seed) {
+    assertJobSurvivesZone(seed, 1);
+  }
+
+  private static void assertJobSurvivesZone(int seed, int survivorCount) {
     SimulatedCluster cluster = createCluster(new EventLoop(seed));
     int zoneCount = 2 + cluster.loop.random.nextInt(3);
     for (int index = 0; index < cluster.addresses.size(); index++) {
@@ -89,6 +99,7 @@ class CorrelatedLossSeedTest {
         cluster,
         cluster.getWorkers().stream()
             .filter(worker -> worker.info.zone().equals(lostZone))
+            .skip(survivorCount)
             .toList());
   }
 

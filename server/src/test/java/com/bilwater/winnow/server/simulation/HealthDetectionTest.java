@@ -185,7 +185,7 @@ class HealthDetectionTest {
     startCluster(workerCount, rackCount);
     separateWorkers(
         worker -> worker.rack().equals("rack-0"), worker -> worker.rack().equals("rack-1"));
-    expectHealth(Set.of(), Set.of(new BrokenPath(true, "rack-0", "rack-1")));
+    expectHealth(Set.of(), Set.of(new BrokenPath(BrokenPath.Scope.RACKS, "rack-0", "rack-1")));
     assertThat(getNode(0).reason()).isEqualTo("racks rack-0 and rack-1 cannot reach each other");
 
     cluster.network.partitions.clear();
@@ -199,7 +199,8 @@ class HealthDetectionTest {
     separateWorkers(
         worker -> worker.id().equals("worker-1"), worker -> worker.id().equals("worker-2"));
     getHealth(1).prober.recordFailedCall("worker-2");
-    expectHealth(Set.of(), Set.of(new BrokenPath(false, "worker-1", "worker-2")));
+    expectHealth(
+        Set.of(), Set.of(new BrokenPath(BrokenPath.Scope.WORKERS, "worker-1", "worker-2")));
   }
 
   @Test
@@ -268,7 +269,8 @@ class HealthDetectionTest {
     expectHealth(
         Set.of(),
         Set.of(
-            BrokenPath.createForRacks(
+            BrokenPath.create(
+                BrokenPath.Scope.RACKS,
                 host.info,
                 cluster.getWorkers().stream()
                     .map(worker -> worker.info)

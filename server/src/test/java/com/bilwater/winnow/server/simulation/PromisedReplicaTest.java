@@ -2,7 +2,10 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,30 @@ class PromisedReplicaTest extends ScriptedScenario {
 
     cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
     assertJobSucceeds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void successorKeepsTheReplicaCountOfTheAcceptance(int replicaCount) {
+    startCluster(6, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 20_000);
+    setInputReplicas(replicaCount);
+    submitJob(SHAPE, 6_000_000, 1);
+    waitForAcceptance();
+    setInputReplicas(5 - replicaCount);
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    loop.advanceTime(10_000);
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount++);
+    loop.advanceTime(60_000);
+
+    assertThat(haveReplicaCount(job.essentialBlocks, replicaCount)).isTrue();
+  }
+
+  private void setInputReplicas(int replicaCount) {
+    cluster.checker.applyRecord(
+        new CatalogRecord.ConfigureCluster(
+            new SettingsOverrides(null, null, null, null, null, replicaCount)),
+        new LogTime(loop.getTimeMillis(), cluster.catalog.getClusterMillis()));
   }
 
   @Test

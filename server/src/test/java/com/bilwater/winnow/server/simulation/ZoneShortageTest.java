@@ -105,6 +105,20 @@ class ZoneShortageTest extends ZoneScenario {
     assertShortfallIsRepaired();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {13, 14, 23})
+  void blamesACutOnTheZonesAndFindsAHostForTheNextDriver(int machineCount) {
+    startZones(machineCount, index -> index <= machineCount / 2 ? 0 : 1);
+    acceptJob(1, 10_000);
+    cutZones();
+    loop.advanceTime(20_000);
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+
+    assertPublishesInOneZone();
+    assertThat(getEntry().events())
+        .anyMatch(event -> event.message().contains("zones zone-0 and zone-1 cannot reach"));
+  }
+
   @Test
   void publishesBesideAZoneWithFullDisks() {
     startZones(8, index -> index % 2);

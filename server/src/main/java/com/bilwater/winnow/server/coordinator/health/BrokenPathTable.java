@@ -22,10 +22,12 @@ final class BrokenPathTable {
   static final BrokenPathTable EMPTY = new BrokenPathTable(Set.of(), List.of(), _ -> false);
   private static final int MAX_RELAYED_ADDRESSES = 256;
 
+  /** One end of a path. */
+  private record End(BrokenPath.Scope scope, String name) {}
+
   private final List<String> relayAddresses;
   private final Set<BrokenPath> paths;
-  private final Map<String, List<String>> unreachableAddressesByRack = new HashMap<>();
-  private final Map<String, List<String>> unreachableAddressesById = new HashMap<>();
+  private final Map<End, List<String>> unreachableAddressesByEnd = new HashMap<>();
   private final int typicalUnreachableCount;
   private final int workerCount;
 
@@ -33,14 +35,12 @@ final class BrokenPathTable {
       Set<BrokenPath> paths, List<ObservedWorker> workers, Predicate<ObservedWorker> isHealthy) {
     this.paths = Collections.unmodifiableSet(paths);
     for (BrokenPath path : paths) {
-      Map<String, List<String>> addressesByName =
-          path.betweenRacks() ? unreachableAddressesByRack : unreachableAddressesById;
       for (ObservedWorker worker : workers) {
         if (path.endsAt(worker.info)) {
-          String name = path.betweenRacks() ? worker.info.rack() : worker.info.id();
-          addressesByName
-              .computeIfAbsent(
-                  name.equals(path.first()) ? path.second() : path.first(), _ -> new ArrayList<>())
+          String name = path.scope().getName(worker.info);
+          String otherName = name.equals(path.first()) ? path.second() : path.first();
+          unreachableAddressesByEnd
+              .computeIfAbsent(new End(path.scope(), otherName), _ -> new ArrayList<>())
               .add(worker.info.address());
         }
       }
@@ -51,13 +51,14 @@ final class BrokenPathTable {
             .filter(worker -> countUnreachableWorkers(worker.info) == 0 && isHealthy.test(worker))
             .map(worker -> worker.info.address())
             .toList();
-    typicalUnreachableCount =
+    // Degraded workers are on no path. If they set the count, every other worker could be avoided.
+    int[] counts =
         workers.stream()
+            .filter(worker -> !worker.degraded)
             .mapToInt(worker -> countUnreachableWorkers(worker.info))
             .sorted()
-            .skip(workers.size() / 4)
-            .findFirst()
-            .orElse(0);
+            .toArray();
+    typicalUnreachableCount = counts.length == 0 ? 0 : counts[counts.length / 4];
   }
 
   Set<BrokenPath> getPaths() {
@@ -92,9 +93,13 @@ final class BrokenPathTable {
   }
 
   private Stream<String> listSeparatedAddresses(WorkerInfo worker) {
-    return Stream.concat(
-        unreachableAddressesById.getOrDefault(worker.id(), List.of()).stream(),
-        unreachableAddressesByRack.getOrDefault(worker.rack(), List.of()).stream());
+    return streamAddressLists(worker).flatMap(List::stream);
+  }
+
+  private Stream<List<String>> streamAddressLists(WorkerInfo worker) {
+    return Stream.of(BrokenPath.Scope.WORKERS, BrokenPath.Scope.RACKS, BrokenPath.Scope.ZONES)
+        .map(scope -> new End(scope, scope.getName(worker)))
+        .map(end -> unreachableAddressesByEnd.getOrDefault(end, List.of()));
   }
 
   /**
@@ -115,7 +120,6 @@ final class BrokenPathTable {
   }
 
   private int countUnreachableWorkers(WorkerInfo worker) {
-    return unreachableAddressesById.getOrDefault(worker.id(), List.of()).size()
-        + unreachableAddressesByRack.getOrDefault(worker.rack(), List.of()).size();
+    return streamAddressLists(worker).mapToInt(List::size).sum();
   }
 }

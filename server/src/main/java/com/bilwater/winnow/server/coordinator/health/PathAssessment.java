@@ -15,21 +15,27 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Explains the unanswered probes: first by pairs of racks that are cut, then by workers that most
- * of their peers cannot reach, and what remains by pairs of workers.
+ * Explains the unanswered probes: first by pairs of zones and of racks that are cut, then by
+ * workers that most of their peers cannot reach, and what remains by pairs of workers.
  */
 final class PathAssessment {
   private static final int MAX_PATH_COUNT = 256;
   private static final double MIN_FAILED_SHARE = 0.75;
+  private static final List<BrokenPath.Scope> DOMAIN_SCOPES =
+      List.of(BrokenPath.Scope.ZONES, BrokenPath.Scope.RACKS);
 
   /** A probe that {@code prober} sends to {@code peer}. */
   private record Edge(ObservedWorker prober, ObservedWorker peer, boolean planned, boolean failed) {
+    BrokenPath createPath(BrokenPath.Scope scope) {
+      return BrokenPath.create(scope, prober.info, peer.info);
+    }
+
     boolean isDisjoint(Edge other) {
       return Collections.disjoint(List.of(prober, peer), List.of(other.prober, other.peer));
     }
   }
 
-  private final Map<BrokenPath, Long> cutMillisByRacks = new HashMap<>();
+  private final Map<BrokenPath, Long> cutMillisByPath = new HashMap<>();
   private Map<BrokenPath, Long> firstFailureMillisByPair = Map.of();
 
   /** Returns the broken paths, and adds the unreachable workers to {@code findings}. */
@@ -41,32 +47,35 @@ final class PathAssessment {
     Set<BrokenPath> paths = new LinkedHashSet<>();
     if (workers.stream().allMatch(worker -> worker.report.unreachableAddresses().isEmpty())) {
       firstFailureMillisByPair = Map.of();
-      cutMillisByRacks.clear();
+      cutMillisByPath.clear();
       return paths;
     }
     List<Edge> edges = listEdges(workers, workersByAddress);
     edges.removeIf(edge -> edge.prober().isExcused(nowMillis) || edge.peer().isExcused(nowMillis));
     removeEdgesOfFaultyWorkers(edges, findings);
-    Map<BrokenPath, List<Edge>> edgesByRacks =
-        groupEdges(edges, edge -> BrokenPath.createForRacks(edge.prober().info, edge.peer().info));
-    edgesByRacks.forEach(
-        (path, rackEdges) -> {
-          if (!path.first().isEmpty() && !path.first().equals(path.second()) && isCut(rackEdges)) {
-            paths.add(path);
-            cutMillisByRacks.put(path, nowMillis);
-          }
-        });
-    edges.removeIf(edge -> !BrokenPath.isReachable(paths, edge.prober().info, edge.peer().info));
+    for (BrokenPath.Scope scope : DOMAIN_SCOPES) {
+      groupEdges(edges, edge -> edge.createPath(scope))
+          .forEach(
+              (path, pathEdges) -> {
+                if (!path.first().isEmpty()
+                    && !path.first().equals(path.second())
+                    && isCut(pathEdges)) {
+                  paths.add(path);
+                  cutMillisByPath.put(path, nowMillis);
+                }
+              });
+      edges.removeIf(edge -> paths.contains(edge.createPath(scope)));
+    }
     findIsolatedWorkers(groupEdges(edges, Edge::peer), "cannot reach it", findings);
     findIsolatedWorkers(groupEdges(edges, Edge::prober), "do not answer it", findings);
     removeEdgesOfFaultyWorkers(edges, findings);
-    // After two racks are joined again, some of their probes are still waiting for a timeout.
-    edges.removeIf(
-        edge ->
-            nowMillis - 2L * edge.prober().plan.getTimeoutMillis()
-                < cutMillisByRacks.getOrDefault(
-                    BrokenPath.createForRacks(edge.prober().info, edge.peer().info),
-                    Long.MIN_VALUE));
+    // After a cut has ended, some of its probes are still waiting for a timeout.
+    for (BrokenPath.Scope scope : DOMAIN_SCOPES) {
+      edges.removeIf(
+          edge ->
+              nowMillis - 2L * edge.prober().plan.getTimeoutMillis()
+                  < cutMillisByPath.getOrDefault(edge.createPath(scope), Long.MIN_VALUE));
+    }
     addBrokenPairs(edges, paths, nowMillis);
     return paths.stream()
         .limit(MAX_PATH_COUNT)
@@ -137,7 +146,7 @@ final class PathAssessment {
     Map<BrokenPath, Long> failureMillisByPair = new HashMap<>();
     for (Edge edge : edges) {
       if (edge.failed() && edge.prober().finding == null && edge.peer().finding == null) {
-        BrokenPath pair = BrokenPath.createForWorkers(edge.prober().info, edge.peer().info);
+        BrokenPath pair = edge.createPath(BrokenPath.Scope.WORKERS);
         long failureMillis = firstFailureMillisByPair.getOrDefault(pair, nowMillis);
         failureMillisByPair.put(pair, failureMillis);
         if (nowMillis - failureMillis >= edge.prober().plan.getTimeoutMillis()) {

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.job.RecordCap;
-import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 
 /** Divides the input-fraction cap between uploaded chunks and the blocks loaded from them. */
 public final class UploadCap {
@@ -16,11 +15,12 @@ public final class UploadCap {
   private UploadCap() {}
 
   /** Returns the smallest input fraction, in steps of 0.001, at which an upload fits. */
-  public static double findMinFraction(long recordCount, int machineCount) {
+  public static double findMinFraction(long recordCount, int machineCount, int replicaCount) {
     for (int step = 1; step < FRACTION_STEPS; step++) {
       double fraction = (double) step / FRACTION_STEPS;
       RecordCap cap = RecordCap.create(fraction, recordCount, machineCount);
-      if (holdsInput(cap.storedRecords() - getChunkShare(cap), machineCount, recordCount)) {
+      if (holdsInput(
+          cap.storedRecords() - getChunkShare(cap), machineCount, replicaCount * recordCount)) {
         return fraction;
       }
     }
@@ -32,9 +32,8 @@ public final class UploadCap {
     return cap.storedRecords() * CHUNK_PERCENT / 100;
   }
 
-  /** Returns whether the input's replicas fit the {@code remainingRecords} of each machine. */
-  public static boolean holdsInput(long remainingRecords, int machineCount, long recordCount) {
-    return ReplicaCounts.MIN_DURABLE_REPLICAS * recordCount
-        <= UNFRAGMENTED_SHARE * remainingRecords * machineCount;
+  /** Returns whether {@code replicaRecords} fit the {@code remainingRecords} of each machine. */
+  public static boolean holdsInput(long remainingRecords, int machineCount, long replicaRecords) {
+    return replicaRecords <= UNFRAGMENTED_SHARE * remainingRecords * machineCount;
   }
 }

@@ -146,6 +146,11 @@ public final class Replicator {
     return inputReplicaCount;
   }
 
+  /** Replaces the cluster's present setting by the count with which the job was accepted. */
+  public void setInputReplicaCount(int replicaCount) {
+    inputReplicaCount = replicaCount;
+  }
+
   private int getRequiredCount(Block block) {
     int minCount =
         Math.min(

@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.server.driver.cluster.DiskCapacity;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.Manifest;
@@ -138,6 +139,10 @@ final class Acceptance implements CommitQueue.Commit {
         planner.requirePlan(memberTiers);
       } else {
         choice = findEarlierChoice(healthyTiers.isEmpty() ? upTiers : healthyTiers).orElse(choice);
+        // A total that exceeds all disks has the more useful refusal.
+        DiskCapacity.requireCapacity(job.workers.getRing(), getPlannedDiskBytes());
+        DiskCapacity.requireSpread(
+            job.workers, countLoadedBytes(), replicaCount, getPlannedResultBytes());
       }
     }
     if (choice == null) {

@@ -113,7 +113,7 @@ final class ComputePhase implements Phase {
       job.stoppedWorkers.logHost();
     }
     writtenRecords = ReplicaCounts.MIN_DURABLE_REPLICAS * statistics.recordCount();
-    if (job.context.assignment.inputPolicy().replicaCount() == ReplicaCounts.FULL_REPLICAS) {
+    if (job.storage.replicator.getInputReplicaCount() == ReplicaCounts.FULL_REPLICAS) {
       requireThirdReplicas();
     } else if (plannedRecords <= cap.clusterStoredRecords()) {
       thirdReplicaPending = true;

@@ -14,11 +14,10 @@ import com.bilwater.winnow.server.driver.input.UploadCap;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskAttempt;
+import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
-import java.util.IntSummaryStatistics;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +82,11 @@ final class LoadCapacity {
       return cap;
     }
     if (spreadMachineCount == 0) {
-      spreadMachineCount = Math.clamp(countSpreadMachines(), 1, loader.getMachineCount());
+      spreadMachineCount =
+          Math.clamp(
+              countSpreadMachines(worker -> WorkerEligibility.isInService(worker.getInfo())),
+              1,
+              loader.getMachineCount());
     }
     boolean narrow =
         loadStage != null
@@ -120,20 +123,11 @@ final class LoadCapacity {
   }
 
   /** With several zones, the machines outside the largest one hold half of the replicas. */
-  private long countSpreadMachines() {
-    Map<String, Set<String>> machineIdsByZone =
-        job.workers.getRing().stream()
-            .map(WorkerState::getInfo)
-            .filter(WorkerEligibility::isInService)
-            .collect(
-                Collectors.groupingBy(
-                    WorkerInfo::zone,
-                    Collectors.mapping(WorkerInfo::machineId, Collectors.toSet())));
-    IntSummaryStatistics counts =
-        machineIdsByZone.values().stream().mapToInt(Set::size).summaryStatistics();
-    return counts.getCount() > 1
-        ? Math.min(counts.getSum(), 2 * (counts.getSum() - counts.getMax()))
-        : counts.getSum();
+  private int countSpreadMachines(Predicate<WorkerState> filter) {
+    List<WorkerInfo> workers =
+        job.workers.getRing().stream().filter(filter).map(WorkerState::getInfo).toList();
+    return (int) workers.stream().map(WorkerInfo::machineId).distinct().count()
+        - ReplicaPlanner.countUnmatchedMachines(workers);
   }
 
   /** Charges what is left of an upload, for which the rounds set no share of the cap aside. */
@@ -146,27 +140,44 @@ final class LoadCapacity {
    * that can finish is left to admission, which names the exact remedy.
    */
   void checkCap() {
+    if (job.context.getWaitMillis() == 0) {
+      return;
+    }
     RecordCap cap = job.storage.placement.getCap();
     int machineCount = loader.getMachineCount();
-    boolean uploaded = loader.getUpload() != null;
-    // Uploaded chunks reduce storedRecords only.
-    boolean fits =
-        uploaded
-            ? UploadCap.holdsInput(cap.storedRecords(), machineCount, provenRecordCount)
-            : ReplicaCounts.MIN_DURABLE_REPLICAS * provenRecordCount <= cap.clusterStoredRecords();
-    if (job.context.getWaitMillis() > 0 && !fits) {
+    int replicaCount = job.storage.replicator.getInputReplicaCount();
+    if (loader.getUpload() != null) {
+      // Uploaded chunks reduce storedRecords only.
+      checkUploadCap(cap.storedRecords(), machineCount, replicaCount);
+    } else if (replicaCount * provenRecordCount > cap.clusterStoredRecords()) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
-          (uploaded
-                  ? "%d machines cannot store %d replicas of the input and its uploaded files at"
-                      + " input fraction %s. Use --max-input-fraction 1, add machines, or put the"
-                      + " input where the workers can read it"
-                  : "%d machines cannot store %d replicas of the input at input fraction %s. Use"
-                      + " --max-input-fraction 1 or the smaller value that 'winnow plan' prints"
-                      + " for its record count, or add machines")
+          ("%d machines cannot store %d replicas of the input at input fraction %s. Use"
+                  + " --max-input-fraction 1 or the smaller value that 'winnow plan' prints for"
+                  + " its record count, or add machines")
+              .formatted(machineCount, replicaCount, job.context.assignment.maxInputFraction()));
+    }
+  }
+
+  private void checkUploadCap(long remainingRecords, int machineCount, int replicaCount) {
+    boolean fitsZones =
+        !job.workers.getTopology().hasSeveralZones()
+            || UploadCap.holdsInput(
+                remainingRecords,
+                countSpreadMachines(job.workers::isMember),
+                ReplicaCounts.MIN_DURABLE_REPLICAS * provenRecordCount);
+    if (!fitsZones
+        || !UploadCap.holdsInput(
+            remainingRecords, machineCount, replicaCount * provenRecordCount)) {
+      throw new WinnowException(
+          ErrorCode.INPUT_FRACTION_EXCEEDED,
+          ("%d machines cannot store %d replicas of the input%s and its uploaded files at input"
+                  + " fraction %s. Use --max-input-fraction 1, add machines, or put the input where"
+                  + " the workers can read it")
               .formatted(
                   machineCount,
-                  ReplicaCounts.MIN_DURABLE_REPLICAS,
+                  replicaCount,
+                  fitsZones ? "" : " in two zones",
                   job.context.assignment.maxInputFraction()));
     }
   }
@@ -176,7 +187,7 @@ final class LoadCapacity {
     if (loadedBytes > 0 && job.context.getWaitMillis() > 0) {
       DiskCapacity.requireCapacity(
           job.workers.getRing(),
-          loader.getUploadBytes() + ReplicaCounts.MIN_DURABLE_REPLICAS * loadedBytes);
+          loader.getUploadBytes() + job.storage.replicator.getInputReplicaCount() * loadedBytes);
     }
   }
 }

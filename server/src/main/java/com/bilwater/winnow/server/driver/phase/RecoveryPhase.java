@@ -268,6 +268,8 @@ public final class RecoveryPhase implements Phase {
     }
     loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
     job.reloader.enableReloads(input.sources());
+    job.storage.replicator.setInputReplicaCount(
+        ReplicaCounts.MIN_DURABLE_REPLICAS + input.limits().extraInputCopyCount());
     job.scheduler.adoption.setCommittedStageCount(1);
     findChangedLimits().ifPresent(_ -> job.storage.placement.recordChangedLimits());
     job.storage.blocks.chargeRetiredChunks(

@@ -142,7 +142,7 @@ final class Replanner {
     }
     List<ClusterLimits> tiers =
         workers.listDurableMemoryTiers(this::isHealthy).stream()
-            .map(tier -> tier.withMaxSlotCount(slotCount))
+            .map(tier -> reserveInputCopies(tier).withMaxSlotCount(slotCount))
             .toList();
     if (!tiers.equals(widenedTiers)) {
       widenedTiers = tiers;
@@ -207,12 +207,23 @@ final class Replanner {
     return findPlan(workers.listMemoryTiers());
   }
 
-  /** An accepted job gives up the reserved machine rather than fail. */
+  /**
+   * An accepted job gives up the reserved machine rather than fail. It keeps its third input
+   * replica, so a plan without room for that is the last choice.
+   */
   private Optional<Planner.Choice> findPlan(List<ClusterLimits> tiers) {
     Stream<ClusterLimits> unreservedTiers =
         tiers.stream().map(tier -> tier.withReservedMachines(0));
+    List<ClusterLimits> allTiers = Stream.concat(tiers.stream(), unreservedTiers).toList();
     return Objects.requireNonNull(planner)
-        .findPlan(Stream.concat(tiers.stream(), unreservedTiers).distinct().toList());
+        .findPlan(
+            Stream.concat(allTiers.stream().map(this::reserveInputCopies), allTiers.stream())
+                .distinct()
+                .toList());
+  }
+
+  private ClusterLimits reserveInputCopies(ClusterLimits tier) {
+    return tier.withExtraInputCopies(Objects.requireNonNull(limits).extraInputCopyCount());
   }
 
   /** Ends the lease with {@code choice}, which a successor driver then follows. */
