@@ -19,7 +19,7 @@ from typing import Any
 from winnow import Client, Job, WinnowError
 from winnow.model import EARLIER_RESULT_KEYS, SIDE_INPUT_KEYS
 from winnow.selection import InputMatcher, list_aliases
-from winnow.tables import EXTRA_TABLE_NAMES, rename_earlier_tables, restore_earlier_tables
+from winnow.tables import EXTRA_TABLE_NAMES, delete_renamed_tables, rename_earlier_tables, restore_earlier_tables
 from winnow.upload import resolve_location
 
 MAX_CONCURRENT_DOWNLOADS = 128
@@ -48,22 +48,28 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
                     sys.exit(f"Job '{reader.get('name')}' reads {location} of job '{name}'; give it a copy")
 
 
-def prepare_entry(entry: dict[str, Any], output_directory: str) -> dict[str, Any] | None:
-    """Returns the entry to submit, or None if its earlier result, from which it may start, cannot be restored."""
+def starts_from_output(entry: dict[str, Any], input_directory: Path, output: str) -> bool:
+    locations = [resolve_location(value, input_directory) for key, value in entry.items() if value and key.replace("-", "_") in EARLIER_RESULT_KEYS]
+    return any(InputMatcher(location).can_select(list_aliases(output)) for location in locations)
+
+
+def prepare_entry(entry: dict[str, Any], input_directory: Path, output_directory: str, restored_files: set[Path]) -> dict[str, Any] | None:
+    """Returns the entry to submit, or None if the earlier result from which it starts cannot be restored."""
     output = f"{output_directory}/{entry.get('name')}.csv"
     if entry.get("output") is not None:
         return entry
     if output.startswith("s3://"):
         return dict(entry, output=output)
     try:
-        restore_earlier_tables(Path(output))
+        if starts_from_output(entry, input_directory, output) and restore_earlier_tables(Path(output)):
+            restored_files.add(Path(output))
         return entry
     except (WinnowError, OSError) as error:
         sys.stdout.write(f"{entry.get('name')}: ERROR {error}\n")
         return None
 
 
-def deliver_result(client: Client, entry: dict[str, Any], future: Future[Job], output_directory: str) -> bool:
+def deliver_result(client: Client, entry: dict[str, Any], future: Future[Job], output_directory: str, restored_files: set[Path]) -> bool:
     name = entry.get("name")
     output = f"{output_directory}/{name}.csv"
     local_output = entry.get("output") is None
@@ -71,12 +77,15 @@ def deliver_result(client: Client, entry: dict[str, Any], future: Future[Job], o
         job = future.result()
         if job.state == "SUCCEEDED" and local_output:
             Path(output_directory).mkdir(parents=True, exist_ok=True)
+            superseded = not os.path.lexists(output)
             client.download_tables(job, output)
+            if superseded:
+                delete_renamed_tables(Path(output))
         sys.stdout.write(f"{name}: {job.state} {job.reason.message if job.reason else ''}\n")
         succeeded = job.state == "SUCCEEDED"
     except (WinnowError, OSError) as error:
         sys.stdout.write(f"{name}: ERROR {error}\n")
-        if not (isinstance(error, WinnowError) and error.code.startswith(("INPUT_", "CANCELLED"))):
+        if not (isinstance(error, WinnowError) and error.code.startswith(("INPUT_", "CANCELLED"))) and Path(output) not in restored_files:
             # The job may be active, and still need its earlier result as initial centers.
             return False
         succeeded = False
@@ -90,16 +99,19 @@ def run_night(manifest_file: Path, output_root: str, date: str, retry_failed: bo
     output_directory = f"{output_root.rstrip('/')}/{date}"
     entries = json.loads(manifest_file.read_bytes())["jobs"]
     require_separate_outputs(entries, manifest_file.parent, output_directory)
-    prepared = [prepare_entry(entry, output_directory) for entry in entries]
+    restored_files: set[Path] = set()
+    prepared = [prepare_entry(entry, manifest_file.parent, output_directory, restored_files) for entry in entries]
     submitted = [entry for entry in prepared if entry is not None]
     omitted_names = [entry["name"] for entry, result in zip(entries, prepared) if result is None and entry.get("name")]
     try:
         jobs = client.submit_batch(f"night-{date}", submitted, manifest_file.parent, retry_failed=retry_failed, further_job_names=omitted_names)
     except WinnowError as error:
+        for file in restored_files:
+            rename_earlier_tables(file)
         sys.exit(str(error))
     entries_by_job = dict(zip(jobs, submitted))
     with ThreadPoolExecutor(MAX_CONCURRENT_DOWNLOADS) as executor:
-        results = [executor.submit(deliver_result, client, entries_by_job[job], job, output_directory) for job in as_completed(jobs)]
+        results = [executor.submit(deliver_result, client, entries_by_job[job], job, output_directory, restored_files) for job in as_completed(jobs)]
     return all([result.result() for result in results]) and len(submitted) == len(entries)
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
+from winnow import WinnowError
 from winnow.transport import Transport
 
 
@@ -41,6 +42,26 @@ class NightlyTest(unittest.TestCase):
         self.assertEqual(path, "/v1/batches/submit")
         self.assertEqual((run["batch_id"], run["job_names"]), ("night-1", ["caches", "other"]))
         self.assertEqual([job["batch_run_id"] for job in run["jobs"]], [run["run_id"]] * 2)
+
+    def test_failed_rerun_restores_no_superseded_result(self) -> None:
+        run_night = runpy.run_path(str(Path(__file__).parents[1] / "examples/nightly.py"))["run_night"]
+        jobs = [{"name": "forest", "type": "msf", "input": "links"}, {"name": "pairs", "type": "matching", "input": "links", "previous": "1/pairs.csv"}]
+        names_at_submission = []
+        with tempfile.TemporaryDirectory() as directory, patch.dict(os.environ, WINNOW_CLUSTER="http://127.0.0.1:1", WINNOW_CREDENTIALS=directory):
+
+            def fail_request(*_: object) -> None:
+                names_at_submission.extend(sorted(os.listdir(Path(directory, "1"))))
+                raise WinnowError("CLUSTER_UNAVAILABLE", "injected")
+
+            Path(directory, "client.token").write_text("token")
+            Path(directory, "night.json").write_text(json.dumps({"jobs": jobs}))
+            Path(directory, "1").mkdir()
+            for job in jobs:
+                Path(directory, "1", f"{job['name']}.csv.previous").touch()
+            with patch.object(Transport, "request_json", side_effect=fail_request), self.assertRaises(SystemExit):
+                run_night(Path(directory, "night.json"), directory, "1")
+            self.assertEqual(names_at_submission, ["forest.csv.previous", "pairs.csv"])
+            self.assertEqual(sorted(os.listdir(Path(directory, "1"))), ["forest.csv.previous", "pairs.csv.previous"])
 
     def test_accepts_a_start_from_the_own_result(self) -> None:
         self.assertEqual(self.count_submissions({}), 2)

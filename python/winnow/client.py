@@ -9,6 +9,8 @@ import time
 import uuid
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import replace
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
@@ -40,9 +42,9 @@ class _JobIdentity(NamedTuple):
     submitted_at_millis: int
 
     def matches_job(self, job: Job) -> bool:
-        """A detached job has no request id, but keeps its submission time."""
+        """A detached job and a pending replacement have no request id, but keep their submission time."""
         other = _get_identity(job)
-        return other.request_id == self.request_id if other.request_id else other.submitted_at_millis == self.submitted_at_millis
+        return other.request_id == self.request_id if other.request_id and self.request_id else other.submitted_at_millis == self.submitted_at_millis
 
 
 class Client:
@@ -91,7 +93,7 @@ class Client:
 
         A local file, directory or glob is uploaded if the workers cannot read it. A repeated call
         with the same request_id returns the same job, or raises INPUT_CHANGED if its input has changed.
-        retry_failed replaces such a job, and one that did not succeed; a result stays downloadable.
+        retry_failed replaces such a job, and one that did not succeed, once the new job is accepted; a result stays downloadable.
         Any key of a manifest is a keyword argument,
         such as k=5000 or wait_for_input="2h". parameters and options set the same values by their
         API names: the algorithm's parameters, and the other members of the job object.
@@ -156,10 +158,10 @@ class Client:
 
         return batch.run_jobs(len(entries), run_job)
 
-    def _run_batch_job(self, batch: BatchRequest, index: int, members: dict[str, object], request_id: str, local_input: LocalInput) -> Job:
-        request, upload = self._create_request(members, request_id, local_input)
+    def _run_batch_job(self, batch: BatchRequest, index: int, members: dict[str, object], request_id: str, local_input: LocalInput, replaced_job: Job | None) -> Job:
+        request, upload = self._create_request(members, request_id, local_input, replaced_job)
         outcome = batch.add_submission(index, request)
-        job = self._send_first_submission(request, outcome)
+        job = self._send_first_submission(request, outcome, local_input)
         poll = batch.poll if outcome and outcome["job"] else None
         try:
             job = self._finish_submission(job, request, upload, local_input, poll)
@@ -224,40 +226,25 @@ class Client:
         return next((job for job in jobs if job.document["request_id"] == request_id), None)
 
     def _submit_single_job(self, members: dict[str, object], request_id: str | None, local_input: LocalInput, retry_failed: bool) -> Job:
-        def submit() -> Job:
-            request, upload = self._create_request(members, request_id, local_input)
-            return self._finish_submission(self._send_first_submission(request, None), request, upload, local_input, None)
+        def submit(replaced_job: Job | None) -> Job:
+            request, upload = self._create_request(members, request_id, local_input, replaced_job)
+            return self._finish_submission(self._send_first_submission(request, None, local_input), request, upload, local_input, None)
 
         return self._submit_or_replace(self._find_job(request_id) if retry_failed else None, submit)
 
-    def _submit_or_replace(self, earlier_job: Job | None, submit: Callable[[], Job]) -> Job:
+    def _submit_or_replace(self, earlier_job: Job | None, submit: Callable[[Job | None], Job]) -> Job:
         if earlier_job and (not earlier_job.is_terminal or earlier_job.state == "SUCCEEDED"):
             try:
-                job = submit()
+                job = submit(None)
                 # An offer of other files ends a job that is still uploading.
                 if job.id != earlier_job.id or not job.reason or job.reason.code != "INPUT_CHANGED":
                     return job
             except WinnowError as error:
                 if error.code != "INPUT_CHANGED":
                     raise
-        if earlier_job:
-            self._free_request_id(earlier_job)
-        return submit()
+        return submit(earlier_job)
 
-    def _free_request_id(self, job: Job) -> None:
-        try:
-            if not job.is_terminal:
-                # An export cannot be cancelled, and must not overtake the new job's.
-                job = self.wait_for_job(self.cancel_job(job.id).id)
-            if job.tables:
-                self._transport.request_json("POST", f"{_get_job_path(job.id)}/detach")
-            else:
-                self.delete_job(job.id)
-        except WinnowError as error:
-            if error.code != "JOB_NOT_FOUND":
-                raise
-
-    def _send_first_submission(self, request: dict[str, object], outcome: Mapping[str, Any] | None) -> Job:
+    def _send_first_submission(self, request: dict[str, object], outcome: Mapping[str, Any] | None, local_input: LocalInput) -> Job:
         """outcome is the reply to request, if a batch has sent it."""
         try:
             if outcome and outcome["job"]:
@@ -266,15 +253,19 @@ class Client:
                 raise WinnowError(outcome["error"]["code"], outcome["error"]["message"])
             return self._request_job("POST", "/v1/jobs", request)
         except WinnowError as error:
-            # A job that starts from its own earlier result has changed its side input itself.
-            job = self._find_job(str(request["request_id"])) if error.code == "INPUT_CHANGED" else None
-            names = [name for name, location in job.side_inputs.items() if self._is_own_result(job, Path(location))] if job else []
-            if not job or not names:
+            # An input may only be gone, or a job that starts from its own result may have overwritten it.
+            job = self._find_job(str(request["request_id"])) if error.code == "INPUT_CHANGED" and "replaced_job_id" not in request else None
+            evidence = self._describe_overwritten_inputs(job) | _describe_absent_inputs(request, local_input) if job and job.state != "LOADING" else {}
+            if not evidence:
                 raise
-        return self._request_job("POST", "/v1/jobs", dict(request, side_input_result_job_id=job.id, overwritten_side_inputs=names))
+        return self._request_job("POST", "/v1/jobs", request | evidence)
+
+    def _describe_overwritten_inputs(self, job: Job) -> dict[str, object]:
+        names = [name for name, location in job.side_inputs.items() if self._is_own_result(job, Path(location))]
+        return {"side_input_result_job_id": job.id, "overwritten_side_inputs": names} if names else {}
 
     def _is_own_result(self, job: Job, side_file: Path) -> bool:
-        if not job.tables or not side_file.is_file():
+        if job.state != "SUCCEEDED" or not side_file.is_file():
             return False
         with tempfile.TemporaryDirectory() as directory:
             # The name selects the format.
@@ -282,18 +273,22 @@ class Client:
             self._download_table(job, result_file, "result")
             return filecmp.cmp(result_file, side_file, shallow=False)
 
-    def _create_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> tuple[dict[str, object], Upload | None]:
+    def _create_request(
+        self, members: dict[str, object], request_id: str | None, local_input: LocalInput, replaced_job: Job | None
+    ) -> tuple[dict[str, object], Upload | None]:
         """Lists the local files, which blocks while their file system does not respond."""
         request = dict(members, request_id=request_id or str(uuid.uuid4()), submission_id=str(uuid.uuid4()))
         if request_id in self._run_ids_by_request_id:
             request["batch_run_id"] = self._run_ids_by_request_id[request_id]
+        if replaced_job:
+            request.update(self._describe_overwritten_inputs(replaced_job), replaced_job_id=replaced_job.id)
         try:
             upload = local_input.find_upload()
             offer = upload.offer if upload else None
         except WinnowError as error:
             # Once a job has left LOADING, the cluster decides whether its input is gone or changed.
             earlier_job = self._find_job(request_id)
-            if not earlier_job or earlier_job.state == "LOADING":
+            if not earlier_job or earlier_job.state == "LOADING" or replaced_job:
                 raise
             upload, offer = None, {"files": [], "failure": _describe_failure(error)}
         request["files_withheld"] = (not (offer and offer["files"]) and _has_local_files(local_input.location)) or bool(
@@ -393,6 +388,27 @@ def _convert_to_entry(spec: Mapping[str, object]) -> dict[str, object]:
     input_options = cast(Mapping[str, object], entry.pop("input_options", None) or {})
     side_inputs = cast(Mapping[str, object], entry.pop("side_inputs", None) or {})
     return {**entry, **input_options, **{key: _encode_value(location) for key, location in side_inputs.items()}}
+
+
+def _describe_absent_inputs(request: Mapping[str, Any], local_input: LocalInput) -> dict[str, object]:
+    """Names the local inputs without any part, if request may make them appear changed, and adds the other inputs' files."""
+    failure = (request["upload"] or {}).get("failure")
+    locations = {"input": local_input.location, **local_input.side_locations}
+    names = [name for name, location in locations.items() if _is_absent(location)] if failure or request["files_withheld"] else []
+    evidence: dict[str, object] = {"absent_inputs": names} if names else {}
+    if failure and "input" in names:
+        with suppress(WinnowError):
+            if side_files := replace(local_input, location="").find_upload():
+                # The failure still refuses a new job, in case the earlier one is deleted meanwhile.
+                evidence["upload"] = dict(side_files.offer, failure=failure)
+    return evidence
+
+
+def _is_absent(location: str) -> bool:
+    try:
+        return location.startswith("/") and not list_parts(location)
+    except (WinnowError, OSError):
+        return False
 
 
 def _has_local_files(location: str) -> bool:

@@ -117,14 +117,21 @@ def rename_earlier_tables(primary_file: Path) -> None:
             file.rename(_get_renamed_file(file))
 
 
-def restore_earlier_tables(primary_file: Path) -> None:
-    """Undoes rename_earlier_tables, because the next job may start from that result."""
+def restore_earlier_tables(primary_file: Path) -> bool:
+    """Undoes rename_earlier_tables for a job that starts from that result, and returns whether it had to."""
     if os.path.lexists(primary_file) or not _get_renamed_file(primary_file).is_file():
-        return
+        return False
     with _RENAME_LOCK, _lock_renames(primary_file.parent):
         for file in reversed(_list_files(primary_file)):
             if _get_renamed_file(file).is_file() and not os.path.lexists(file):
                 _get_renamed_file(file).rename(file)
+    return True
+
+
+def delete_renamed_tables(primary_file: Path) -> None:
+    """Deletes what rename_earlier_tables has kept, once a new result has taken its place."""
+    for file in filter(Path.is_file, map(_get_renamed_file, _list_files(primary_file))):
+        file.unlink(missing_ok=True)
 
 
 def _list_files(primary_file: Path) -> list[Path]:

@@ -8,9 +8,11 @@ record JobIdentity(String requestId, long submittedAtMillis) {
     this(status.requestId(), status.submittedAtMillis());
   }
 
-  /** A detached job has no request id, but keeps its submission time. */
+  /**
+   * A detached job and a pending replacement have no request id, but keep their submission time.
+   */
   boolean matchesJob(JobStatus status) {
-    return status.requestId().isEmpty()
+    return (status.requestId().isEmpty() || requestId.isEmpty())
         ? status.submittedAtMillis() == submittedAtMillis
         : status.requestId().equals(requestId);
   }

@@ -10,22 +10,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Submits a job in place of an earlier one with its request id, if that one did not succeed or its
- * input has changed. A replaced job keeps its result until it expires. A job with {@code
- * RESULT_LOST} stays, because a worker may return with its replicas.
+ * input has changed. The cluster keeps an accepted job or a result under that id until the
+ * replacement is accepted, and a replaced result until it expires. A job with {@code RESULT_LOST}
+ * stays, because a worker may return with its replicas.
  */
 public final class JobReplacement {
-  /** A call of {@link WinnowClient#submitJob} or {@link WinnowClient#submitBatchJob}. */
+  /**
+   * A call of {@link WinnowClient#submitJob} or {@link WinnowClient#submitBatchJob}, on this
+   * thread.
+   */
   @FunctionalInterface
   public interface Submitter {
     JobStatus submitJob() throws InterruptedException;
   }
 
-  private final WinnowClient client;
+  /** The job that a {@link JobSubmission} of this thread replaces. */
+  static final ScopedValue<JobStatus> REPLACED_JOB = ScopedValue.newInstance();
+
   private final Consumer<String> noticeListener;
 
   /** {@code noticeListener} receives a line for each replaced job. */
   public JobReplacement(WinnowClient client, Consumer<String> noticeListener) {
-    this.client = client;
     this.noticeListener = noticeListener;
   }
 
@@ -60,33 +65,20 @@ public final class JobReplacement {
                 failure == null
                     ? "whose input has changed"
                     : "which ended with " + failure.code()));
-    freeRequestId(earlierJob);
-    return submitter.submitJob();
+    JobStatus status = ScopedValue.where(REPLACED_JOB, earlierJob).call(submitter::submitJob);
+    if (status.requestId().isEmpty()) {
+      noticeListener.accept(
+          "Job %s is not replaced, because job %s was not accepted"
+              .formatted(earlierJob.id(), status.id()));
+    } else if (earlierJob.result() != null) {
+      noticeListener.accept(
+          "'winnow result %s' still downloads its result".formatted(earlierJob.id()));
+    }
+    return status;
   }
 
   /** Returns why {@code job} is replaced whatever its input is, or null. */
   public static @Nullable Reason findFailure(JobStatus job) {
     return job.state() == JobState.SUCCEEDED ? null : job.reason();
-  }
-
-  private void freeRequestId(JobStatus earlierJob) throws InterruptedException {
-    try {
-      JobStatus job = earlierJob;
-      if (!job.state().isTerminal()) {
-        // An export cannot be cancelled, and must not overtake the new job's.
-        job = client.waitForJob(client.cancelJob(job.id()).id(), null, _ -> {});
-      }
-      if (job.result() == null) {
-        client.deleteJob(job.id());
-      } else {
-        client.detachJob(job.id());
-        noticeListener.accept("'winnow result %s' still downloads its result".formatted(job.id()));
-      }
-    } catch (WinnowException e) {
-      // An expiry or another client's deletion frees the request id too.
-      if (e.getCode() != ErrorCode.JOB_NOT_FOUND) {
-        throw e;
-      }
-    }
   }
 }

@@ -38,11 +38,12 @@ final class JobSubmission {
       String requestId,
       @Nullable String batchRunId,
       JobSpec spec,
-      boolean forceUpload) {
+      boolean forceUpload)
+      throws InterruptedException {
     this.client = client;
     offers = new OfferLister(spec, forceUpload);
     UploadOffer offer = offers.findOffer();
-    request =
+    SubmitRequest plainRequest =
         new SubmitRequest(
             requestId,
             spec,
@@ -50,6 +51,17 @@ final class JobSubmission {
             batchRunId,
             UUID.randomUUID().toString(),
             SubmissionEvidence.hasWithheldFiles(spec, offer));
+    JobStatus replacedJob =
+        JobReplacement.REPLACED_JOB.isBound() ? JobReplacement.REPLACED_JOB.get() : null;
+    request =
+        replacedJob == null || !replacedJob.requestId().equals(requestId)
+            ? plainRequest
+            : plainRequest
+                .withReplacedJob(replacedJob.id())
+                .withEvidence(
+                    replacedJob.id(),
+                    SubmissionEvidence.listOverwrittenSideInputs(client, replacedJob),
+                    List.of());
   }
 
   SubmitRequest getRequest() {
@@ -75,16 +87,25 @@ final class JobSubmission {
         : handleRefusal(new WinnowException(error));
   }
 
-  /** A job that starts from its own earlier result has changed its side input itself. */
+  /**
+   * An input may only be gone, or a job that starts from its own result may have overwritten it.
+   */
   private JobStatus handleRefusal(WinnowException refusal) throws InterruptedException {
     JobStatus job =
-        refusal.getCode() == ErrorCode.INPUT_CHANGED ? client.findJob(request.requestId()) : null;
-    List<String> names =
-        job == null ? List.of() : SubmissionEvidence.listOverwrittenSideInputs(client, job);
-    if (job == null || names.isEmpty()) {
+        refusal.getCode() == ErrorCode.INPUT_CHANGED && request.replacedJobId() == null
+            ? client.findJob(request.requestId())
+            : null;
+    if (job == null || job.state() == JobState.LOADING) {
       throw refusal;
     }
-    return client.sendSubmission(request.withSideInputResult(job.id(), names));
+    List<String> overwrittenNames = SubmissionEvidence.listOverwrittenSideInputs(client, job);
+    List<String> absentNames = SubmissionEvidence.listAbsentInputs(request);
+    if (overwrittenNames.isEmpty() && absentNames.isEmpty()) {
+      throw refusal;
+    }
+    UploadOffer offer = SubmissionEvidence.addRemainingFiles(request, absentNames);
+    return client.sendSubmission(
+        request.withUpload(offer).withEvidence(job.id(), overwrittenNames, absentNames));
   }
 
   /** Offers and uploads the input as required, and returns the first status after LOADING. */

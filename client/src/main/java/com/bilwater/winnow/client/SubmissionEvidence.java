@@ -1,10 +1,13 @@
 package com.bilwater.winnow.client;
 
+import com.bilwater.winnow.client.upload.OfferLister;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.stores.listing.LocalInputFiles;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,42 @@ final class SubmissionEvidence {
         || (offer != null
             && offer.failure() != null
             && spec.getSideInputs().values().stream().anyMatch(SubmissionEvidence::hasFiles));
+  }
+
+  /** Returns the local inputs without any part, if the request may make them appear changed. */
+  static List<String> listAbsentInputs(SubmitRequest request) {
+    if (!request.filesWithheld()
+        && (request.upload() == null || request.upload().failure() == null)) {
+      return List.of();
+    }
+    Map<String, String> locations = new LinkedHashMap<>(request.job().getSideInputs());
+    locations.put(SubmitRequest.MAIN_INPUT, request.job().input());
+    locations.values().removeIf(location -> !isAbsent(location));
+    return List.copyOf(locations.keySet());
+  }
+
+  private static boolean isAbsent(String location) {
+    try {
+      return !location.contains("://") && LocalInputFiles.listFiles(location, 0, _ -> {}).isEmpty();
+    } catch (WinnowException failure) {
+      return failure.getCode() == ErrorCode.INPUT_NOT_FOUND;
+    }
+  }
+
+  /** Returns a failed offer with the files of the inputs other than {@code absentNames}. */
+  static @Nullable UploadOffer addRemainingFiles(SubmitRequest request, List<String> absentNames) {
+    UploadOffer offer = request.upload();
+    if (offer == null || offer.failure() == null) {
+      return offer;
+    }
+    JobSpec spec = request.job();
+    // A client lists no location with a scheme. Without forcing, it omits absent side inputs too.
+    String input = absentNames.contains(SubmitRequest.MAIN_INPUT) ? "absent://" : spec.input();
+    JobSpec remaining =
+        JobSpec.builder(spec.type(), input).sideInputs(spec.getSideInputs()).build();
+    UploadOffer files = new OfferLister(remaining, false).findOffer();
+    // The failure still refuses a new job, in case the earlier one is deleted meanwhile.
+    return files == null ? offer : files.withFailure(offer.failure());
   }
 
   private static boolean hasFiles(String location) {
@@ -57,7 +97,7 @@ final class SubmissionEvidence {
 
   private static boolean isOwnResult(WinnowClient client, JobStatus job, String location)
       throws InterruptedException {
-    if (job.result() == null || !Files.isRegularFile(Path.of(location))) {
+    if (job.state() != JobState.SUCCEEDED || !Files.isRegularFile(Path.of(location))) {
       return false;
     }
     try {

@@ -57,6 +57,8 @@ public final class MockS3Server implements AutoCloseable {
     TRUNCATED_BODY(0, ""),
     IGNORED_PRECONDITION(0, ""),
     WRONG_RANGE(0, ""),
+    /** The response to HEAD has no metadata, as if it ended after its entity tag. */
+    TRUNCATED_HEADERS(0, ""),
     /** The connection closes, and the request takes effect in {@link #applyDelayedRequest}. */
     DELAYED_REQUEST(0, ""),
     /** The request takes effect, and does so again in {@link #applyDelayedRequest}. */
@@ -163,7 +165,10 @@ public final class MockS3Server implements AutoCloseable {
     return uploads.values().stream().mapToInt(upload -> upload.parts().size()).sum();
   }
 
-  /** Allows reads without {@code If-Match} under {@code prefix}; all other reads require it. */
+  /**
+   * Allows reads without {@code If-Match} under {@code prefix}; all other reads of more than the
+   * first byte require it.
+   */
   public void addImmutablePrefix(String prefix) {
     immutablePrefixes.add(prefix);
   }
@@ -238,6 +243,9 @@ public final class MockS3Server implements AutoCloseable {
       if (fault == Fault.LOST_RESPONSE) {
         throw new IOException(fault.name());
       } else if (response.body().isEmpty()) {
+        if (fault == Fault.TRUNCATED_HEADERS) {
+          exchange.getResponseHeaders().keySet().removeIf(name -> name.startsWith(METADATA_PREFIX));
+        }
         exchange.sendResponseHeaders(response.status(), -1);
       } else {
         sendResponse(exchange, response.status(), response.body().getBytes(UTF_8), fault);
@@ -285,12 +293,18 @@ public final class MockS3Server implements AutoCloseable {
           listParts(upload, Integer.parseInt("0" + getParameter(exchange, "part-number-marker")));
       case "POST" -> completeUpload(exchange, key, uploadId, new String(body, UTF_8));
       case "PUT" -> {
+        String source = exchange.getRequestHeaders().getFirst("x-amz-copy-source");
+        byte[] content =
+            source == null
+                ? body
+                : findObject(URLDecoder.decode(source, UTF_8).substring(BUCKET_PATH.length()))
+                    .orElseThrow();
         upload
             .parts()
             .put(
                 Integer.valueOf(getParameter(exchange, "partNumber")),
-                new S3Object(body, Map.of()));
-        yield new Response(200, "");
+                new S3Object(content, Map.of()));
+        yield new Response(200, source == null ? "" : "<CopyPartResult></CopyPartResult>");
       }
       default -> {
         uploads.remove(uploadId);
@@ -436,7 +450,8 @@ public final class MockS3Server implements AutoCloseable {
     if (object == null
         || (fault != Fault.IGNORED_PRECONDITION
             && (exchange.getRequestHeaders().containsKey("If-Match")
-                || immutablePrefixes.stream().noneMatch(key::startsWith))
+                || (immutablePrefixes.stream().noneMatch(key::startsWith)
+                    && !exchange.getRequestHeaders().getFirst("Range").equals("bytes=0-0")))
             && !object.entityTag().equals(exchange.getRequestHeaders().getFirst("If-Match")))) {
       exchange.sendResponseHeaders(object == null ? 404 : 412, -1);
       return;
@@ -445,6 +460,7 @@ public final class MockS3Server implements AutoCloseable {
     int firstByte = fault == Fault.WRONG_RANGE ? 0 : Integer.parseInt(range[1]);
     int lastByte = Integer.parseInt(range[2]);
     exchange.getResponseHeaders().set("ETag", object.entityTag());
+    exchange.getResponseHeaders().putAll(object.metadata());
     exchange
         .getResponseHeaders()
         .set(

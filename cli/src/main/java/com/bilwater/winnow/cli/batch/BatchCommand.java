@@ -107,16 +107,17 @@ public final class BatchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    ExportedObjects objects = new ExportedObjects(System.getenv());
     try (BatchOutput destination =
         ObjectOutputOption.isObjectLocation(outputLocation)
             ? new BatchPrefix(
-                BatchPrefix.parsePrefix(outputLocation), outputFormat, readJobs(), objects)
+                BatchPrefix.parsePrefix(outputLocation),
+                outputFormat,
+                readJobs(),
+                new ExportedObjects(System.getenv()))
             : new BatchDirectory(
                 LocalPathConverter.parsePath("--output", outputLocation),
                 outputFormat,
                 readJobs(),
-                objects,
                 InputMatcher.createFactory())) {
       return runBatch(destination);
     }

@@ -30,7 +30,6 @@ final class BatchJob {
   private @Nullable Future<JobStatus> batchStatus;
 
   private volatile @Nullable JobStatus lastStatus;
-  private volatile boolean endedEarlier = true;
 
   /** {@code earlierJob} is the job that {@code --retry-failed} may replace. */
   BatchJob(
@@ -48,7 +47,9 @@ final class BatchJob {
     return spec;
   }
 
-  /** Returns false if an input must respond, or a failed job be deleted, before the submission. */
+  /**
+   * Returns false if an input must respond, or a failed job be replaced, in a separate submission.
+   */
   boolean isReady() {
     return destination.hasCheckedInputs(spec)
         && (earlierJob == null || JobReplacement.findFailure(earlierJob) == null);
@@ -61,9 +62,6 @@ final class BatchJob {
   void recordStatus(JobStatus status) {
     progress.accept(status);
     lastStatus = status;
-    if (!status.state().isTerminal()) {
-      endedEarlier = false;
-    }
   }
 
   JobOutcome runJob(WinnowClient client, BatchRun run, boolean forceUpload)
@@ -84,9 +82,9 @@ final class BatchJob {
       if (status.state() == JobState.SUCCEEDED) {
         destination.downloadResult(client, spec, status);
       }
-      return new JobOutcome(spec, status, null, endedEarlier);
+      return new JobOutcome(spec, status, null);
     } catch (IOException | UncheckedIOException | WinnowException e) {
-      return new JobOutcome(spec, lastStatus, Failures.getReason(e), false);
+      return new JobOutcome(spec, lastStatus, Failures.getReason(e));
     }
   }
 

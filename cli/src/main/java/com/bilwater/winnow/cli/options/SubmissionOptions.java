@@ -48,6 +48,7 @@ public final class SubmissionOptions {
       throws InterruptedException {
     return failedRetried
         ? client.listJobs(getRequestId()).stream()
+            .filter(job -> !job.requestId().isEmpty())
             .collect(Collectors.toMap(JobStatus::requestId, job -> job))
         : Map.of();
   }

@@ -39,7 +39,6 @@ public final class BatchDirectory implements BatchOutput {
   private final JobInputs inputs;
   private final PreviousDirectory previous;
   private final WrittenFiles writtenFiles;
-  private final ExportedObjects objects;
   private final Map<String, String> versionsByFile = new ConcurrentHashMap<>();
   private final Map<String, List<OutputManifest.Table>> tablesByJobName = new HashMap<>();
 
@@ -56,12 +55,10 @@ public final class BatchDirectory implements BatchOutput {
       Path path,
       ResultFormat format,
       List<JobSpec> jobs,
-      ExportedObjects objects,
       Function<String, InputMatcher> matcherFactory) {
     this.path = path;
     this.format = format;
     this.jobs = jobs;
-    this.objects = objects;
     manifestFile = path.resolve(OutputManifest.FILE_NAME);
     inputs = new JobInputs(jobs, matcherFactory);
     previous = new PreviousDirectory(path);
@@ -247,14 +244,9 @@ public final class BatchDirectory implements BatchOutput {
   @Override
   public List<JobOutcome> finishBatch(String requestId, List<JobOutcome> jobOutcomes)
       throws IOException {
-    List<JobOutcome> objectOutcomes =
-        objects.verifyOutcomes(
-            jobOutcomes,
-            JobOutcome::endedEarlier,
-            (_, code) -> code == ErrorCode.OUTPUT_NOT_ALLOWED);
     try (OutputLock _ = OutputLock.lockRenames(path)) {
       List<JobOutcome> outcomes = new ArrayList<>();
-      for (JobOutcome outcome : objectOutcomes) {
+      for (JobOutcome outcome : jobOutcomes) {
         outcomes.add(verifyFiles(outcome));
       }
       writeManifest(requestId, outcomes);
@@ -310,6 +302,7 @@ public final class BatchDirectory implements BatchOutput {
     String manifestText =
         OutputManifest.formatManifest(
             requestId,
+            null,
             outcomes,
             job ->
                 Objects.requireNonNullElse(job.output(), BatchOutput.formatFileName(job, format)),

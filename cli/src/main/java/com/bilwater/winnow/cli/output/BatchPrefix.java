@@ -2,7 +2,6 @@ package com.bilwater.winnow.cli.output;
 
 import com.bilwater.winnow.cli.options.ObjectOutputOption;
 import com.bilwater.winnow.client.download.InputMatcher;
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +23,12 @@ import java.util.stream.Collectors;
  */
 public final class BatchPrefix implements BatchOutput {
   private static final String CONTENT_TYPE = "application/json";
+  private static final String UNMATCHED_ENTITY_TAG = "\"00000000000000000000000000000000\"";
+
+  /**
+   * Gives the manifest an entity tag that differs from that of an earlier run of the same batch.
+   */
+  private final String runId = UUID.randomUUID().toString();
 
   private final String prefix;
   private final List<JobSpec> jobs;
@@ -67,13 +73,13 @@ public final class BatchPrefix implements BatchOutput {
 
   @Override
   public void startBatch() {
-    boolean manifestVisible = findManifestText().isPresent();
+    Optional<StoredText> manifest = findManifestText();
     try {
-      manifestWriter.deleteObject();
+      deleteManifest(manifest);
       manifestWritable = true;
     } catch (WinnowException e) {
       S3ObjectWriter.requireDeniedAccess(e);
-      if (manifestVisible) {
+      if (manifest.isPresent()) {
         throw new WinnowException(
             e.getCode(),
             "%s%s of an earlier batch would stay beside the new results; delete it, allow s3:DeleteObject, or choose another --output: %s"
@@ -85,6 +91,29 @@ public final class BatchPrefix implements BatchOutput {
           prefix, OutputManifest.FILE_NAME, e.getMessage());
     }
     warnAboutOtherFormats();
+  }
+
+  /**
+   * Deletes with a condition, so that a delayed request spares the new manifest. Without a
+   * manifest, the request only shows the access.
+   */
+  private void deleteManifest(Optional<StoredText> manifest) {
+    try {
+      String entityTag = manifest.map(StoredText::entityTag).orElse(UNMATCHED_ENTITY_TAG);
+      if (manifestWriter.deleteObject(entityTag, () -> true)
+          || manifestWriter.findText().isEmpty()) {
+        return;
+      }
+    } catch (WinnowException e) {
+      S3ObjectWriter.requireDeniedAccess(e);
+    }
+    // The client may not read the manifest, it has changed, or the server rejects every condition.
+    Optional<StoredText> current = findManifestText();
+    if (current.isPresent() && !current.equals(manifest)) {
+      deleteManifest(current);
+    } else {
+      manifestWriter.deleteObject();
+    }
   }
 
   private Optional<StoredText> findManifestText() {
@@ -122,7 +151,7 @@ public final class BatchPrefix implements BatchOutput {
     // An object can change while a request for the manifest is under way. Errors only accumulate.
     while (true) {
       Optional<StoredText> stored = findManifestText();
-      outcomes = verifyOutcomes(outcomes);
+      outcomes = objects.verifyOutcomes(outcomes);
       String text = formatManifest(requestId, outcomes);
       String storedText = stored.map(StoredText::text).orElse("");
       if (text.equals(writtenText) || text.equals(storedText)) {
@@ -152,16 +181,10 @@ public final class BatchPrefix implements BatchOutput {
     return outcomes;
   }
 
-  private List<JobOutcome> verifyOutcomes(List<JobOutcome> outcomes) {
-    return objects.verifyOutcomes(
-        outcomes,
-        _ -> true,
-        (outcome, code) -> code == ErrorCode.OUTPUT_NOT_ALLOWED && !outcome.endedEarlier());
-  }
-
   private String formatManifest(String requestId, List<JobOutcome> outcomes) {
     return OutputManifest.formatManifest(
         requestId,
+        runId,
         outcomes,
         job -> formatRelativeLocation(getLocation(job)),
         Map.of(),

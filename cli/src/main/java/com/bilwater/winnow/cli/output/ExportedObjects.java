@@ -15,8 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -66,25 +64,17 @@ public final class ExportedObjects {
   }
 
   /**
-   * Returns {@code outcomes}, with an error for each selected job whose objects are not its result.
-   *
-   * @param toleratedFailure whether a job's status is evidence enough after a failed request
+   * Returns {@code outcomes}, with an error for each job whose objects have been replaced during
+   * the batch. Without read access, the workers' check at the export or the attachment is the last
+   * one.
    */
-  List<JobOutcome> verifyOutcomes(
-      List<JobOutcome> outcomes,
-      Predicate<JobOutcome> selector,
-      BiPredicate<JobOutcome, ErrorCode> toleratedFailure) {
+  List<JobOutcome> verifyOutcomes(List<JobOutcome> outcomes) {
     return outcomes.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                MAX_CONCURRENT_REQUESTS,
-                outcome ->
-                    selector.test(outcome) ? verifyOutcome(outcome, toleratedFailure) : outcome))
+        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, this::verifyOutcome))
         .toList();
   }
 
-  private JobOutcome verifyOutcome(
-      JobOutcome outcome, BiPredicate<JobOutcome, ErrorCode> toleratedFailure) {
+  private JobOutcome verifyOutcome(JobOutcome outcome) {
     JobStatus.Result result = outcome.findDeliveredResult();
     String output = outcome.spec().output();
     if (result == null || output == null) {
@@ -101,10 +91,7 @@ public final class ExportedObjects {
         if (location.equals(output)) {
           exportIdsByOutput.put(output, metadata.exportId());
         }
-        // Release 2.0.0 wrote no result digests.
-        if (!metadata.digest().equals(table.digest())
-            || !(metadata.resultDigests().isEmpty()
-                || metadata.resultDigests().equals(resultDigests))) {
+        if (!metadata.isTable(table.digest(), resultDigests)) {
           return outcome.withError(
               new Reason(
                   ErrorCode.OUTPUT_CHANGED,
@@ -112,11 +99,11 @@ public final class ExportedObjects {
                       .formatted(location, jobId)));
         }
       } catch (WinnowException e) {
-        if (!toleratedFailure.test(outcome, e.getCode())) {
+        if (e.getCode() != ErrorCode.OUTPUT_NOT_ALLOWED) {
           return outcome.withError(
               new Reason(
                   e.getCode(),
-                  "Cannot check that %s is still the result of job %s, which needs s3:GetObject: %s"
+                  "Cannot check that %s is still the result of job %s: %s"
                       .formatted(location, jobId, e.getReason().message())));
         }
       }

@@ -16,15 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status the last status received, if any
  * @param error why the client could not submit the job, follow it or download its result
- * @param endedEarlier whether the job had already ended when the client attached to it
  */
-public record JobOutcome(
-    JobSpec spec, @Nullable JobStatus status, @Nullable Reason error, boolean endedEarlier) {
+public record JobOutcome(JobSpec spec, @Nullable JobStatus status, @Nullable Reason error) {
   /** Stands for the job's state when the client failed; the job itself may still succeed. */
   private static final String ERROR_STATE = "ERROR";
 
   JobOutcome withError(Reason reason) {
-    return new JobOutcome(spec, status, reason, endedEarlier);
+    return new JobOutcome(spec, status, reason);
   }
 
   public String getState() {

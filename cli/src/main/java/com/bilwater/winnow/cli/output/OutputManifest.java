@@ -22,9 +22,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The content of {@code _MANIFEST.json}, which a batch writes beside its results. */
-public record OutputManifest(int version, String requestId, List<Entry> jobs) {
+public record OutputManifest(
+    int version, String requestId, @Nullable String runId, List<Entry> jobs) {
   static final String FILE_NAME = "_MANIFEST.json";
-  static final OutputManifest EMPTY = new OutputManifest(1, "", List.of());
+  static final OutputManifest EMPTY = new OutputManifest(1, "", null, List.of());
 
   /** One job. Releases before 3.0.0 wrote no {@code tables}. */
   public record Entry(
@@ -135,6 +136,7 @@ public record OutputManifest(int version, String requestId, List<Entry> jobs) {
    */
   static String formatManifest(
       String requestId,
+      @Nullable String runId,
       List<JobOutcome> outcomes,
       Function<JobSpec, String> fileNamer,
       Map<String, String> versionsByFile,
@@ -168,6 +170,6 @@ public record OutputManifest(int version, String requestId, List<Entry> jobs) {
               result == null ? null : result.digest(),
               tables));
     }
-    return OutputOptions.formatJson(new OutputManifest(1, requestId, entries)) + "\n";
+    return OutputOptions.formatJson(new OutputManifest(1, requestId, runId, entries)) + "\n";
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.JobState;
@@ -13,9 +12,11 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,20 +67,25 @@ class JobRemovalTest {
   }
 
   @Test
-  void retryContinuesAfterTheResponseToItsDeletionIsLost() {
+  void retryLeavesTheRemovalToTheClusterAndSurvivesALostResponse() {
     cluster.submissionState = JobState.REFUSED;
     assertThat(cluster.runCommand(BATCH)).isEqualTo(ExitStatus.REFUSED);
     cluster.submissionState = JobState.SUCCEEDED;
-    AtomicBoolean responseLost = new AtomicBoolean();
+    List<String> requests = new CopyOnWriteArrayList<>();
     cluster.requestHook =
         request -> {
-          if (request.startsWith("DELETE") && !responseLost.getAndSet(true)) {
+          boolean first = !requests.contains(request);
+          requests.add(request);
+          if (request.equals("POST /v1/jobs") && first) {
             throw new IOException("The response is lost");
           }
         };
 
     assertThat(cluster.runCommand(BATCH + " --retry-failed")).isZero();
-    assertThat(responseLost).isTrue();
+    assertThat(requests)
+        .contains("POST /v1/jobs")
+        .noneMatch(request -> request.matches("DELETE.*|.*/(cancel|detach)"));
+    assertThat(getJob().get("id").getAsString()).isEqualTo("2");
   }
 
   @Test
@@ -87,13 +93,11 @@ class JobRemovalTest {
     cluster.submissionState = JobState.REFUSED;
     assertThat(cluster.runCommand(BATCH)).isEqualTo(ExitStatus.REFUSED);
     cluster.submissionState = JobState.SUCCEEDED;
-    String lookup = "GET /v1/jobs/" + getJob().get("id").getAsString();
     AtomicBoolean jobDeleted = new AtomicBoolean();
     cluster.requestHook =
         request -> {
-          if (request.equals(lookup) && !jobDeleted.getAndSet(true)) {
+          if (request.equals("GET /v1/jobs?request_id=night") && !jobDeleted.getAndSet(true)) {
             cluster.jobsByRequestId.remove("night/forest");
-            throw new WinnowException(ErrorCode.JOB_NOT_FOUND, "The job was deleted");
           }
         };
 
@@ -141,17 +145,5 @@ class JobRemovalTest {
 
     assertThat(cluster.runCommand(BATCH + " --retry-failed")).isZero();
     assertThat(getJob()).isSameAs(job);
-  }
-
-  @Test
-  void retryKeepsTheResultOfAFailedExport() {
-    assertThat(cluster.runCommand(BATCH)).isZero();
-    JsonObject job = getJob();
-    job.addProperty("state", "FAILED");
-    job.add("reason", ApiJson.GSON.toJsonTree(new Reason(ErrorCode.OUTPUT_UNWRITABLE, "Outage")));
-    cluster.submissionState = JobState.REFUSED;
-
-    assertThat(cluster.runCommand(BATCH + " --retry-failed")).isEqualTo(ExitStatus.REFUSED);
-    assertThat(cluster.jobsByRequestId).containsValue(job);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.output.BatchDirectory;
-import com.bilwater.winnow.cli.output.ExportedObjects;
 import com.bilwater.winnow.cli.output.JobOutcome;
 import com.bilwater.winnow.cli.output.OutputManifest;
 import com.bilwater.winnow.client.WinnowClient;
@@ -19,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -346,11 +344,7 @@ class LocalOutputTest {
 
   private BatchDirectory createUnresolvedOutput(JobSpec... jobs) {
     return new BatchDirectory(
-        outputDirectory,
-        ResultFormat.CSV,
-        List.of(jobs),
-        new ExportedObjects(Map.of()),
-        InputMatcher::createUnresolved);
+        outputDirectory, ResultFormat.CSV, List.of(jobs), InputMatcher::createUnresolved);
   }
 
   @Test
@@ -408,12 +402,7 @@ class LocalOutputTest {
             .build();
 
     try (var output =
-        new BatchDirectory(
-            outputDirectory,
-            ResultFormat.CSV,
-            List.of(job),
-            new ExportedObjects(Map.of()),
-            InputMatcher::new)) {
+        new BatchDirectory(outputDirectory, ResultFormat.CSV, List.of(job), InputMatcher::new)) {
       output.startBatch();
       output.checkInputs(job);
     }
@@ -463,7 +452,7 @@ class LocalOutputTest {
       output.downloadResult(cluster.createClient(), forest, status);
       assertThatThrownBy(() -> output.checkInputs(reader))
           .hasMessageContaining("choose another --output");
-      output.finishBatch("1", List.of(new JobOutcome(forest, status, null, false)));
+      output.finishBatch("1", List.of(new JobOutcome(forest, status, null)));
     }
 
     assertThat(getFile("_previous/forest.csv")).exists();
@@ -490,7 +479,6 @@ class LocalOutputTest {
             outputDirectory,
             ResultFormat.CSV,
             jobs,
-            new ExportedObjects(Map.of()),
             input ->
                 input.startsWith("/mount/")
                     ? InputMatcher.createUnresolved(input)

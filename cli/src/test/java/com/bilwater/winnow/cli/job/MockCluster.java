@@ -16,6 +16,7 @@ import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.JobWait;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
@@ -148,10 +149,6 @@ final class MockCluster implements AutoCloseable {
         return new Response(200, tableName + " of " + requestId);
       }
       case "cancel" -> job.addProperty("state", "CANCELLED");
-      case "detach" -> {
-        job.addProperty("request_id", "");
-        jobsByRequestId.put("", jobsByRequestId.remove(requestId));
-      }
       case "DELETE" -> jobsByRequestId.remove(requestId);
       default -> {}
     }
@@ -191,6 +188,11 @@ final class MockCluster implements AutoCloseable {
     if (cancelledRunIds.contains(request.batchRunId())
         && !jobsByRequestId.containsKey(request.requestId())) {
       throw new WinnowException(ErrorCode.CANCELLED, "The batch was cancelled");
+    }
+    JobStatus earlier =
+        ApiJson.GSON.fromJson(jobsByRequestId.get(request.requestId()), JobStatus.class);
+    if (earlier != null && earlier.id().equals(request.replacedJobId())) {
+      jobsByRequestId.remove(request.requestId());
     }
     return jobsByRequestId.computeIfAbsent(
         request.requestId(), requestId -> createJob(requestId, request.job()));

@@ -68,6 +68,15 @@ public final class ChangeTimes {
     return (firstSum + secondSum) & SUM_MASK;
   }
 
+  /** Returns the latest change time of {@code files} in milliseconds since 1970, or 0. */
+  public static long findLatestMillis(List<InputFile> files) {
+    return files.stream()
+        .filter(file -> isSupported() && isLocal(file))
+        .mapToLong(file -> TimeUnit.NANOSECONDS.toMillis(readNanos(file)))
+        .max()
+        .orElse(0);
+  }
+
   private static long parseNanos(String version) {
     return Long.parseLong(version.substring(version.indexOf(SEPARATOR) + 1), Character.MAX_RADIX);
   }

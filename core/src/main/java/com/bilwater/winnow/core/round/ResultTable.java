@@ -2,6 +2,7 @@ package com.bilwater.winnow.core.round;
 
 import com.bilwater.winnow.core.data.Column;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A downloadable table: the concatenation of {@code runs}, which are round outputs.
@@ -54,6 +55,20 @@ public record ResultTable(
             exportId,
             tableName,
             primaryLocation.substring(extensionIndex));
+  }
+
+  /** Inverts {@link #formatLocation}. Returns null if {@code location} has no table name. */
+  public static @Nullable String findPrimaryLocation(String location) {
+    int extensionIndex = findExtensionIndex(location);
+    if (extensionIndex == location.length()) {
+      return null;
+    }
+    String stem = location.substring(0, extensionIndex);
+    int nameIndex = findExtensionIndex(stem);
+    // Without a second dot, the primary location has no extension.
+    return nameIndex == stem.length()
+        ? stem
+        : stem.substring(0, nameIndex) + location.substring(extensionIndex);
   }
 
   private static int findExtensionIndex(String location) {

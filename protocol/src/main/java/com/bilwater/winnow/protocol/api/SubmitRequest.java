@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * @param filesWithheld whether the client has input files that {@code upload} lacks
  * @param overwrittenSideInputs the names of the side inputs that are the result of {@code
  *     sideInputResultJobId}; empty for all
+ * @param absentInputs the inputs of which the client has no part: {@link #MAIN_INPUT} and names of
+ *     side inputs. The failure of {@code upload} is then no evidence about them
+ * @param replacedJobId if this job has the request id, a new job replaces it: once the new job is
+ *     accepted, or at once if this one has no result and is not accepted or has ended
  */
 public record SubmitRequest(
     String requestId,
@@ -39,7 +43,11 @@ public record SubmitRequest(
     @Nullable String submissionId,
     @Nullable String sideInputResultJobId,
     boolean filesWithheld,
-    List<String> overwrittenSideInputs) {
+    List<String> overwrittenSideInputs,
+    List<String> absentInputs,
+    @Nullable String replacedJobId) {
+  public static final String MAIN_INPUT = "input";
+
   public SubmitRequest(
       String requestId,
       JobSpec job,
@@ -47,7 +55,17 @@ public record SubmitRequest(
       @Nullable String batchRunId,
       @Nullable String submissionId,
       boolean filesWithheld) {
-    this(requestId, job, upload, batchRunId, submissionId, null, filesWithheld, List.of());
+    this(
+        requestId,
+        job,
+        upload,
+        batchRunId,
+        submissionId,
+        null,
+        filesWithheld,
+        List.of(),
+        List.of(),
+        null);
   }
 
   public SubmitRequest(
@@ -68,12 +86,45 @@ public record SubmitRequest(
         submissionId,
         sideInputResultJobId,
         filesWithheld,
-        overwrittenSideInputs);
+        overwrittenSideInputs,
+        absentInputs,
+        replacedJobId);
   }
 
-  public SubmitRequest withSideInputResult(String jobId, List<String> sideInputNames) {
+  /** Adds what the client has found out about the inputs of the job {@code jobId}. */
+  public SubmitRequest withEvidence(
+      String jobId, List<String> overwrittenNames, List<String> absentNames) {
     return new SubmitRequest(
-        requestId, job, upload, batchRunId, submissionId, jobId, filesWithheld, sideInputNames);
+        requestId,
+        job,
+        upload,
+        batchRunId,
+        submissionId,
+        overwrittenNames.isEmpty() ? null : jobId,
+        filesWithheld,
+        overwrittenNames,
+        absentNames,
+        replacedJobId);
+  }
+
+  public SubmitRequest withReplacedJob(String jobId) {
+    return new SubmitRequest(
+        requestId,
+        job,
+        upload,
+        batchRunId,
+        submissionId,
+        sideInputResultJobId,
+        filesWithheld,
+        overwrittenSideInputs,
+        absentInputs,
+        jobId);
+  }
+
+  /** Returns whether the client has found the result of {@code jobId} at a side input. */
+  public boolean hasOverwritten(long jobId, String sideInputName) {
+    return Long.toString(jobId).equals(sideInputResultJobId)
+        && (overwrittenSideInputs.isEmpty() || overwrittenSideInputs.contains(sideInputName));
   }
 
   /** Returns B if {@code requestId} is {@code B/NAME} with {@code jobName}. */

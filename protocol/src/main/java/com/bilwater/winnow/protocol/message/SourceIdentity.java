@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.input.TableSnapshot;
 import java.util.List;
 import java.util.Set;
 
@@ -10,14 +11,26 @@ import java.util.Set;
  * @param uploaded whether the files came from the client
  * @param minCopyCount the number of holders of the part that has the fewest
  * @param skippedWorkerIds the workers that were not listed
+ * @param schemaDigest the {@link TableSnapshot#computeSchemaDigest} of the input
  */
 public record SourceIdentity(
-    List<Listing> listings, boolean uploaded, int minCopyCount, Set<String> skippedWorkerIds) {
+    List<Listing> listings,
+    boolean uploaded,
+    int minCopyCount,
+    Set<String> skippedWorkerIds,
+    long schemaDigest) {
+  public SourceIdentity(
+      List<Listing> listings, boolean uploaded, int minCopyCount, Set<String> skippedWorkerIds) {
+    this(listings, uploaded, minCopyCount, skippedWorkerIds, 0);
+  }
+
   /** The files on the disk of {@code workerId}, which is empty for a shared or uploaded input. */
   public record Listing(String workerId, FileSetDigest digest) {}
 
   /** Returns the identity of an input that is not on the workers' own disks. */
-  public static SourceIdentity ofSingleListing(FileSetDigest digest, boolean uploaded) {
-    return new SourceIdentity(List.of(new Listing("", digest)), uploaded, 1, Set.of());
+  public static SourceIdentity ofSingleListing(
+      FileSetDigest digest, boolean uploaded, long schemaDigest) {
+    return new SourceIdentity(
+        List.of(new Listing("", digest)), uploaded, 1, Set.of(), schemaDigest);
   }
 }

@@ -113,8 +113,17 @@ public sealed interface TaskMessage extends Message {
    * The files that a worker sees at a location.
    *
    * @param partKeys the {@link FileSetDigest#computePartKey} of each, if they were required
+   * @param ageMillis the time since the last change of a file, if part keys were required. Unlike a
+   *     time of day, it does not depend on the worker's clock being right
+   * @param schemaDigest see {@link SourceIdentity#schemaDigest}
    */
-  record InputDigest(FileSetDigest digest, long[] partKeys) implements TaskMessage {}
+  record InputDigest(FileSetDigest digest, long[] partKeys, long ageMillis, long schemaDigest)
+      implements TaskMessage {}
+
+  /**
+   * Fails with {@code OUTPUT_CHANGED} unless the reusable keys of {@code export} have its tables.
+   */
+  record CheckExport(ExportDescriptor export) implements TaskMessage {}
 
   /** Opens a stream whose one credit is filled from a part on the worker's own disk. */
   record ReadPart(InputFile file, long position) implements TaskMessage {}

@@ -36,6 +36,7 @@ import com.bilwater.winnow.server.worker.download.DownloadHandler;
 import com.bilwater.winnow.server.worker.driverhost.DriverHost;
 import com.bilwater.winnow.server.worker.driverhost.EpochFences;
 import com.bilwater.winnow.server.worker.export.ExportCleanup;
+import com.bilwater.winnow.server.worker.export.ExportObjects;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
 import com.bilwater.winnow.server.worker.input.MarkerChecker;
 import com.bilwater.winnow.server.worker.input.PartLister;
@@ -472,6 +473,11 @@ public final class WorkerNode implements AutoCloseable {
           new ExportCleanup(
                   cleanup.lease().export(), location -> outputStore.openObject(location, () -> {}))
               .endUploads(cleanup.lease().uploadsByLocation());
+          yield new Message.Ack();
+        }
+        case TaskMessage.CheckExport(var export) -> {
+          new ExportObjects(export, location -> outputStore.openObject(location, () -> {}))
+              .requireTables();
           yield new Message.Ack();
         }
         case TaskMessage.DigestInput digest -> executor.digestInput(digest);

@@ -55,6 +55,14 @@ public final class S3ObjectWriter {
   private static final Set<Integer> CHANGE_STATUSES =
       Set.of(NOT_FOUND, HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_PRECON_FAILED);
 
+  /** The object is archived or encrypted, deleted, or empty. */
+  private static final Set<Integer> UNREADABLE_STATUSES =
+      Set.of(HttpURLConnection.HTTP_FORBIDDEN, NOT_FOUND, 416);
+
+  private static final int EXPORT_ID_LENGTH = 36;
+  private static final int MAX_PART_COUNT = 10_000;
+  private static final long COPIED_PART_BYTES = 64 << 20;
+
   /**
    * What a job stores with an object. Each component is empty unless a job wrote it.
    *
@@ -68,9 +76,25 @@ public final class S3ObjectWriter {
       String digest, String resultDigests, String exportId, Map<String, String> keysByTable) {
     public static final Metadata NONE = new Metadata("", "", "", Map.of());
 
+    /** Returns whether the object is a table of a result. Release 2.0.0 wrote no result digests. */
+    public boolean isTable(String tableDigest, String allDigests) {
+      return digest.equals(tableDigest)
+          && (resultDigests.isEmpty() || resultDigests.equals(allDigests));
+    }
+
     /** Release 2.0.0 did not mark its primary tables, so all of its tables count as extra ones. */
     public boolean isExtraTable() {
       return !resultDigests.startsWith(digest);
+    }
+
+    /** Returns whether this is consistent metadata of an export of release 4.0.0 or later. */
+    private boolean isComplete() {
+      List<String> digests = List.of(resultDigests.split(",", -1));
+      return exportId.length() == EXPORT_ID_LENGTH
+          && !digest.isEmpty()
+          && digests.contains(digest)
+          && digests.stream().allMatch(other -> other.length() == digest.length())
+          && keysByTable.size() == (isExtraTable() ? 0 : digests.size() - 1);
     }
   }
 
@@ -90,6 +114,12 @@ public final class S3ObjectWriter {
   private record Response(int status, String body, Function<String, Optional<String>> headers) {
     XmlElement parseBody() {
       return XmlElement.parse(body.strip(), false);
+    }
+
+    StoredObject parseObject() {
+      return new StoredObject(
+          headers.apply("ETag").orElseThrow(),
+          parseMetadata(name -> headers.apply(name).orElse("")));
     }
   }
 
@@ -113,14 +143,33 @@ public final class S3ObjectWriter {
     return runWithRetries(this::findObject);
   }
 
+  /**
+   * A response to HEAD that ends inside its headers looks valid. Unless its metadata is complete,
+   * the first byte of the object therefore has to prove where the headers end.
+   */
   private Optional<StoredObject> findObject(S3Client client) throws IOException {
+    Optional<StoredObject> object = sendHead(client);
+    if (object.isEmpty() || object.get().metadata().isComplete()) {
+      return object;
+    }
+    Response response = readFirstByte(client, UNREADABLE_STATUSES);
+    if (!UNREADABLE_STATUSES.contains(response.status())) {
+      return Optional.of(response.parseObject());
+    } else if (!object.equals(sendHead(client))) {
+      throw new IOException("the object has changed, or the response was truncated");
+    }
+    return object;
+  }
+
+  private Optional<StoredObject> sendHead(S3Client client) throws IOException {
     Response response = sendRequest(client, "HEAD", Map.of(), Map.of(), null, Set.of(NOT_FOUND));
-    return response.status() == NOT_FOUND
-        ? Optional.empty()
-        : Optional.of(
-            new StoredObject(
-                response.headers().apply("ETag").orElseThrow(),
-                parseMetadata(name -> response.headers().apply(name).orElse(""))));
+    return response.status() == NOT_FOUND ? Optional.empty() : Optional.of(response.parseObject());
+  }
+
+  private Response readFirstByte(S3Client client, Set<Integer> expectedStatuses)
+      throws IOException {
+    Map<String, String> headers = Map.of("range", "bytes=0-0");
+    return sendRequest(client, "GET", Map.of(), headers, null, expectedStatuses);
   }
 
   /** No job has written an object to which this process has no access. */
@@ -233,6 +282,58 @@ public final class S3ObjectWriter {
             throw createChangeFailure();
           }
           return true;
+        });
+  }
+
+  /**
+   * Has the server copy the object of {@code source} into the parts of an upload. Returns their
+   * sizes, or nothing if that object does not exist.
+   */
+  public Optional<long[]> copyParts(String uploadId, S3ObjectWriter source) {
+    Optional<Long> size = source.findObject().map(_ -> source.readByteCount());
+    if (size.isEmpty()) {
+      return Optional.empty();
+    }
+    long byteCount = size.get();
+    long partBytes = Math.max(COPIED_PART_BYTES, Math.ceilDiv(byteCount, MAX_PART_COUNT));
+    String path =
+        "/"
+            + source.location.bucket()
+            + "/"
+            + S3Signer.encodeText(source.location.key()).replace("%2F", "/");
+    long[] partSizes = new long[Math.toIntExact(Math.ceilDiv(byteCount, partBytes))];
+    for (int index = 0; index < partSizes.length; index++) {
+      long offset = index * partBytes;
+      partSizes[index] = Math.min(partBytes, byteCount - offset);
+      Map<String, String> query =
+          Map.of("partNumber", Integer.toString(index + 1), "uploadId", uploadId);
+      Map<String, String> headers = new HashMap<>(Map.of("x-amz-copy-source", path));
+      // S3 rejects a range of an object of at most 5 MB.
+      if (partSizes.length > 1) {
+        headers.put(
+            "x-amz-copy-source-range", "bytes=" + offset + "-" + (offset + partSizes[index] - 1));
+      }
+      runWithRetries(
+          client -> {
+            Response response =
+                sendRequest(client, "PUT", query, headers, createPayload(""), Set.of());
+            // S3 sends status 200 before it knows the outcome.
+            if (!response.parseBody().name().equals("CopyPartResult")) {
+              throw new IOException(
+                  "the copy failed with " + S3Client.findErrorCode(response.body()));
+            }
+            return true;
+          });
+    }
+    return Optional.of(partSizes);
+  }
+
+  private long readByteCount() {
+    return runWithRetries(
+        client -> {
+          String range =
+              readFirstByte(client, Set.of()).headers().apply("Content-Range").orElseThrow();
+          return Long.parseLong(range.substring(range.indexOf('/') + 1));
         });
   }
 
@@ -358,14 +459,16 @@ public final class S3ObjectWriter {
    * Deletes the object unless it has another tag. Some servers ignore the condition.
    *
    * @param stillRequired is asked before each request
+   * @return false if the server has rejected the condition
    */
-  public void deleteObject(String entityTag, BooleanSupplier stillRequired) {
+  public boolean deleteObject(String entityTag, BooleanSupplier stillRequired) {
     Set<Integer> expectedStatuses = new HashSet<>(CHANGE_STATUSES);
     expectedStatuses.add(NOT_IMPLEMENTED);
-    if (sendDeletion(Map.of("if-match", entityTag), expectedStatuses, stillRequired)
-        == NOT_IMPLEMENTED) {
+    int status = sendDeletion(Map.of("if-match", entityTag), expectedStatuses, stillRequired);
+    if (status == NOT_IMPLEMENTED) {
       sendDeletion(Map.of(), Set.of(), stillRequired);
     }
+    return status == NOT_FOUND || !CHANGE_STATUSES.contains(status);
   }
 
   private int sendDeletion(

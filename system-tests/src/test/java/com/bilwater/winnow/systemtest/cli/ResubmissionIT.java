@@ -174,6 +174,48 @@ class ResubmissionIT {
   }
 
   @Test
+  void attachesAfterAnUploadIsDeletedAndStillComparesItsSideInput() throws Exception {
+    writePart(0, "1,2,5");
+    Path previous =
+        Files.writeString(directory.resolve(name + "-previous.csv"), HEADER + "1,2,5\n");
+    runner.runWinnow(0, "seal %s --input-version 1".formatted(name));
+    String run =
+        "run msf --input %s --input-version 1 --previous %s --output %1$s.csv --request-id %1$s --upload --retry-failed"
+            .formatted(name, previous);
+    String jobId = runJob(run);
+
+    deletePart(0);
+    assertThat(runJob(run)).isEqualTo(jobId);
+
+    Files.writeString(previous, HEADER + "1,3,5\n");
+    runOnCluster(3, run);
+    assertThat(client.findJob(name).id()).isEqualTo(jobId);
+
+    Files.delete(previous);
+    assertThat(runJob(run)).isEqualTo(jobId);
+  }
+
+  @Test
+  void retryStartsFromNoResultThatItDiscards() throws Exception {
+    writePart(0, "1,2,5");
+    Path result = Files.writeString(directory.resolve(name + ".csv"), HEADER + "1,3,5\n");
+    String run =
+        "run msf --input %s --previous %1$s.csv --output %1$s.csv --request-id %1$s --retry-failed"
+            .formatted(name);
+    runJob(run);
+    writePart(0, "1,3,5");
+    assertThat(runOnCluster(1, run).readStdout()).contains("has overwritten its side input");
+
+    Files.writeString(result, HEADER + "1,3,5\n");
+    runJob(run);
+    assertThat(Files.readAllLines(directory.resolve(name + ".changes.csv"))).hasSize(1);
+
+    // A result without changes equals the previous one.
+    writePart(0, "1,4,5");
+    runJob(run);
+  }
+
+  @Test
   void refusesAnIdThatTheVertexTableLacks() throws Exception {
     Files.writeString(directory.resolve(name + "-edges.csv"), HEADER + "1,2,5\n2,3,5\n");
     Files.writeString(directory.resolve(name + "-sites.csv"), "id,city\n1,Oslo\n3,Rome\n");

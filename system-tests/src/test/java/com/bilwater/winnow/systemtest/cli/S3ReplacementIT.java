@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -294,6 +295,33 @@ class S3ReplacementIT {
 
     assertThat(runBatch(1, "first", "csv", Map.of())).contains("OUTPUT_CHANGED");
     assertThat(readObject(MANIFEST)).contains("ERROR").doesNotContain("SUCCEEDED");
+  }
+
+  @Test
+  void repeatedRunReportsADeletedCopy() throws Exception {
+    String options = "first --list-components --retry-failed --request-id " + prefix;
+    runJob(0, options);
+    server.deleteObject(prefix + "/" + COMPONENTS);
+
+    assertThat(runJob(1, options)).contains("OUTPUT_CHANGED", COMPONENTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void delayedDeletionSparesTheNewManifest(boolean repeated) throws Exception {
+    if (repeated) {
+      runBatch(0, "first", "csv", Map.of());
+    }
+    server.setFaultSelector(
+        exchange ->
+            exchange.getRequestMethod().equals("DELETE")
+                    && exchange.getRequestURI().getPath().endsWith(MANIFEST)
+                ? Fault.DUPLICATED_REQUEST
+                : Fault.NONE);
+    runBatch(0, "first", "csv", Map.of());
+
+    assertThat(server.applyDelayedRequest(new Random(1))).isTrue();
+    assertThat(readObject(MANIFEST)).contains("SUCCEEDED");
   }
 
   @Test

@@ -221,19 +221,64 @@ class ExportCleanupTest {
   }
 
   @Test
-  void completesNoCopyThatLacksAPart() {
+  void rewritesACopyThatLacksAPart() {
     Export export = new Export("new");
     export.commitExport();
     openObject(COPY).abortUpload(export.uploadsByLocation.get(COPY).uploadId());
     ExportUpload upload = export.openUpload(COPY, 2, null);
     openObject(COPY)
-        .uploadPart(upload.uploadId(), 1, Payload.measureContent(sink -> sink.write(new byte[1])));
+        .uploadPart(
+            upload.uploadId(), 1, Payload.measureContent(sink -> sink.write(new byte[] {1})));
     export.uploadsByLocation.put(COPY, upload);
 
     export.endUploads();
 
-    assertThat(getExportId(COPY)).isEqualTo("old");
-    assertThat(server.getOpenUploadIds()).isEmpty();
+    assertOnlyResult("new");
+    assertThat(server.getOpenUploadIds()).doesNotContain(upload.uploadId());
+    assertThat(server.findObject("forest.components.csv")).contains(new byte[] {0});
+  }
+
+  @Test
+  void rewritesNoCopyOfAnotherWriter() {
+    Export export = new Export("new");
+    export.commitExport();
+    server.getOpenUploadIds().clear();
+    server.putObject("forest.components.csv", new byte[2]);
+
+    export.endUploads();
+
+    assertThat(server.findObject("forest.components.csv")).contains(new byte[2]);
+  }
+
+  @Test
+  void truncatedMetadataNeitherFailsAnExportNorDeletesItsTable() {
+    server.setFaultSelector(
+        exchange ->
+            exchange.getRequestMethod().equals("HEAD") ? Fault.TRUNCATED_HEADERS : Fault.NONE);
+    Export export = new Export("new");
+    export.commitExport();
+
+    export.endUploads();
+
+    assertOnlyResult("new");
+  }
+
+  @Test
+  void replacesNoTableOfAResultWithAnotherOutput() {
+    var onCopy =
+        new ExportDescriptor(COPY, "other", List.of(new ExportDescriptor.Table("result", "0c")));
+    var operation = new ObjectOperation.OpenUpload(onCopy, "0c", 1, null);
+    assertThatThrownBy(() -> executeOperation(COPY, operation))
+        .hasMessageContaining("whose output is " + PRIMARY);
+
+    server.deleteObject("forest.csv");
+    executeOperation(COPY, operation);
+
+    server.putObject(
+        "forest.components.csv",
+        new byte[1],
+        Map.of("winnow-digest", "0c", "winnow-result-digests", "0c"));
+    assertThatThrownBy(() -> new Export("new")).hasMessageContaining("whose output is " + COPY);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.admission;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -84,6 +85,18 @@ public final class DiskQueue {
           "the workers that are up have %d bytes for replicas on distinct machines beside retained results; delete finished jobs or add workers"
               .formatted(capacityBytes));
     }
+    JobEntry replaced =
+        job.isPendingReplacement()
+            ? catalog.findJobByRequestId(job.submission().requestId())
+            : null;
+    if (replaced != null && !replaced.isFinished()) {
+      capacityBytes = Math.max(0, capacityBytes - replaced.driver().diskBytes());
+      if (request.requiredBytes() > capacityBytes) {
+        refuseReplacement(job, replaced, request.requiredBytes(), capacityBytes);
+        onReply.accept(new CatalogMessage.DiskQueued());
+        return;
+      }
+    }
     long diskBytes = Math.min(request.diskBytes(), capacityBytes);
     if (!reserveResultSpace(job, request.resultBytes())) {
       onReply.accept(enqueueJob(job, diskBytes, request.resultBytes()));
@@ -106,6 +119,17 @@ public final class DiskQueue {
       return;
     }
     onReply.accept(enqueueJob(job, diskBytes, request.resultBytes()));
+  }
+
+  private void refuseReplacement(
+      JobEntry job, JobEntry replaced, long requiredBytes, long freeBytes) {
+    appender.proposeRecord(
+        new CatalogRecord.EndJob(
+            job.id(),
+            new Reason(
+                ErrorCode.INSUFFICIENT_DISK,
+                "The job needs %d bytes of disk space, but %d are left beside job %d, which continues until its replacement is accepted; run 'winnow cancel %3$d' or wait for that job, and repeat the command"
+                    .formatted(requiredBytes, freeBytes, replaced.id()))));
   }
 
   private Message enqueueJob(JobEntry job, long diskBytes, long resultBytes) {

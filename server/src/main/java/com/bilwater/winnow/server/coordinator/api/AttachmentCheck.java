@@ -22,6 +22,7 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.api.SourceComparison.Verdict;
 import com.bilwater.winnow.server.coordinator.api.SourceComparison.WorkerReply;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.ExportLeaseTable;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.JobOrigin;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -41,12 +42,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a submission attach to the job of an earlier one only if each input is unchanged or gone.
  * The client's offer decides if it has files, as it would for a new job; otherwise workers list the
- * input again. See journal/resubmission.md.
+ * input again. The objects that the job has exported must still be its result. See
+ * journal/resubmission.md.
  */
 final class AttachmentCheck {
   /** A shared input that this many workers cannot list is itself at fault. */
@@ -62,6 +65,9 @@ final class AttachmentCheck {
   static final Duration REPLY_TIMEOUT = Duration.ofSeconds(25);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+  /** Covers the delay of a worker's reply, which makes its files appear that much newer. */
+  private static final long CHANGE_TIME_TOLERANCE_MILLIS = 1000;
+
   /** What the check needs of one submission, without its lists of files. */
   record Attachment(
       long jobId,
@@ -70,7 +76,8 @@ final class AttachmentCheck {
       Map<String, FileSetDigest> sideOffers,
       @Nullable Reason offerFailure,
       boolean filesWithheld,
-      Set<String> overwrittenSideInputs) {
+      Set<String> overwrittenSideInputs,
+      Set<String> absentInputs) {
     /** Returns empty if {@code request} has created {@code job}, or is a retry of that one. */
     static Optional<Attachment> find(SubmitRequest request, JobEntry job) {
       String submissionId = Objects.requireNonNull(request.submissionId());
@@ -83,11 +90,6 @@ final class AttachmentCheck {
         UploadOffer.SideOffer side = offer.getSideOffer(name);
         sideOffers.put(name, FileSetDigest.ofOffer(side.files(), side.changeTimeSum()));
       }
-      Set<String> overwrittenNames =
-          Set.copyOf(
-              request.overwrittenSideInputs().isEmpty()
-                  ? sideOffers.keySet()
-                  : request.overwrittenSideInputs());
       return Optional.of(
           new Attachment(
               job.id(),
@@ -96,13 +98,16 @@ final class AttachmentCheck {
               sideOffers,
               offer.failure(),
               request.filesWithheld(),
-              Long.toString(job.id()).equals(request.sideInputResultJobId())
-                  ? overwrittenNames
-                  : Set.of()));
+              sideOffers.keySet().stream()
+                  .filter(name -> request.hasOverwritten(job.id(), name))
+                  .collect(Collectors.toSet()),
+              Set.copyOf(request.absentInputs())));
     }
 
-    FileSetDigest getSideOffer(String name) {
-      return sideOffers.getOrDefault(name, FileSetDigest.EMPTY);
+    FileSetDigest getOffer(String name) {
+      return name.equals(SubmitRequest.MAIN_INPUT)
+          ? mainOffer
+          : sideOffers.getOrDefault(name, FileSetDigest.EMPTY);
     }
   }
 
@@ -120,8 +125,8 @@ final class AttachmentCheck {
   }
 
   /**
-   * Returns {@code INPUT_CHANGED}, {@code CLUSTER_UNAVAILABLE} if that is not decided within {@code
-   * timeout}, or empty if the inputs are the same.
+   * Returns {@code INPUT_CHANGED}, {@code OUTPUT_CHANGED}, {@code CLUSTER_UNAVAILABLE} if that is
+   * not decided within {@code timeout}, or empty if the inputs are the same.
    */
   Optional<Reason> waitForRefusal(Attachment attachment, Duration timeout) {
     if (!timeout.isPositive()) {
@@ -160,7 +165,8 @@ final class AttachmentCheck {
       if (job.getState() != JobState.LOADING) {
         JobOrigin origin = job.submission().origin();
         return compareInputs(
-            attachment, job, new ListedSources(origin.mainSource(), origin.sideSources()));
+                attachment, job, new ListedSources(origin.mainSource(), origin.sideSources()))
+            .or(() -> checkExport(job));
       }
       WorkerProcess host = job.driver().host();
       firstEpoch = Math.min(firstEpoch, job.driver().epoch());
@@ -171,7 +177,8 @@ final class AttachmentCheck {
       Message reply =
           callWorker(host, new DriverMessage.GetSources(job.getLease()), DRIVER_TIMEOUT);
       if (reply instanceof ListedSources sources && sources.mainSource() != null) {
-        return compareInputs(attachment, job, sources);
+        return compareInputs(attachment, job, sources)
+            .map(refusal -> discardReplacement(job, refusal));
       }
       if (!(reply instanceof Message.Unreachable)
           && runtime.getTimeNanos() - startNanos > LISTING_RESTART_DELAY.toNanos()
@@ -182,6 +189,49 @@ final class AttachmentCheck {
       }
     } while (runtime.getTimeNanos() - startNanos < REPLY_TIMEOUT.toNanos());
     return Optional.of(describePendingListing(attachment.jobId()));
+  }
+
+  /** Ends a pending replacement of a changed input, so that the client's retry creates another. */
+  private Reason discardReplacement(JobEntry job, Reason refusal) {
+    if (!job.isPendingReplacement() || refusal.code() != ErrorCode.INPUT_CHANGED) {
+      return refusal;
+    }
+    Reason reason = new Reason(ErrorCode.INPUT_CHANGED, "The input changed during loading");
+    // Unlike a cancellation, this has no effect on a job that has been accepted meanwhile.
+    service.commitRecord(new CatalogRecord.EndReplacement(job.id(), reason));
+    return describePendingListing(job.id());
+  }
+
+  /** Has a worker compare the objects of a succeeded export with the job's result. */
+  private Optional<Reason> checkExport(JobEntry job) {
+    String output = job.submission().spec().output();
+    if (output == null || job.getState() != JobState.SUCCEEDED) {
+      return Optional.empty();
+    }
+    Message request = new TaskMessage.CheckExport(ExportLeaseTable.describeExport(job, ""));
+    Reason failure = new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "no worker answers");
+    for (WorkerEntry worker : sampleWorkers()) {
+      Message reply = callWorker(worker.getProcess(), request, LISTING_TIMEOUT);
+      if (reply instanceof Message.Ack) {
+        return Optional.empty();
+      } else if (reply instanceof Message.Failure(Reason reason)) {
+        failure = reason;
+        if (reason.code() == ErrorCode.OUTPUT_CHANGED) {
+          return Optional.of(
+              new Reason(
+                  reason.code(),
+                  "%s after job %d wrote it; download the result with 'winnow result %2$d', or run 'winnow delete %2$d' and repeat the command"
+                      .formatted(reason.message(), job.id())));
+        }
+      }
+    }
+    return Optional.of(
+        new Reason(
+            failure.code() == ErrorCode.OUTPUT_NOT_ALLOWED
+                ? failure.code()
+                : ErrorCode.CLUSTER_UNAVAILABLE,
+            "Cannot check that %s is still the result of job %d: %s"
+                .formatted(output, job.id(), failure.message())));
   }
 
   /**
@@ -208,20 +258,14 @@ final class AttachmentCheck {
             .allMatch(
                 name ->
                     !stored.getSideOffer(name).files().isEmpty()
-                        && attachment.getSideOffer(name).fileCount() > 0);
+                        && attachment.getOffer(name).fileCount() > 0);
   }
 
   private Optional<Reason> compareInputs(
       Attachment attachment, JobEntry job, ListedSources sources) {
     JobSpec spec = job.submission().spec();
     SourceComparison main =
-        compareInput(
-            attachment,
-            spec,
-            spec.input(),
-            spec.inputOptions().parseSelection(),
-            sources.mainSource(),
-            attachment.mainOffer());
+        compareInput(attachment, job, SubmitRequest.MAIN_INPUT, spec.input(), sources.mainSource());
     Optional<Reason> refusal = describeRefusal(job, spec.input(), main);
     for (Map.Entry<String, String> side : spec.getSideInputs().entrySet()) {
       String location = side.getValue();
@@ -234,15 +278,7 @@ final class AttachmentCheck {
       if (refusal.isEmpty() && !unlisted && !overwritten) {
         refusal =
             describeRefusal(
-                job,
-                location,
-                compareInput(
-                    attachment,
-                    spec,
-                    location,
-                    FileSelection.ALL,
-                    recorded,
-                    attachment.getSideOffer(side.getKey())));
+                job, location, compareInput(attachment, job, side.getKey(), location, recorded));
       }
     }
     return refusal;
@@ -250,15 +286,26 @@ final class AttachmentCheck {
 
   private SourceComparison compareInput(
       Attachment attachment,
-      JobSpec spec,
+      JobEntry job,
+      String name,
       String location,
-      FileSelection selection,
-      @Nullable SourceIdentity recorded,
-      FileSetDigest offer) {
+      @Nullable SourceIdentity recorded) {
+    JobSpec spec = job.submission().spec();
+    boolean main = name.equals(SubmitRequest.MAIN_INPUT);
     if (location.startsWith(WorkerPartMode.SCHEME)) {
+      // Input options and seals do not apply to a side input.
+      WorkerPartMode mode =
+          main ? WorkerPartMode.parseMode(spec.inputOptions()) : WorkerPartMode.VERIFY;
+      boolean sealed = main && spec.inputVersion() != null;
       return SourceComparison.compareWorkerParts(
-          recorded, digestWorkerParts(spec, location, recorded));
+          recorded,
+          new SourceComparison.Declarations(
+              mode == WorkerPartMode.DISTINCT,
+              sealed,
+              mode != WorkerPartMode.VERIFY && spec.minRecords() > 0),
+          digestWorkerParts(job, location, recorded, sealed));
     }
+    FileSetDigest offer = attachment.getOffer(name);
     FileSetDigest digest = recorded == null ? null : recorded.listings().getFirst().digest();
     // A client that sees more files than it may offer sends only their sum.
     long offeredSum = Objects.requireNonNullElse(offer.changeTimeSum(), 0L);
@@ -268,7 +315,8 @@ final class AttachmentCheck {
       return SourceComparison.ofChange("the client's files have other change times");
     }
     boolean localPath = !location.contains("://");
-    if (recorded == null ? localPath : recorded.uploaded()) {
+    if ((recorded == null ? localPath : recorded.uploaded())
+        && !attachment.absentInputs().contains(name)) {
       Reason failure = attachment.offerFailure();
       if (failure != null && failure.code() != ErrorCode.INPUT_NOT_FOUND) {
         return SourceComparison.classifyFailure(failure);
@@ -276,22 +324,20 @@ final class AttachmentCheck {
         return SourceComparison.ofChange("the client has only a part of the job's inputs");
       }
     }
-    return compareSharedInput(location, selection, digest, localPath);
+    FileSelection selection = main ? spec.inputOptions().parseSelection() : FileSelection.ALL;
+    return compareSharedInput(location, selection, recorded, localPath);
   }
 
   private SourceComparison compareSharedInput(
       String location,
       FileSelection selection,
-      @Nullable FileSetDigest recorded,
+      @Nullable SourceIdentity recorded,
       boolean localPath) {
-    List<WorkerEntry> workers = new ArrayList<>(listWorkers());
-    workers.removeIf(WorkerEntry::down);
-    Collections.shuffle(workers, runtime.getRandom());
     List<Message> replies = new ArrayList<>();
-    for (WorkerEntry worker : workers.subList(0, Math.min(workers.size(), MAX_TRIED_WORKERS))) {
+    for (WorkerEntry worker : sampleWorkers()) {
       Message reply = digestInput(worker, new TaskMessage.DigestInput(location, false, selection));
-      if (reply instanceof TaskMessage.InputDigest) {
-        return SourceComparison.compareReply(recorded, reply);
+      if (reply instanceof TaskMessage.InputDigest current) {
+        return SourceComparison.compareSharedListing(recorded, current);
       }
       replies.add(reply);
     }
@@ -299,20 +345,45 @@ final class AttachmentCheck {
   }
 
   private List<WorkerReply> digestWorkerParts(
-      JobSpec spec, String location, @Nullable SourceIdentity recorded) {
+      JobEntry job, String location, @Nullable SourceIdentity recorded, boolean sealed) {
+    List<WorkerEntry> workers = listWorkers();
+    Set<String> lostIds =
+        service.callLeader(
+            leader ->
+                workers.stream()
+                    .map(WorkerEntry::getId)
+                    .filter(id -> leader.getCatalog().getPartLosses().hasLostParts(id, job))
+                    .collect(Collectors.toSet()));
     TaskMessage.DigestInput request =
         new TaskMessage.DigestInput(
-            location, recorded != null && !recorded.skippedWorkerIds().isEmpty());
-    boolean distinct = WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.DISTINCT;
+            location,
+            !lostIds.isEmpty() || (recorded != null && !recorded.skippedWorkerIds().isEmpty()));
+    JobEntry.Acceptance acceptance = job.execution().acceptance();
+    long listingMillis =
+        Math.min(
+            job.submission().getStartTime().wallMillis() + CHANGE_TIME_TOLERANCE_MILLIS,
+            acceptance == null ? Long.MAX_VALUE : acceptance.time().wallMillis());
     return ConcurrentCalls.mapElements(
-        listWorkers(),
+        workers,
         MAX_CONCURRENT_CALLS,
-        worker ->
-            new WorkerReply(
-                worker.getId(),
-                distinct ? worker.getInfo().machineId() : "",
-                worker.down() && spec.inputVersion() != null,
-                digestInput(worker, request)));
+        worker -> {
+          Message reply = digestInput(worker, request);
+          return new WorkerReply(
+              worker.getId(),
+              worker.getInfo().machineId(),
+              worker.down() && sealed,
+              lostIds.contains(worker.getId()),
+              reply instanceof TaskMessage.InputDigest digest
+                  && runtime.getWallTimeMillis() - digest.ageMillis() > listingMillis,
+              reply);
+        });
+  }
+
+  private List<WorkerEntry> sampleWorkers() {
+    List<WorkerEntry> workers = new ArrayList<>(listWorkers());
+    workers.removeIf(WorkerEntry::down);
+    Collections.shuffle(workers, runtime.getRandom());
+    return workers.subList(0, Math.min(workers.size(), MAX_TRIED_WORKERS));
   }
 
   private List<WorkerEntry> listWorkers() {

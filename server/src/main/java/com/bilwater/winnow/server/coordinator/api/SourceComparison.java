@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +36,34 @@ record SourceComparison(Verdict verdict, String detail) {
   /**
    * A worker's reply to {@link TaskMessage.DigestInput}.
    *
-   * @param partScope files are copies of one part only on workers with an equal scope
-   * @param exempt whether the worker's parts need no comparison, because it is down and the job has
-   *     an input version, which a new export would change
+   * @param exempt whether the worker's parts need no comparison, because it is down and the input
+   *     is sealed with a version, which a new export would change
+   * @param partsLost whether the worker has had a disk change since the job was submitted
+   * @param modified whether one of its files has changed since the job started, if that is known
    */
-  record WorkerReply(String workerId, String partScope, boolean exempt, Message message) {
-    LongStream streamPartKeys() {
+  record WorkerReply(
+      String workerId,
+      String machineId,
+      boolean exempt,
+      boolean partsLost,
+      boolean modified,
+      Message message) {
+    LongStream streamPartKeys(boolean distinct) {
+      int scope = distinct ? machineId.hashCode() : 0;
       return message instanceof TaskMessage.InputDigest digest
-          ? LongStream.of(digest.partKeys()).map(key -> Hashing.hashLong(partScope.hashCode(), key))
+          ? LongStream.of(digest.partKeys()).map(key -> Hashing.hashLong(scope, key))
           : LongStream.empty();
     }
   }
+
+  /**
+   * What the options of a job state about one of its inputs.
+   *
+   * @param distinct whether files are copies of one part only on the workers of one machine
+   * @param sealed whether an input version and a shard name one content
+   * @param counted whether its record count lets a new job skip a silent worker
+   */
+  record Declarations(boolean distinct, boolean sealed, boolean counted) {}
 
   static final SourceComparison UNCHANGED = new SourceComparison(Verdict.UNCHANGED, "");
   static final SourceComparison GONE = new SourceComparison(Verdict.GONE, "");
@@ -94,11 +112,27 @@ record SourceComparison(Verdict verdict, String detail) {
   /** Compares a worker's reply to {@link TaskMessage.DigestInput}. */
   static SourceComparison compareReply(@Nullable FileSetDigest recorded, Message reply) {
     return switch (reply) {
-      case TaskMessage.InputDigest(FileSetDigest current, _) ->
-          current.fileCount() == 0 ? GONE : compareFiles(recorded, current);
+      case TaskMessage.InputDigest current ->
+          current.digest().fileCount() == 0 ? GONE : compareFiles(recorded, current.digest());
       case Message.Failure(Reason reason) -> classifyFailure(reason);
       default -> new SourceComparison(Verdict.UNKNOWN, "it does not answer");
     };
+  }
+
+  /** A commit can give the columns of the same data files other names. */
+  static SourceComparison compareSharedListing(
+      @Nullable SourceIdentity recorded, TaskMessage.InputDigest current) {
+    if (recorded == null) {
+      return compareReply(null, current);
+    }
+    SourceComparison files = compareReply(recorded.listings().getFirst().digest(), current);
+    if (files.verdict != Verdict.UNCHANGED || recorded.schemaDigest() == current.schemaDigest()) {
+      return files;
+    }
+    return ofChange(
+        recorded.schemaDigest() == 0
+            ? "a release before 5.0.0 accepted that job, and recorded no schema of the table"
+            : "the table has another schema");
   }
 
   /**
@@ -123,82 +157,126 @@ record SourceComparison(Verdict verdict, String detail) {
   }
 
   /**
-   * Compares the parts on the workers' disks. A holder need not answer if the others still have
-   * every part. Nor need one that is {@link WorkerReply#exempt}, unless all are.
+   * Compares the parts on the workers' disks. Those on a lost disk or a removed worker are gone,
+   * and any other deleted part is a change. A worker need not answer if a new job could skip it,
+   * and the others still have every part. Nor need one that is {@link WorkerReply#exempt}, unless
+   * all are.
    *
    * @param replies has every worker that is not removed
    */
   static SourceComparison compareWorkerParts(
-      @Nullable SourceIdentity recorded, List<WorkerReply> replies) {
+      @Nullable SourceIdentity recorded, Declarations declarations, List<WorkerReply> replies) {
     Map<String, FileSetDigest> digestsByHolderId = new HashMap<>();
     if (recorded != null) {
       recorded.listings().forEach(entry -> digestsByHolderId.put(entry.workerId(), entry.digest()));
     }
+    Set<String> skippedIds = recorded == null ? Set.of() : recorded.skippedWorkerIds();
+    Map<String, List<WorkerReply>> repliesByMachineId =
+        replies.stream().collect(Collectors.groupingBy(WorkerReply::machineId));
     List<WorkerReply> unchangedHolders = new ArrayList<>();
     List<WorkerReply> skippedWorkers = new ArrayList<>();
     List<SourceComparison> unknownHolders = new ArrayList<>();
+    SourceComparison requiredWorker = null;
     int exemptCount = 0;
-    int goneCount = 0;
-    for (WorkerReply reply : replies) {
-      String workerId = reply.workerId();
-      if (recorded != null && recorded.skippedWorkerIds().contains(workerId)) {
+    int deletedCount = 0;
+    int lostCount = 0;
+    for (WorkerReply ownReply : replies) {
+      String workerId = ownReply.workerId();
+      FileSetDigest digest = digestsByHolderId.getOrDefault(workerId, FileSetDigest.EMPTY);
+      WorkerReply reply =
+          ownReply.message() instanceof Message.Unreachable
+              ? repliesByMachineId.getOrDefault(ownReply.machineId(), List.of()).stream()
+                  .filter(sibling -> !(sibling.message() instanceof Message.Unreachable))
+                  .filter(
+                      sibling ->
+                          skippedIds.contains(workerId)
+                              || digest.equals(
+                                  digestsByHolderId.getOrDefault(
+                                      sibling.workerId(), FileSetDigest.EMPTY)))
+                  .findFirst()
+                  .orElse(ownReply)
+              : ownReply;
+      SourceComparison worker =
+          compareReply(recorded == null ? null : digest, reply.message()).addWorkerId(workerId);
+      if (worker.verdict == Verdict.UNKNOWN && !declarations.sealed() && !declarations.counted()) {
+        requiredWorker = worker;
+      }
+      if (skippedIds.contains(workerId) || skippedIds.contains(reply.workerId())) {
         skippedWorkers.add(reply);
         continue;
       }
-      SourceComparison worker =
-          compareReply(
-              recorded == null
-                  ? null
-                  : digestsByHolderId.getOrDefault(workerId, FileSetDigest.EMPTY),
-              reply.message());
-      if (worker.verdict == Verdict.CHANGED) {
-        return worker.addWorkerId(workerId);
+      if (worker.verdict == Verdict.CHANGED && !hasOnlyLostParts(reply, digest)) {
+        return worker;
       } else if (recorded != null && !digestsByHolderId.containsKey(workerId)) {
         continue;
       }
-      if (worker.verdict == Verdict.UNCHANGED) {
+      if (worker.verdict == Verdict.UNCHANGED || worker.verdict == Verdict.CHANGED) {
         unchangedHolders.add(reply);
+      } else if (worker.verdict == Verdict.GONE && reply.partsLost()) {
+        lostCount++;
       } else if (worker.verdict == Verdict.GONE) {
-        goneCount++;
+        deletedCount++;
       } else if (reply.exempt()) {
         exemptCount++;
-        unknownHolders.addLast(worker.addWorkerId(workerId));
+        unknownHolders.addLast(worker);
       } else {
-        unknownHolders.addFirst(worker.addWorkerId(workerId));
+        unknownHolders.addFirst(worker);
       }
     }
     int minCopyCount = recorded == null ? 1 : recorded.minCopyCount();
     int emptyCount = digestsByHolderId.size() - unchangedHolders.size() - unknownHolders.size();
-    if (!unchangedHolders.isEmpty() && emptyCount >= minCopyCount) {
+    if (!unchangedHolders.isEmpty() && deletedCount > 0 && emptyCount >= minCopyCount) {
       return ofChange(
           "%d of its %d workers have no parts now".formatted(emptyCount, digestsByHolderId.size()));
     }
-    Optional<String> addingWorkerId = findWorkerWithOtherPart(skippedWorkers, unchangedHolders);
-    if (addingWorkerId.isPresent()) {
-      return unknownHolders.isEmpty()
-          ? ofChange("which the job skipped, is a part that no other worker has")
-              .addWorkerId(addingWorkerId.get())
-          : unknownHolders.getFirst();
+    Optional<SourceComparison> skippedChange =
+        findChangeOnSkippedWorker(skippedWorkers, unchangedHolders, declarations);
+    if (skippedChange.isPresent()) {
+      return unknownHolders.isEmpty() ? skippedChange.get() : unknownHolders.getFirst();
+    } else if (requiredWorker != null) {
+      return requiredWorker;
     }
-    int unprovenCount =
-        unknownHolders.size() - (unchangedHolders.size() + goneCount > 0 ? exemptCount : 0);
+    int answerCount = unchangedHolders.size() + deletedCount + lostCount;
+    int unprovenCount = unknownHolders.size() - (answerCount > 0 ? exemptCount : 0);
     if (unchangedHolders.isEmpty()) {
       return unprovenCount < minCopyCount ? GONE : unknownHolders.getFirst();
     }
-    return emptyCount + unprovenCount < minCopyCount ? UNCHANGED : unknownHolders.getFirst();
+    return unprovenCount == 0 || emptyCount + unprovenCount < minCopyCount
+        ? UNCHANGED
+        : unknownHolders.getFirst();
+  }
+
+  /** Returns whether a holder of {@code recorded} has lost one of several disks. */
+  private static boolean hasOnlyLostParts(WorkerReply reply, FileSetDigest recorded) {
+    return reply.partsLost()
+        && !reply.modified()
+        && reply.message() instanceof TaskMessage.InputDigest current
+        && current.digest().fileCount() < recorded.fileCount();
   }
 
   /** A job skips a worker only if its parts are copies, so any other part was added later. */
-  private static Optional<String> findWorkerWithOtherPart(
-      List<WorkerReply> skippedWorkers, List<WorkerReply> unchangedHolders) {
+  private static Optional<SourceComparison> findChangeOnSkippedWorker(
+      List<WorkerReply> skippedWorkers,
+      List<WorkerReply> unchangedHolders,
+      Declarations declarations) {
+    boolean distinct = declarations.distinct();
     long[] partKeys =
-        unchangedHolders.stream().flatMapToLong(WorkerReply::streamPartKeys).sorted().toArray();
-    return skippedWorkers.stream()
-        .filter(
-            worker ->
-                worker.streamPartKeys().anyMatch(key -> Arrays.binarySearch(partKeys, key) < 0))
-        .map(WorkerReply::workerId)
-        .findFirst();
+        unchangedHolders.stream()
+            .flatMapToLong(holder -> holder.streamPartKeys(distinct))
+            .sorted()
+            .toArray();
+    for (WorkerReply worker : skippedWorkers) {
+      if (worker.streamPartKeys(distinct).anyMatch(key -> Arrays.binarySearch(partKeys, key) < 0)) {
+        return Optional.of(
+            ofChange("which the job skipped, is a part that no other worker has")
+                .addWorkerId(worker.workerId()));
+      } else if (worker.modified() && !declarations.sealed()) {
+        return Optional.of(
+            ofChange("which the job skipped, a part has changed since the job started")
+                .addWorkerId(worker.workerId()));
+      }
+    }
+    return Optional.empty();
   }
 
   private SourceComparison addWorkerId(String workerId) {

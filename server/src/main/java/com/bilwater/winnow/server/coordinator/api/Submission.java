@@ -39,7 +39,9 @@ record Submission(
     @Nullable String submissionId,
     @Nullable String sideInputResultJobId,
     boolean filesWithheld,
-    @Nullable List<String> overwrittenSideInputs) {
+    @Nullable List<String> overwrittenSideInputs,
+    @Nullable List<String> absentInputs,
+    @Nullable String replacedJobId) {
   private static final int MAX_FAILURE_LENGTH = 1000;
   private static final int MAX_MARKER_VERSION_LENGTH = 200;
 
@@ -93,7 +95,19 @@ record Submission(
         checkSideNames(
             "overwritten_side_inputs",
             Objects.requireNonNullElse(overwrittenSideInputs, List.of()),
-            spec));
+            spec),
+        checkAbsentInputs(spec),
+        replacedJobId);
+  }
+
+  private List<String> checkAbsentInputs(JobSpec spec) {
+    List<String> names = absentInputs == null ? List.of() : absentInputs;
+    var _ =
+        checkSideNames(
+            "absent_inputs",
+            names.stream().filter(name -> !SubmitRequest.MAIN_INPUT.equals(name)).toList(),
+            spec);
+    return names.stream().distinct().toList();
   }
 
   private static List<String> checkSideNames(

@@ -169,13 +169,14 @@ final class SubmissionRoutes {
   /** Later log entries may have deleted the job, and given its request id to another. */
   private Optional<SubmittedJob> findSubmittedJob(SubmitRequest request) {
     // Logged options have passed through the codec, which replaces unpaired surrogates.
-    JobSpec spec =
-        RecordCodec.decode(JobSpec.class, RecordCodec.encode(JobSpec.class, request.job()));
+    SubmitRequest logged =
+        RecordCodec.decode(
+            SubmitRequest.class, RecordCodec.encode(SubmitRequest.class, request.withUpload(null)));
     return service.callLeader(
         leader ->
             leader
                 .getCatalog()
-                .findSubmittedJob(request.requestId(), spec)
+                .findSubmittedJob(logged)
                 .map(
                     job ->
                         new SubmittedJob(

@@ -3,8 +3,6 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
@@ -18,14 +16,10 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,18 +52,16 @@ public final class Catalog {
       long settingsVersion,
       @Nullable FragmentBuffer fragments,
       List<ConsumedMarkerTable.Entry> consumedMarkers,
-      List<ExportLease> exportLeases) {}
+      List<ExportLease> exportLeases,
+      Map<String, Long> partLossMillisByWorkerId) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
-  private static final Set<ErrorCode> QUOTING_ERROR_CODES =
-      Set.of(ErrorCode.INPUT_MALFORMED, ErrorCode.INPUT_AMBIGUOUS, ErrorCode.INVALID_PARAMETER);
-
   private final WorkerTable workers = new WorkerTable();
+  private final PartLossTable partLosses = new PartLossTable(workers);
   private final BatchTable batches = new BatchTable();
   private final ConsumedMarkerTable consumedMarkers = new ConsumedMarkerTable();
   private final ExportLeaseTable exportLeases = new ExportLeaseTable();
-  private final Map<Long, JobEntry> jobs = new TreeMap<>();
-  private final Map<String, Long> jobIdsByRequestId = new HashMap<>();
+  private final JobTable jobs = new JobTable(batches, partLosses);
   private double maxInputFraction;
   private @Nullable ReplicatedSettings settings;
   private @Nullable CatalogLineage lineage;
@@ -108,6 +100,7 @@ public final class Catalog {
       case CatalogRecord.ResumeCatalog resumption -> resumeCatalog(resumption, time);
       case CatalogRecord.ConfirmWorkers _ -> {
         workersUnconfirmed = false;
+        workers.getEntries().forEach(worker -> partLosses.retainLoss(worker, time));
         workers.clearDiskChanges();
       }
       case CatalogRecord.AdvanceClock _ -> {}
@@ -136,7 +129,7 @@ public final class Catalog {
           updateJob(assign.lease().jobId(), job -> JobTransitions.assignDriver(job, assign, time));
       case CatalogRecord.ApplyDriverRequest(var request) -> {
         long jobId = request.lease().jobId();
-        if (!jobs.containsKey(jobId)) {
+        if (jobs.findJob(jobId) == null) {
           throw new WinnowException(ErrorCode.STALE_EPOCH, "Job " + jobId + " was deleted");
         }
         boolean loading = getJob(jobId).getState() == JobState.LOADING;
@@ -158,6 +151,10 @@ public final class Catalog {
           updateJob(jobId, JobTransitions::markRunning);
       case CatalogRecord.EndJob(long jobId, Reason reason) ->
           updateJob(jobId, job -> JobTransitions.interruptJob(job, reason, time));
+      case CatalogRecord.EndReplacement(long jobId, Reason reason) ->
+          updateJob(
+              jobId,
+              job -> job.isPendingReplacement() ? JobTransitions.endJob(job, reason, time) : job);
       case CatalogRecord.RequestRepair(List<Long> jobIds) ->
           jobIds.forEach(jobId -> updateJob(jobId, job -> job.withRepairRequested(true)));
       case CatalogRecord.StartRepair(JobLease lease) ->
@@ -170,11 +167,11 @@ public final class Catalog {
       case CatalogRecord.FinishExportCleanup(long jobId) ->
           updateJob(jobId, JobTransitions::finishExportCleanup);
       case CatalogRecord.AnnounceHealthChange(String message) ->
-          jobs.replaceAll(
-              (_, job) -> job.isFinished() ? job : job.withEvent(time, "HEALTH_CHANGED", message));
-      case CatalogRecord.DetachJob(long jobId) -> detachJob(jobId, time);
+          jobs.replaceJobs(
+              job -> job.isFinished() ? job : job.withEvent(time, "HEALTH_CHANGED", message));
+      case CatalogRecord.DetachJob(long jobId) -> jobs.detachJob(jobId, time);
       case CatalogRecord.DeleteJobs(List<Long> jobIds, boolean batchesUpdated) ->
-          jobIds.forEach(jobId -> deleteJob(jobId, batchesUpdated, time));
+          jobIds.forEach(jobId -> jobs.deleteJob(jobId, batchesUpdated, time));
       case CatalogRecord.StartBatch(var run) ->
           batches.startRun(run, listBatchJobs(run.batchId()), time);
       case CatalogRecord.CancelBatch(String batchId, long cancellationId) ->
@@ -239,7 +236,7 @@ public final class Catalog {
               ErrorCode.CATALOG_RECOVERED,
               "The catalog was recovered from a state in which this job was unfinished; submit it"
                   + " again");
-      for (long jobId : List.copyOf(jobs.keySet())) {
+      for (long jobId : jobs.getJobs().stream().map(JobEntry::id).toList()) {
         if (resumption.history() != null) {
           updateJob(jobId, JobTransitions::retainUploads);
         }
@@ -278,6 +275,9 @@ public final class Catalog {
     List<String> addedIds = new ArrayList<>();
     for (MembershipMessage.RegisterWorker registration : registrations) {
       WorkerEntry previous = workers.findWorker(registration.worker().id());
+      if (previous != null && previous.mode() == WorkerEntry.Mode.REMOVED) {
+        partLosses.retainLoss(previous, time);
+      }
       if (workers.addWorker(registration, time)) {
         if (previous == null || previous.mode() == WorkerEntry.Mode.REMOVED) {
           // A catalog that lacks this worker would omit its parts from a job's input.
@@ -293,7 +293,7 @@ public final class Catalog {
 
   /** Returns whether {@code request} repeats a submission, and stores no larger offer. */
   public boolean isPlainRepetition(SubmitRequest request) {
-    JobEntry job = findJobByRequestId(request.requestId());
+    JobEntry job = findRepeatedJob(request);
     return job != null
         && getOfferBytes(
                 InputTransitions.applyOffer(job, request.upload(), job.submission().time()))
@@ -318,9 +318,13 @@ public final class Catalog {
 
   /** Returns why {@code request} can neither create a job nor attach to one, or null. */
   public @Nullable Reason findRejection(SubmitRequest request) {
-    JobEntry existing = findJobByRequestId(request.requestId());
+    JobEntry existing = findRepeatedJob(request);
     if (existing == null) {
-      return batches.findCancellation(request);
+      Reason cancellation = batches.findCancellation(request);
+      JobEntry replaced = findJobByRequestId(request.requestId());
+      return cancellation != null || replaced == null
+          ? cancellation
+          : ReplacementChecks.checkSubmission(replaced, request);
     }
     return existing.submission().spec().equals(request.job())
         ? null
@@ -335,16 +339,9 @@ public final class Catalog {
     if (rejection != null) {
       throw new WinnowException(rejection);
     }
-    JobEntry existing = findJobByRequestId(submit.request().requestId());
+    JobEntry existing = findRepeatedJob(submit.request());
     if (existing == null) {
-      batches.admitJob(submit.request());
-      JobEntry job = JobTransitions.createJob(++lastJobId, submit, maxInputFraction, time);
-      putJob(job);
-      job.events().forEach(event -> logEvent(job, event));
-      Reason refusal = InputTransitions.findRefusal(submit.request(), workersUnconfirmed);
-      if (refusal != null) {
-        updateJob(job.id(), created -> JobTransitions.endJob(created, refusal, time));
-      }
+      createJob(submit, time);
     } else {
       updateJob(
           existing.id(),
@@ -355,51 +352,18 @@ public final class Catalog {
     }
   }
 
-  private void updateJob(long jobId, UnaryOperator<JobEntry> transition) {
-    JobEntry previous = jobs.get(jobId);
-    if (previous == null) {
-      return;
-    }
-    JobEntry job = transition.apply(previous);
-    jobs.put(jobId, job);
-    int firstNewIndex = job.events().lastIndexOf(previous.events().getLast()) + 1;
-    job.events().stream().skip(firstNewIndex).forEach(event -> logEvent(job, event));
-  }
-
-  /** Omits the message of an input error, because it may quote input values. */
-  private static void logEvent(JobEntry job, JobEvent event) {
-    Reason reason = job.getReason();
-    String message =
-        reason != null && QUOTING_ERROR_CODES.contains(reason.code())
-            ? reason.code() + "; 'winnow events' shows the message"
-            : event.message();
-    LOG.info(
-        "job={} epoch={} {}: {}",
+  private void createJob(CatalogRecord.SubmitJob submit, LogTime time) {
+    SubmitRequest request = submit.request();
+    JobEntry job = JobTransitions.createJob(++lastJobId, submit, maxInputFraction, time);
+    jobs.addJob(job, request, time);
+    Reason refusal = InputTransitions.findRefusal(request, workersUnconfirmed);
+    updateJob(
         job.id(),
-        job.driver().epoch(),
-        event.type(),
-        message.replaceAll("\\p{Cc}", " "));
+        created -> refusal == null ? created : JobTransitions.endJob(created, refusal, time));
   }
 
-  private void detachJob(long jobId, LogTime time) {
-    JobEntry job = jobs.get(jobId);
-    if (job != null
-        && job.isFinished()
-        && jobIdsByRequestId.remove(job.submission().requestId(), jobId)) {
-      batches.recordRemoval(job, time);
-      updateJob(jobId, entry -> entry.withoutRequestId(time));
-    }
-  }
-
-  private void deleteJob(long jobId, boolean batchesUpdated, LogTime time) {
-    JobEntry job = jobs.get(jobId);
-    if (job != null && job.isFinished()) {
-      jobs.remove(jobId);
-      jobIdsByRequestId.remove(job.submission().requestId());
-      if (batchesUpdated) {
-        batches.recordRemoval(job, time);
-      }
-    }
+  private void updateJob(long jobId, UnaryOperator<JobEntry> transition) {
+    jobs.updateJob(jobId, transition);
   }
 
   private void cancelBatch(String batchId, long cancellationId, LogTime time) {
@@ -413,7 +377,7 @@ public final class Catalog {
   }
 
   private List<JobEntry> listBatchJobs(String batchId) {
-    return jobs.values().stream()
+    return jobs.getJobs().stream()
         .filter(job -> batchId.equals(job.submission().findBatchId()))
         .toList();
   }
@@ -424,6 +388,10 @@ public final class Catalog {
 
   public ConsumedMarkerTable getConsumedMarkers() {
     return consumedMarkers;
+  }
+
+  public PartLossTable getPartLosses() {
+    return partLosses;
   }
 
   public ExportLeaseTable getExportLeases() {
@@ -440,8 +408,8 @@ public final class Catalog {
    * run ahead of acceptance, so even a loading job may be that far.
    */
   private void requestRepairs(List<String> workerIds, boolean capacityAdded) {
-    jobs.replaceAll(
-        (_, job) -> {
+    jobs.replaceJobs(
+        job -> {
           StoredResult result = job.getResult();
           boolean affected =
               job.driver().host() != null
@@ -465,7 +433,7 @@ public final class Catalog {
    */
   public MembershipMessage.@Nullable RetiredJob findRetirement(MembershipMessage.HeldJob heldJob) {
     long jobId = heldJob.jobId();
-    JobEntry job = jobs.get(jobId);
+    JobEntry job = jobs.findJob(jobId);
     if (job == null) {
       return isDeleted(jobId)
           ? new MembershipMessage.RetiredJob(jobId, Integer.MAX_VALUE, BlockIdSet.EMPTY)
@@ -483,7 +451,7 @@ public final class Catalog {
    * Returns whether {@code lease} is known to have ended. A lease from a later log entry has not.
    */
   public boolean isRevoked(JobLease lease) {
-    JobEntry job = jobs.get(lease.jobId());
+    JobEntry job = jobs.findJob(lease.jobId());
     if (job == null) {
       return lease.jobId() <= lastJobId;
     }
@@ -492,12 +460,12 @@ public final class Catalog {
   }
 
   public @Nullable JobEntry findJob(long jobId) {
-    return jobs.get(jobId);
+    return jobs.findJob(jobId);
   }
 
   /** Returns a job, or throws {@code JOB_NOT_FOUND}. */
   public JobEntry getJob(long jobId) {
-    JobEntry job = jobs.get(jobId);
+    JobEntry job = jobs.findJob(jobId);
     if (job == null) {
       throw new WinnowException(
           ErrorCode.JOB_NOT_FOUND,
@@ -547,19 +515,23 @@ public final class Catalog {
   }
 
   public @Nullable JobEntry findJobByRequestId(String requestId) {
-    Long jobId = jobIdsByRequestId.get(requestId);
-    return jobId == null ? null : jobs.get(jobId);
+    return jobs.findJobByRequestId(requestId);
   }
 
-  /** Returns the job of {@code requestId} if it has the options {@code spec}. */
-  public Optional<JobEntry> findSubmittedJob(String requestId, JobSpec spec) {
-    return Optional.ofNullable(findJobByRequestId(requestId))
-        .filter(job -> job.submission().spec().equals(spec));
+  /** Returns the job that {@code request} repeats, or null if it would create one. */
+  public @Nullable JobEntry findRepeatedJob(SubmitRequest request) {
+    return jobs.findRepeatedJob(request);
+  }
+
+  /** Returns the {@link #findRepeatedJob} if it has the options of {@code request}. */
+  public Optional<JobEntry> findSubmittedJob(SubmitRequest request) {
+    return Optional.ofNullable(findRepeatedJob(request))
+        .filter(job -> job.submission().spec().equals(request.job()));
   }
 
   /** Returns a view of the jobs in submission order. */
   public Collection<JobEntry> getJobs() {
-    return Collections.unmodifiableCollection(jobs.values());
+    return jobs.getJobs();
   }
 
   public WorkerTable getWorkers() {
@@ -627,7 +599,7 @@ public final class Catalog {
         0,
         clusterMillis,
         workers.getEntries().size(),
-        jobs.size(),
+        jobs.getJobs().size(),
         settings,
         lineage,
         history,
@@ -638,7 +610,8 @@ public final class Catalog {
         settingsVersion,
         fragments,
         consumedMarkers.getEntries(),
-        exportLeases.listLeases());
+        exportLeases.listLeases(),
+        partLosses.getEntries());
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -655,17 +628,14 @@ public final class Catalog {
     clusterMillis = header.clusterMillis();
     workerOutageStartMillis = header.workerOutageStartMillis();
     exportLeases.restoreLeases(header.exportLeases());
+    partLosses.replaceEntries(header.partLossMillisByWorkerId());
     workers.clear();
     batches.clear();
     consumedMarkers.replaceEntries(header.consumedMarkers());
     jobs.clear();
-    jobIdsByRequestId.clear();
   }
 
   void putJob(JobEntry job) {
-    jobs.put(job.id(), job);
-    if (!job.submission().requestId().isEmpty()) {
-      jobIdsByRequestId.put(job.submission().requestId(), job.id());
-    }
+    jobs.putJob(job);
   }
 }

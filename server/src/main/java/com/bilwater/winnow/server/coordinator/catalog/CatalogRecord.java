@@ -128,6 +128,9 @@ public sealed interface CatalogRecord {
   /** Cancels, refuses or fails a job that has not finished. */
   record EndJob(long jobId, Reason reason) implements CatalogRecord {}
 
+  /** Refuses a job if it is still a pending replacement. */
+  record EndReplacement(long jobId, Reason reason) implements CatalogRecord {}
+
   /** Asks for the replicas of the jobs' results to be checked and restored. */
   record RequestRepair(List<Long> jobIds) implements CatalogRecord {}
 

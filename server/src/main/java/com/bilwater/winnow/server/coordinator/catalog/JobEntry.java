@@ -181,6 +181,11 @@ public record JobEntry(
     return !isFinished() && submission.isMarkerMissing();
   }
 
+  /** Returns whether another job has this job's request id until this one is accepted. */
+  public boolean isPendingReplacement() {
+    return submission.origin().replacementPending();
+  }
+
   public JobLease getLease() {
     return new JobLease(id, driver.epoch());
   }
@@ -289,7 +294,7 @@ public record JobEntry(
         contents.reruns());
   }
 
-  JobEntry withoutRequestId(LogTime time) {
+  JobEntry withoutRequestId(LogTime time, String message) {
     Submission detached =
         new Submission(
             "",
@@ -298,9 +303,9 @@ public record JobEntry(
             submission.maxInputFraction(),
             submission.time(),
             submission.inputTime(),
-            submission.origin());
+            submission.origin().withReplacedJob(submission.origin().replacedJobId(), false));
     return new JobEntry(id, detached, execution, driver, outcome, events, export)
-        .withEvent(time, "DETACHED", "A client freed the request id " + submission.requestId());
+        .withEvent(time, "DETACHED", message);
   }
 
   JobEntry withAlgorithmVersion(int version) {

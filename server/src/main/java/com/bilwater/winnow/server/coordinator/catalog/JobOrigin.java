@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The submission that created a job, and the files that it has loaded. An accepted job has the
  * identity of each of its inputs, unless a release before 4.0.0 accepted it.
+ *
+ * @param replacedJobId the job that had the request id when this one was submitted in its place
+ * @param replacementPending whether that job keeps the request id until this one is accepted
  */
 public record JobOrigin(
     @Nullable String submissionId,
     @Nullable SourceIdentity mainSource,
-    Map<String, SourceIdentity> sideSources) {
+    Map<String, SourceIdentity> sideSources,
+    @Nullable String replacedJobId,
+    boolean replacementPending) {
   static final JobOrigin UNKNOWN = new JobOrigin(null, null, Map.of());
 
   public JobOrigin {
@@ -24,17 +29,34 @@ public record JobOrigin(
     }
   }
 
+  JobOrigin(
+      @Nullable String submissionId,
+      @Nullable SourceIdentity mainSource,
+      Map<String, SourceIdentity> sideSources) {
+    this(submissionId, mainSource, sideSources, null, false);
+  }
+
+  JobOrigin withReplacedJob(@Nullable String jobId, boolean pending) {
+    return new JobOrigin(submissionId, mainSource, sideSources, jobId, pending);
+  }
+
   private static SourceIdentity packListings(SourceIdentity source) {
     return new SourceIdentity(
         PackedList.packElements(SourceIdentity.Listing.class, source.listings()),
         source.uploaded(),
         source.minCopyCount(),
-        source.skippedWorkerIds());
+        source.skippedWorkerIds(),
+        source.schemaDigest());
   }
 
   JobOrigin withSources(DriverMessage.@Nullable ListedSources sources) {
     return sources == null
         ? this
-        : new JobOrigin(submissionId, sources.mainSource(), sources.sideSources());
+        : new JobOrigin(
+            submissionId,
+            sources.mainSource(),
+            sources.sideSources(),
+            replacedJobId,
+            replacementPending);
   }
 }

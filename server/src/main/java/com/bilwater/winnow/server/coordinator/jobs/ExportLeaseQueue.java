@@ -12,6 +12,8 @@ import com.bilwater.winnow.server.coordinator.catalog.ExportLeaseTable;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import com.bilwater.winnow.server.migration.LegacyExports;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -45,6 +47,9 @@ public final class ExportLeaseQueue {
       Optional<ExportLease> conflict =
           ExportLeaseTable.findConflict(leases.listLeases(), export)
               .or(() -> ExportLeaseTable.findConflict(LegacyExports.listLeases(catalog), export));
+      if (conflict.isEmpty()) {
+        conflict = findReplacedExport(job);
+      }
       if (conflict.isPresent()) {
         onReply.accept(describeConflict(conflict.get()));
         return;
@@ -59,6 +64,23 @@ public final class ExportLeaseQueue {
                     .filter(_ -> rejection == null)
                     .<Message>map(CatalogMessage.ExportLeaseGranted::new)
                     .orElseGet(() -> RecordAppender.createReply(rejection))));
+  }
+
+  /** A replaced job that has yet to ask for its lease would otherwise overwrite its replacement. */
+  private Optional<ExportLease> findReplacedExport(JobEntry job) {
+    return catalog.getJobs().stream()
+        .filter(
+            other ->
+                other.id() < job.id()
+                    && other.export() != null
+                    && other.submission().requestId().isEmpty()
+                    && Objects.equals(
+                        other.submission().spec().output(), job.submission().spec().output()))
+        .findFirst()
+        .map(
+            other ->
+                new ExportLease(
+                    other.id(), ExportLeaseTable.describeExport(other, "pending"), Map.of(), null));
   }
 
   private Message describeConflict(ExportLease lease) {

@@ -44,7 +44,7 @@ public final class JobSubmitter {
 
   /**
    * Logs a job, which is REFUSED at once if its parameters are invalid, and starts its driver. If
-   * {@code onApplied} receives null, {@link Catalog#findJobByRequestId} returns the job.
+   * {@code onApplied} receives null, {@link Catalog#findRepeatedJob} returns the job.
    *
    * @throws WinnowException if the request exceeds a limit or the cluster is not ready
    */
@@ -132,7 +132,7 @@ public final class JobSubmitter {
         rejection -> {
           for (Submission submission : submissions) {
             placement.releaseSlot(submission.slot());
-            JobEntry job = catalog.findJobByRequestId(submission.record().request().requestId());
+            JobEntry job = catalog.findRepeatedJob(submission.record().request());
             if (job != null) {
               supervisor.startDriver(job.id());
             }

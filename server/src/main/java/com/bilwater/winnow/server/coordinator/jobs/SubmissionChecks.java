@@ -51,6 +51,8 @@ public final class SubmissionChecks {
         "side_input_result_job_id",
         Objects.toString(request.sideInputResultJobId(), ""),
         MAX_RUN_ID_LENGTH);
+    requireLength(
+        "replaced_job_id", Objects.toString(request.replacedJobId(), ""), MAX_RUN_ID_LENGTH);
     int specBytes = getEncodedBytes(request.job());
     requireValid(
         specBytes <= MAX_SPEC_BYTES,

@@ -85,7 +85,7 @@ public final class JobReporter {
         job.execution().rounds(),
         summarizeResult(job),
         submission.time().wallMillis(),
-        submission.requestId(),
+        job.isPendingReplacement() ? "" : submission.requestId(),
         submission.findBatchId(),
         estimable ? estimateFinishMillis(job, timeline, previousRun, nowMillis) : null,
         FinishEstimator.isLate(timeline, previousRun),

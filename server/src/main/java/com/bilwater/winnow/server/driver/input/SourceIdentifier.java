@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.input;
 
+import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
@@ -41,11 +42,14 @@ public final class SourceIdentifier {
     SourceSet sources = loader.getLocator().getListedSources();
     if (sources.upload() != null) {
       return SourceIdentity.ofSingleListing(
-          FileSetDigest.ofOffer(sources.getFiles(), offeredChangeTimeSum), true);
+          FileSetDigest.ofOffer(sources.getFiles(), offeredChangeTimeSum), true, 0);
     }
     SourceIdentity identity = loader.getLocator().findWorkerPartIdentity();
     return identity != null
         ? identity
-        : SourceIdentity.ofSingleListing(FileSetDigest.ofFiles(sources.getFiles()), false);
+        : SourceIdentity.ofSingleListing(
+            FileSetDigest.ofFiles(sources.getFiles()),
+            false,
+            TableSnapshot.computeSchemaDigest(loader.getLocator().getTable()));
   }
 }

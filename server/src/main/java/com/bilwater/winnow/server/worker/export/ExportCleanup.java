@@ -6,9 +6,11 @@ import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.message.ExportDescriptor;
 import com.bilwater.winnow.protocol.message.ExportUpload;
 import com.bilwater.winnow.stores.s3.S3ObjectWriter;
+import com.bilwater.winnow.stores.s3.S3ObjectWriter.StoredObject;
 import com.bilwater.winnow.stores.s3.S3ObjectWriter.StoredPart;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,11 +44,10 @@ public final class ExportCleanup {
     }
     boolean committed = objects.isCommitted();
     if (committed) {
-      for (String tableName : export.listExtraTableNames()) {
-        String location = export.formatLocation(tableName);
-        ExportUpload upload = uploadsByLocation.get(location);
+      for (ExportDescriptor.Table table : export.tables().subList(1, export.tables().size())) {
+        ExportUpload upload = uploadsByLocation.get(export.formatLocation(table.name()));
         if (upload != null) {
-          completeCopy(location, upload);
+          completeCopy(table, upload);
         }
       }
     }
@@ -64,7 +65,8 @@ public final class ExportCleanup {
   }
 
   /** A copy lacks parts only if another program has aborted its first upload. */
-  private void completeCopy(String location, ExportUpload upload) {
+  private void completeCopy(ExportDescriptor.Table table, ExportUpload upload) {
+    String location = export.formatLocation(table.name());
     S3ObjectWriter writer = objects.openObject(location);
     List<StoredPart> parts = writer.listParts(upload.uploadId()).orElse(List.of());
     try {
@@ -78,11 +80,43 @@ public final class ExportCleanup {
         throw e;
       }
     }
-    if (writer.findObject().filter(objects::isOwnObject).isEmpty()) {
+    Optional<StoredObject> object = writer.findObject();
+    if (object.filter(objects::isOwnObject).isEmpty()
+        && !(object.stream().allMatch(stored -> objects.canReplace(upload, stored))
+            && rewriteCopy(table, upload))) {
       LOG.warn(
-          "{} is no table of {}, because another writer has replaced it or ended its upload",
+          "{} is no table of {}, because another writer has replaced it, or it cannot be copied",
           location,
           export.output());
+    }
+  }
+
+  /**
+   * Copies the immutable table on the server, and returns whether that was possible. The completion
+   * has the condition of the logged upload, so a late one replaces no later result.
+   */
+  private boolean rewriteCopy(ExportDescriptor.Table table, ExportUpload loggedUpload) {
+    String location = export.formatLocation(table.name());
+    S3ObjectWriter writer = objects.openObject(location);
+    String uploadId = objects.createUpload(location, table.digest());
+    try {
+      Optional<long[]> partSizes =
+          writer.copyParts(
+              uploadId, objects.openObject(export.formatImmutableLocation(table.name())));
+      partSizes.ifPresent(
+          sizes ->
+              writer.completeUpload(
+                  uploadId,
+                  sizes,
+                  object -> objects.canReplace(loggedUpload, object) && objects.isCommitted()));
+      return partSizes.isPresent();
+    } catch (WinnowException e) {
+      if (e.getCode() != ErrorCode.OUTPUT_CHANGED) {
+        S3ObjectWriter.requireDeniedAccess(e);
+      }
+      return false;
+    } finally {
+      writer.abortUpload(uploadId);
     }
   }
 

@@ -1,5 +1,8 @@
 package com.bilwater.winnow.server.worker.export;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.ExportDescriptor;
 import com.bilwater.winnow.protocol.message.ExportUpload;
@@ -11,7 +14,8 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** The objects of one export, which it recognizes by the export id in their metadata. */
-record ExportObjects(ExportDescriptor export, Function<String, S3ObjectWriter> objectOpener) {
+public record ExportObjects(
+    ExportDescriptor export, Function<String, S3ObjectWriter> objectOpener) {
   S3ObjectWriter openObject(String location) {
     return objectOpener.apply(location);
   }
@@ -44,6 +48,39 @@ record ExportObjects(ExportDescriptor export, Function<String, S3ObjectWriter> o
   /** Returns whether the primary object is this export's. */
   boolean isCommitted() {
     return openObject(export.output()).findObject().filter(this::isOwnObject).isPresent();
+  }
+
+  /** Throws {@code OUTPUT_CHANGED} unless each reusable key has its table, from any export. */
+  public void requireTables() {
+    for (ExportDescriptor.Table table : export.tables()) {
+      String location = export.formatLocation(table.name());
+      if (openObject(location).findObject().stream()
+          .noneMatch(object -> object.metadata().isTable(table.digest(), export.formatDigests()))) {
+        throw new WinnowException(ErrorCode.OUTPUT_CHANGED, location + " was deleted or replaced");
+      }
+    }
+  }
+
+  /**
+   * Throws if {@code object}, at a reusable key of this export, is a table of a current result with
+   * another output, which would then be mixed.
+   */
+  void requireNoOtherResult(String location, StoredObject object) {
+    Metadata metadata = object.metadata();
+    boolean primaryKey = location.equals(export.output());
+    if (metadata.resultDigests().isEmpty() || metadata.isExtraTable() != primaryKey) {
+      return;
+    }
+    String otherOutput = primaryKey ? ResultTable.findPrimaryLocation(location) : location;
+    if (otherOutput != null
+        && S3ObjectWriter.findPermittedObject(objectOpener, otherOutput)
+            .filter(primary -> primary.metadata().resultDigests().equals(metadata.resultDigests()))
+            .isPresent()) {
+      throw new WinnowException(
+          ErrorCode.OUTPUT_NOT_ALLOWED,
+          "%s would replace a table of the result whose output is %s; delete that result, or choose another --output"
+              .formatted(location, otherOutput));
+    }
   }
 
   /**

@@ -100,7 +100,9 @@ public final class ObjectExporter {
       String uploadId = objects.createUpload(checkedLocation, "none");
       try {
         var _ = checkedWriter.listParts(uploadId);
-        var _ = checkedWriter.findObject();
+        checkedWriter
+            .findObject()
+            .ifPresent(object -> objects.requireNoOtherResult(checkedLocation, object));
       } finally {
         checkedWriter.abortUpload(uploadId);
       }
@@ -142,6 +144,7 @@ public final class ObjectExporter {
         return new UploadState(logged, parts.get().stream().map(StoredPart::partNumber).toList());
       }
     }
+    object.ifPresent(stored -> objects.requireNoOtherResult(location, stored));
     Metadata previous = object.map(StoredObject::metadata).orElse(Metadata.NONE);
     return new UploadState(
         new ExportUpload(

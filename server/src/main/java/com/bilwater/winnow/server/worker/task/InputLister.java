@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.protocol.message.FileListing;
@@ -79,13 +80,16 @@ final class InputLister {
         maxDigestedBytes,
         () -> true,
         maxBytes -> {
-          List<InputFile> files =
-              new TableStore(store, request.selection()).listFiles(request.location(), maxBytes);
+          TableStore tables = new TableStore(store, request.selection());
+          List<InputFile> files = tables.listFiles(request.location(), maxBytes);
+          long changeMillis = request.partKeysRequired() ? ChangeTimes.findLatestMillis(files) : 0;
           return new TaskMessage.InputDigest(
               FileSetDigest.ofFiles(files.stream().map(ChangeTimes::addToVersion).toList()),
               request.partKeysRequired()
                   ? files.stream().mapToLong(FileSetDigest::computePartKey).toArray()
-                  : new long[0]);
+                  : new long[0],
+              NodeRuntime.getCurrent().getWallTimeMillis() - changeMillis,
+              TableSnapshot.computeSchemaDigest(tables.getSnapshot()));
         });
   }
 

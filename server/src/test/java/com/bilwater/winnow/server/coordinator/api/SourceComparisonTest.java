@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.server.coordinator.api.SourceComparison.Declarations;
 import com.bilwater.winnow.server.coordinator.api.SourceComparison.Verdict;
 import com.bilwater.winnow.server.coordinator.api.SourceComparison.WorkerReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,25 +26,29 @@ class SourceComparisonTest {
   private static final InputFile PART = new InputFile("/input/part.csv", 10, "1#a");
   private static final FileSetDigest RECORDED = FileSetDigest.ofFile(PART);
 
+  private static final Declarations SEALED = new Declarations(false, true, false);
+  private static final Declarations UNDECLARED = new Declarations(false, false, false);
+
   private static Message digestFile(InputFile file) {
     return new TaskMessage.InputDigest(
-        FileSetDigest.ofFile(file), new long[] {FileSetDigest.computePartKey(file)});
+        FileSetDigest.ofFile(file), new long[] {FileSetDigest.computePartKey(file)}, 0, 0);
   }
 
   private static Message createMessage(String kind) {
     return switch (kind) {
-      case "same" -> digestFile(PART);
+      case "same", "modified" -> digestFile(PART);
       case "rewritten" -> digestFile(new InputFile(PART.location(), 10, "1#b"));
       case "added" -> digestFile(new InputFile("/input/added.csv", 10, "1#a"));
       case "unreachable", "down" -> new Message.Unreachable(false);
-      case "empty" -> new Message.Failure(new Reason(ErrorCode.INPUT_NOT_FOUND, kind));
+      case "empty", "lost" -> new Message.Failure(new Reason(ErrorCode.INPUT_NOT_FOUND, kind));
       default -> new Message.Failure(new Reason(ErrorCode.valueOf(kind), kind));
     };
   }
 
   /**
    * The workers have the ids 0, 1 and so on. One with the reply {@code removed} is omitted, and an
-   * {@code unreachable} one is not exempt, unlike one that is {@code down}.
+   * {@code unreachable} one is not exempt, unlike one that is {@code down}. A {@code lost} one is
+   * empty after a disk change.
    */
   private static List<WorkerReply> createReplies(String kinds) {
     List<WorkerReply> replies = new ArrayList<>();
@@ -50,7 +57,13 @@ class SourceComparisonTest {
       String kind = kindList.get(index);
       if (!kind.equals("removed")) {
         replies.add(
-            new WorkerReply(Integer.toString(index), "", kind.equals("down"), createMessage(kind)));
+            new WorkerReply(
+                Integer.toString(index),
+                "machine-" + index,
+                kind.equals("down"),
+                kind.equals("lost"),
+                kind.equals("modified"),
+                createMessage(kind)));
       }
     }
     return replies;
@@ -65,7 +78,12 @@ class SourceComparisonTest {
     "1, unreachable rewritten same empty empty, CHANGED",
     "1, same same same same empty, CHANGED",
     "1, same same empty empty empty, CHANGED",
-    "1, same same removed empty empty, CHANGED",
+    "1, same same removed empty empty, UNCHANGED",
+    "1, same same lost empty empty, UNCHANGED",
+    "1, same empty lost empty empty, CHANGED",
+    "1, same rewritten removed empty empty, CHANGED",
+    "2, same lost unreachable empty empty, UNKNOWN",
+    "1, same same same empty modified, UNCHANGED",
     "1, same same same INPUT_INCOMPLETE empty, CHANGED",
     "1, same same unreachable empty empty, UNKNOWN",
     "1, same same INPUT_UNREADABLE empty empty, UNKNOWN",
@@ -88,16 +106,76 @@ class SourceComparisonTest {
     "1, empty empty empty empty added, CHANGED",
     "1, same same down empty added, UNKNOWN"
   })
-  void comparesWorkerParts(int minCopyCount, String replies, Verdict expected) {
+  void comparesSealedWorkerParts(int minCopyCount, String replies, Verdict expected) {
+    assertThat(compareThreeHolders(minCopyCount, SEALED, createReplies(replies)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, same same same empty same, UNCHANGED",
+    "false, same same same unreachable empty, UNKNOWN",
+    "false, same same same empty unreachable, UNKNOWN",
+    "false, same same unreachable empty empty, UNKNOWN",
+    "false, empty empty empty unreachable empty, UNKNOWN",
+    "false, same rewritten same unreachable empty, CHANGED",
+    "true, same same same unreachable unreachable, UNCHANGED",
+    "true, same same same empty modified, CHANGED"
+  })
+  void comparesUnsealedWorkerParts(boolean counted, String replies, Verdict expected) {
+    assertThat(
+            compareThreeHolders(2, new Declarations(false, false, counted), createReplies(replies)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"machine-0, UNCHANGED", "machine-3, UNKNOWN"})
+  void letsAWorkerWithTheSamePartsAnswerForItsMachine(String machineId, Verdict expected) {
+    List<WorkerReply> replies = createReplies("same same removed empty empty");
+    replies.add(new WorkerReply("2", machineId, false, false, false, createMessage("unreachable")));
+
+    assertThat(compareThreeHolders(1, UNDECLARED, replies)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, UNCHANGED", "true, true, CHANGED", "false, false, CHANGED"})
+  void countsThePartsOfOneLostDiskAsGone(boolean partsLost, boolean modified, Verdict expected) {
+    SourceIdentity recorded =
+        new SourceIdentity(
+            List.of(new SourceIdentity.Listing("0", RECORDED.addFiles(RECORDED))),
+            false,
+            1,
+            Set.of());
+    WorkerReply reply = new WorkerReply("0", "", false, partsLost, modified, digestFile(PART));
+
+    assertThat(SourceComparison.compareWorkerParts(recorded, UNDECLARED, List.of(reply)).verdict())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rtt, UNCHANGED", "rtt_old, CHANGED"})
+  void comparesTheSchemaOfATable(String columnName, Verdict expected) {
+    SourceIdentity recorded = SourceIdentity.ofSingleListing(RECORDED, false, digestSchema("rtt"));
+    var current = new TaskMessage.InputDigest(RECORDED, new long[0], 0, digestSchema(columnName));
+
+    assertThat(SourceComparison.compareSharedListing(recorded, current).verdict())
+        .isEqualTo(expected);
+  }
+
+  private static long digestSchema(String columnName) {
+    return TableSnapshot.computeSchemaDigest(
+        new TableSnapshot("1", Map.of(3, columnName), Map.of()));
+  }
+
+  private static Verdict compareThreeHolders(
+      int minCopyCount, Declarations declarations, List<WorkerReply> replies) {
     SourceIdentity recorded =
         new SourceIdentity(
             Stream.of("0", "1", "2").map(id -> new SourceIdentity.Listing(id, RECORDED)).toList(),
             false,
             minCopyCount,
             Set.of("4"));
-
-    assertThat(SourceComparison.compareWorkerParts(recorded, createReplies(replies)).verdict())
-        .isEqualTo(expected);
+    return SourceComparison.compareWorkerParts(recorded, declarations, replies).verdict();
   }
 
   @ParameterizedTest
@@ -108,10 +186,13 @@ class SourceComparisonTest {
             List.of(new SourceIdentity.Listing("0", RECORDED)), false, 1, Set.of("1"));
     List<WorkerReply> replies =
         List.of(
-            new WorkerReply("0", "machine-0", false, digestFile(PART)),
-            new WorkerReply("1", skippedMachineId, false, digestFile(PART)));
+            new WorkerReply("0", "machine-0", false, false, false, digestFile(PART)),
+            new WorkerReply("1", skippedMachineId, false, false, false, digestFile(PART)));
 
-    assertThat(SourceComparison.compareWorkerParts(recorded, replies).verdict())
+    assertThat(
+            SourceComparison.compareWorkerParts(
+                    recorded, new Declarations(true, false, true), replies)
+                .verdict())
         .isEqualTo(expected);
   }
 
@@ -123,7 +204,7 @@ class SourceComparisonTest {
     "empty empty, GONE"
   })
   void findsNoJobOfAnEarlierReleaseUnchanged(String replies, Verdict expected) {
-    assertThat(SourceComparison.compareWorkerParts(null, createReplies(replies)).verdict())
+    assertThat(SourceComparison.compareWorkerParts(null, SEALED, createReplies(replies)).verdict())
         .isEqualTo(expected);
   }
 

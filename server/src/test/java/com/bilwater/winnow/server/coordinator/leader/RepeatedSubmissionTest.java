@@ -112,8 +112,9 @@ class RepeatedSubmissionTest {
     JobSpec otherSpec = JobSpec.builder("test", "/other").build();
     submitJob(otherSpec, null);
 
-    assertThat(harness.catalog.findSubmittedJob("id", SPEC)).isEmpty();
-    assertThat(harness.catalog.findSubmittedJob("id", otherSpec)).isPresent();
+    assertThat(harness.catalog.findSubmittedJob(new SubmitRequest("id", SPEC, null))).isEmpty();
+    assertThat(harness.catalog.findSubmittedJob(new SubmitRequest("id", otherSpec, null)))
+        .isPresent();
   }
 
   @Test

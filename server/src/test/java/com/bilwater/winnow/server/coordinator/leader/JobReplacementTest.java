@@ -1,0 +1,282 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How a request id moves from one job to its replacement. */
+class JobReplacementTest {
+  private static final String REQUEST_ID = "night/job";
+  private static final String OUTPUT = "s3://bucket/job.csv";
+  private static final Reason FAILURE = new Reason(ErrorCode.INPUT_INCOMPLETE, "injected");
+
+  private final LeaderHarness harness = new LeaderHarness("a", "b", "c", "d");
+  private JobSpec spec = JobSpec.builder("test", "worker:///input").name("job").build();
+
+  private SubmitRequest createRequest(String submissionId, long replacedJobId) {
+    return new SubmitRequest(REQUEST_ID, spec, null, null, submissionId, false)
+        .withReplacedJob(Long.toString(replacedJobId));
+  }
+
+  private long submitJob(String submissionId, long replacedJobId) {
+    SubmitRequest request = createRequest(submissionId, replacedJobId);
+    harness.leader.submitJob(request, reason -> assertThat(reason).isNull());
+    harness.advanceTime(200);
+    return harness.catalog.findRepeatedJob(request).id();
+  }
+
+  private static FileSetDigest digestFile(String version) {
+    return FileSetDigest.ofFile(new InputFile("/input/part", 1, version));
+  }
+
+  /** Each of {@code parts} is a worker id, followed by the version of its only file. */
+  private void acceptJob(long jobId, String parts, String previousVersion) {
+    CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(harness.getLease(jobId));
+    SourceIdentity main =
+        new SourceIdentity(
+            Stream.of(parts.split(" "))
+                .map(part -> new SourceIdentity.Listing(part.substring(0, 1), digestFile(part)))
+                .toList(),
+            false,
+            1,
+            Set.of());
+    SourceIdentity previous = SourceIdentity.ofSingleListing(digestFile(previousVersion), false, 0);
+    harness.sendAcknowledged(
+        new CatalogMessage.AcceptJob(
+            accept.lease(),
+            accept.manifest(),
+            accept.input(),
+            accept.plan(),
+            accept.taskMemoryBytes(),
+            accept.counters(),
+            new ListedSources(main, Map.of("previous", previous)),
+            List.of()));
+  }
+
+  private long acceptFirstJob() {
+    long jobId = submitJob("first", 0);
+    acceptJob(jobId, "a1 b1 d1", "1");
+    return jobId;
+  }
+
+  private void publishResult(long jobId) {
+    harness.sendAcknowledged(
+        CoordinatorFixtures.createPublication(harness.getLease(jobId), "a", "b", "c"));
+    harness.advanceTime(500);
+  }
+
+  private long getOwnerId() {
+    return harness.catalog.findJobByRequestId(REQUEST_ID).id();
+  }
+
+  private Message acquireExportLease(long jobId) {
+    return harness.sendRequest(
+        new CatalogMessage.AcquireExportLease(harness.getLease(jobId), "export" + jobId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesTheRequestIdAtAcceptance(boolean published) throws IOException {
+    long firstId = acceptFirstJob();
+    if (published) {
+      publishResult(firstId);
+    }
+    long secondId = submitJob("second", firstId);
+    harness.failOver();
+    harness.advanceTime(1_000);
+    assertThat(getOwnerId()).isEqualTo(firstId);
+    assertThat(harness.getStatus(firstId).reason()).isNull();
+    assertThat(harness.getStatus(secondId).requestId()).isEmpty();
+
+    acceptJob(secondId, "a2 b1 d1", "1");
+
+    assertThat(getOwnerId()).isEqualTo(secondId);
+    assertThat(harness.getStatus(firstId).state())
+        .isEqualTo(published ? JobState.SUCCEEDED : JobState.CANCELLED);
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(firstId)));
+    assertThat(submitJob("delayed", firstId)).isEqualTo(secondId);
+  }
+
+  @Test
+  void refusedReplacementLeavesTheJobAndIsNotRevivedByItsRetry() {
+    long firstId = acceptFirstJob();
+    long secondId = submitJob("second", firstId);
+    assertThat(submitJob("other client", firstId)).isEqualTo(secondId);
+
+    harness.commitRecord(new CatalogRecord.EndJob(secondId, FAILURE));
+
+    assertThat(submitJob("second", firstId)).isEqualTo(secondId);
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(secondId)));
+    assertThat(getOwnerId()).isEqualTo(firstId);
+    assertThat(harness.getStatus(firstId).reason()).isNull();
+  }
+
+  @Test
+  void refusedReplacementKeepsTheResultOfAFailedExport() {
+    spec = spec.toBuilder().output(OUTPUT).build();
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    harness.sendAcknowledged(
+        new CatalogMessage.FailJob(harness.getLease(firstId), FAILURE, JobCounters.ZERO));
+
+    harness.commitRecord(new CatalogRecord.EndJob(submitJob("second", firstId), FAILURE));
+
+    assertThat(getOwnerId()).isEqualTo(firstId);
+    assertThat(harness.getStatus(firstId).result()).isNotNull();
+  }
+
+  @Test
+  void replacesAJobWithoutAResultOrAnAcceptanceAtOnce() {
+    long refusedId = submitJob("first", 0);
+    harness.commitRecord(new CatalogRecord.EndJob(refusedId, FAILURE));
+    long loadingId = submitJob("second", refusedId);
+    assertThat(harness.catalog.findJob(refusedId)).isNull();
+
+    assertThat(submitJob("third", loadingId)).isEqualTo(getOwnerId()).isNotEqualTo(loadingId);
+    assertThat(harness.getStatus(loadingId).state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void laterReplacementWithOtherOptionsCancelsThePendingOne() {
+    long firstId = acceptFirstJob();
+    long secondId = submitJob("second", firstId);
+    spec = spec.toBuilder().seed(1).build();
+    long thirdId = submitJob("third", firstId);
+
+    assertThat(harness.catalog.getJobs())
+        .filteredOn(JobEntry::isPendingReplacement)
+        .extracting(JobEntry::id)
+        .containsExactly(thirdId);
+    assertThat(harness.getStatus(secondId).state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void deletionGivesTheRequestIdToThePendingReplacement() {
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    long secondId = submitJob("second", firstId);
+
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(firstId)));
+
+    assertThat(getOwnerId()).isEqualTo(secondId);
+    assertThat(harness.catalog.getBatches().findEntry("night").removedNames()).isEmpty();
+  }
+
+  @Test
+  void refusesAReplacementThatDoesNotFitBesideTheAcceptedJob() {
+    long firstId = submitJob("first", 0);
+    long byteCount = 5L << 29;
+    harness.sendAcknowledged(
+        new CatalogMessage.ReserveDisk(harness.getLease(firstId), byteCount, byteCount, 0));
+    CatalogMessage.AcceptJob accept =
+        CoordinatorFixtures.createAcceptance(harness.getLease(firstId));
+    harness.sendAcknowledged(
+        new CatalogMessage.AcceptJob(
+            accept.lease(),
+            accept.manifest(),
+            accept.input(),
+            new JobPlan(accept.plan().rounds(), byteCount, byteCount, byteCount),
+            1,
+            JobCounters.ZERO));
+    long secondId = submitJob("second", firstId);
+
+    harness.sendRequest(
+        new CatalogMessage.ReserveDisk(harness.getLease(secondId), byteCount, byteCount, 0));
+
+    assertThat(harness.getStatus(secondId).reason().message()).contains("winnow cancel " + firstId);
+    assertThat(harness.getStatus(firstId).reason()).isNull();
+  }
+
+  @Test
+  void replacedExportEndsBeforeTheNextBegins() {
+    spec = spec.toBuilder().output(OUTPUT).build();
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a2", "1");
+    publishResult(secondId);
+
+    assertThat(acquireExportLease(secondId)).isInstanceOf(CatalogMessage.ExportLeaseHeld.class);
+    assertThat(acquireExportLease(firstId)).isInstanceOf(CatalogMessage.ExportLeaseGranted.class);
+    harness.sendAcknowledged(
+        new CatalogMessage.FinishExport(
+            harness.getLease(firstId), JobCounters.ZERO, "export" + firstId));
+    assertThat(acquireExportLease(secondId)).isInstanceOf(CatalogMessage.ExportLeaseGranted.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void acceptsNoReplacementThatHasReadTheDiscardedResult(
+      String previousVersion, boolean expectedAccepted) {
+    spec = spec.toBuilder().output(OUTPUT).sideInput("previous", OUTPUT).build();
+    long firstId = acceptFirstJob();
+    long secondId = submitJob("second", firstId);
+    publishResult(firstId);
+
+    acceptJob(secondId, "a2", previousVersion);
+
+    assertThat(getOwnerId()).isEqualTo(expectedAccepted ? secondId : firstId);
+  }
+
+  @Test
+  void rejectsAReplacementWhoseClientHasOverwrittenTheSideInput() {
+    spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    SubmitRequest request = createRequest("second", firstId);
+
+    assertThat(harness.catalog.findRejection(request)).isNull();
+    assertThat(
+            harness
+                .catalog
+                .findRejection(
+                    request.withEvidence(Long.toString(firstId), List.of("previous"), List.of()))
+                .message())
+        .contains("has overwritten its side input 'previous'");
+  }
+
+  /** Worker d is removed, and then joins again without its parts. */
+  @ParameterizedTest
+  @CsvSource({"a1 b2, false", "a2 b2, true", "a1 b1 c1, true"})
+  void acceptsNoReplacementThatLacksTheLostParts(String parts, boolean expectedAccepted)
+      throws IOException {
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.REMOVED));
+    harness.startWorker("d");
+    harness.failOver();
+    harness.advanceTime(1_000);
+    long secondId = submitJob("second", firstId);
+
+    acceptJob(secondId, parts, "1");
+
+    assertThat(getOwnerId()).isEqualTo(expectedAccepted ? secondId : firstId);
+    assertThat(harness.getStatus(secondId).state() == JobState.REFUSED)
+        .isNotEqualTo(expectedAccepted);
+  }
+}
