@@ -30,3 +30,13 @@ A forest whose header declares more vertices now reports `unlisted_vertex_count`
 **Tests.** `ReplaySequenceTest` runs real drivers through all 333 sequences of up to three failovers, replans and lost outputs in three rounds.
 `ReplanSequenceTest` runs the real programs through all sequences of up to three replans between two sets of limits.
 `RepeatedRoundsTest` covers the keys and the repetition, and `ResultCheckTest` the checks. `InProcessEngine` applies the check to every job of the algorithms' tests.
+Without the fix, 14 of the 333 sequences failed, and so did the four programs with colliding names. The three scripts pass.
+On real processes, 467 random jobs with `--where`, invalid rows, weight ranges, self-loops, declared counts and all side inputs passed the check; 33 more were refused because k exceeded their rows.
+
+**The tester's leads.**
+
+- After a collision, a replan could choose limits that left no round for it, and the accepted job failed with `ROUND_LIMIT_EXCEEDED`. Reproduced in process, and fixed:
+  the driver asks `JobProgram.admitsLimits`, and otherwise waits for its workers. `collisionRejectsLimitsThatLeaveNoRoundForIt` and `waitsForWorkersWhoseLimitsTheProgramAdmits` test that.
+- With string ids, two leading replans dropped the dictionary's tasks. Taking the last leading limits ends that too.
+- After a replan for fewer machines, a stored page can exceed a task's `bufferedRecords`. Reproduced in process, also for the input's pages (562 records against 486), and not fixed.
+  A reader buffers one page of any size, so the result is unaffected, but the task holds more records than it has declared. `ReplanSequenceTest` therefore keeps its machine count.

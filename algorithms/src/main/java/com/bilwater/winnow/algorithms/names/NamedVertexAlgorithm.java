@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
@@ -252,6 +253,13 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
           return graphAlgorithm.createProgram(
               getGraphSpec(spec, true), graphStatistics, graphLimits, input, sideRuns);
         },
+        newLimits ->
+            Admission.findPlan(
+                    graphAlgorithm,
+                    getGraphSpec(spec, true),
+                    graphStatistics,
+                    getGraphLimits(newLimits))
+                .isPresent(),
         input,
         Objects.requireNonNull(runsByIsBinding.get(true)),
         SideNames.findNamedLinks(statistics) == null

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class NamedVertexProgram implements JobProgram {
   private final Function<ClusterLimits, DictionaryPlan> planner;
   private final JobProgram wrappedProgram;
   private final Supplier<JobProgram> restartedProgram;
+  private final Predicate<ClusterLimits> admitsRestart;
   private final List<Run> input;
   private final List<Run> bindings;
 
@@ -66,13 +68,15 @@ final class NamedVertexProgram implements JobProgram {
   private Step.@Nullable Finish graphResult;
 
   /**
-   * Creates a program. {@code restartedProgram} replaces {@code wrappedProgram} after a collision.
+   * Creates a program. {@code restartedProgram} replaces {@code wrappedProgram} after a collision,
+   * and {@code admitsRestart} tells under which limits that fits the remaining rounds.
    */
   NamedVertexProgram(
       Function<ClusterLimits, DictionaryPlan> planner,
       ClusterLimits limits,
       JobProgram wrappedProgram,
       Supplier<JobProgram> restartedProgram,
+      Predicate<ClusterLimits> admitsRestart,
       List<Run> input,
       List<Run> bindings,
       List<Run> previousLinks,
@@ -82,6 +86,7 @@ final class NamedVertexProgram implements JobProgram {
     plan = planner.apply(limits);
     this.wrappedProgram = wrappedProgram;
     this.restartedProgram = restartedProgram;
+    this.admitsRestart = admitsRestart;
     this.input = input;
     this.bindings = bindings;
     this.previousLinks = previousLinks;
@@ -149,6 +154,11 @@ final class NamedVertexProgram implements JobProgram {
     return graphResult == null
         ? graphProgram.replanRounds(NamedVertexAlgorithm.getGraphLimits(limits))
         : Optional.of(planResolveRound(graphResult));
+  }
+
+  @Override
+  public boolean admitsLimits(ClusterLimits limits) {
+    return collidingNames.isEmpty() || admitsRestart.test(limits);
   }
 
   private Step finishFirstRound(StageOutput mapOutput, StageOutput reduceOutput) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.names;
 
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -17,12 +18,18 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.LoadedInput;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
+import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -31,6 +38,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,12 +48,18 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class ReplanSequenceTest {
   private static final long SEED = 1;
-  private static final int ROW_COUNT = 12_000;
-  private static final int VERTEX_COUNT = 120;
-  private static final int COLLIDING_HASH_BITS = 10;
+  private static final int COLLIDING_HASH_BITS = 12;
   private static final int MAX_REPLAN_COUNT = 3;
   private static final List<ClusterLimits> LIMITS =
       List.of(createLimits(64, 8 << 20, 0.35), createLimits(64, 2 << 20, 0.35).withMaxSlotCount(5));
+
+  /** On a large graph, these give the algorithms several rounds of their own. */
+  private static final List<ClusterLimits> TIGHT_LIMITS =
+      List.of(
+          createLimits(64, 2500 << 10, 0.15),
+          createLimits(64, 2000 << 10, 0.15).withMaxSlotCount(5));
+
+  private static final int LARGE_ROW_COUNT = 100_000;
 
   enum IdKind {
     INTEGER,
@@ -79,18 +93,83 @@ class ReplanSequenceTest {
     "matching, COLLIDING_NAME, pair_weight=mean"
   })
   void graphResultIsIndependentOfReplans(String type, IdKind idKind, String options) {
-    Algorithm algorithm =
-        new NamedVertexAlgorithm(
-            new PairWeightAlgorithm(
-                type.equals("msf")
-                    ? new MsfAlgorithm()
-                    : new DifferentAttributeAlgorithm(new MatchingAlgorithm())),
-            idKind.getHashBits());
+    Algorithm algorithm = createGraphAlgorithm(type, idKind);
     JobSpec spec = createSpec(type, options);
+    LoadedInput input = loadGraph(algorithm, spec, idKind, 12_000, 120);
+    if (idKind == IdKind.COLLIDING_NAME) {
+      List<RoundBound> rounds =
+          InProcessEngine.runWithReplans(algorithm, spec, input, LIMITS.getFirst(), List.of())
+              .rounds();
+      assertEquals(rounds.get(0).name(), rounds.get(1).name(), "the round after a collision");
+    }
+
+    assertEqualResults(algorithm, spec, input, LIMITS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "msf, list_components=true",
+    "matching, maximize_pairs=true",
+    "matching, edge_order=random"
+  })
+  void largeGraphResultIsIndependentOfReplans(String type, String options) {
+    Algorithm algorithm = createGraphAlgorithm(type, IdKind.INTEGER);
+    JobSpec spec = createSpec(type, options);
+    LoadedInput input = loadGraph(algorithm, spec, IdKind.INTEGER, LARGE_ROW_COUNT, 2500);
+
+    assertEqualResults(algorithm, spec, input, TIGHT_LIMITS);
+  }
+
+  @Test
+  void collisionRejectsLimitsThatLeaveNoRoundForIt() {
+    Algorithm algorithm = createGraphAlgorithm("matching", IdKind.COLLIDING_NAME);
+    JobSpec spec = createSpec("matching", "edge_order=random").withMaxRounds(3);
+    LoadedInput input = loadGraph(algorithm, spec, IdKind.COLLIDING_NAME, LARGE_ROW_COUNT, 450);
+    ClusterLimits limits = createLimits(64, 64 << 20, 1);
+    ClusterLimits smallLimits = limits.withTaskMemory(2 << 20);
+    List<JobProgram> programs = new ArrayList<>();
+    Algorithm recorder =
+        new DelegatingAlgorithm(algorithm) {
+          @Override
+          public JobProgram createProgram(
+              JobSpec jobSpec,
+              InputStatistics statistics,
+              ClusterLimits programLimits,
+              List<Run> rows,
+              List<Run> sideInput) {
+            programs.add(super.createProgram(jobSpec, statistics, programLimits, rows, sideInput));
+            assertThat(programs.getLast().admitsLimits(smallLimits)).isTrue();
+            return programs.getLast();
+          }
+        };
+
+    var _ = InProcessEngine.runWithReplans(recorder, spec, input, limits, List.of());
+
+    assertThat(Admission.findPlan(algorithm, spec, input.statistics(), smallLimits)).isPresent();
+    assertThatThrownBy(
+            () ->
+                InProcessEngine.runWithReplans(
+                    algorithm, spec, input, limits, List.of(new Replan(1, smallLimits))))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ROUND_LIMIT_EXCEEDED);
+    assertThat(programs.getFirst().admitsLimits(smallLimits)).isFalse();
+    assertThat(programs.getFirst().admitsLimits(limits)).isTrue();
+  }
+
+  private static Algorithm createGraphAlgorithm(String type, IdKind idKind) {
+    return new NamedVertexAlgorithm(
+        new PairWeightAlgorithm(
+            type.equals("msf")
+                ? new MsfAlgorithm()
+                : new DifferentAttributeAlgorithm(new MatchingAlgorithm())),
+        idKind.getHashBits());
+  }
+
+  private static LoadedInput loadGraph(
+      Algorithm algorithm, JobSpec spec, IdKind idKind, int rowCount, int vertexCount) {
     SplittableRandom random = new SplittableRandom(SEED);
-    int[] sources = random.ints(ROW_COUNT, 0, VERTEX_COUNT).toArray();
-    int[] targets = random.ints(ROW_COUNT, 0, VERTEX_COUNT).toArray();
-    double[] weights = random.ints(ROW_COUNT, 0, 500).asDoubleStream().toArray();
+    int[] sources = random.ints(rowCount, 0, vertexCount).toArray();
+    int[] targets = random.ints(rowCount, 0, vertexCount).toArray();
+    double[] weights = random.ints(rowCount, 0, 500).asDoubleStream().toArray();
     LoadedInput input =
         idKind.convertIds(sources) instanceof String[] names
             ? LoadedInput.encodeStringIds(
@@ -104,7 +183,7 @@ class ReplanSequenceTest {
                     (long[]) idKind.convertIds(targets),
                     weights),
                 SEED);
-    int[] vertices = IntStream.range(0, VERTEX_COUNT).toArray();
+    int[] vertices = IntStream.range(0, vertexCount).toArray();
     List<Object> attributes =
         List.of(
             idKind.convertIds(vertices),
@@ -118,8 +197,7 @@ class ReplanSequenceTest {
           input.withSideTable(
               side, RecordTable.fromColumns(side.name().equals("previous") ? links : attributes));
     }
-
-    assertEqualResults(algorithm, spec, input);
+    return input;
   }
 
   @ParameterizedTest
@@ -144,7 +222,7 @@ class ReplanSequenceTest {
                       Collections.nCopies(siteCount, "").toArray(String[]::new))));
     }
 
-    assertEqualResults(algorithm, spec, input);
+    assertEqualResults(algorithm, spec, input, LIMITS);
   }
 
   private static String[] formatValues(String prefix, int[] numbers) {
@@ -164,15 +242,16 @@ class ReplanSequenceTest {
     return builder.build();
   }
 
-  private static void assertEqualResults(Algorithm algorithm, JobSpec spec, LoadedInput input) {
-    for (int limitsIndex = 0; limitsIndex < LIMITS.size(); limitsIndex++) {
-      ClusterLimits limits = LIMITS.get(limitsIndex);
+  private static void assertEqualResults(
+      Algorithm algorithm, JobSpec spec, LoadedInput input, List<ClusterLimits> limitsPair) {
+    for (List<ClusterLimits> order : List.of(limitsPair, limitsPair.reversed())) {
+      ClusterLimits limits = order.getFirst();
       var _ = Admission.admitJob(algorithm, spec, input.statistics(), limits);
       JobOutcome expected =
           InProcessEngine.runWithReplans(algorithm, spec, input, limits, List.of());
       assertThat(expected.getResult().getRowCount()).isPositive();
       for (List<Replan> replans :
-          listSequences(1, expected.rounds().size(), limitsIndex, MAX_REPLAN_COUNT)) {
+          listSequences(1, expected.rounds().size(), order.reversed(), MAX_REPLAN_COUNT)) {
         JobOutcome outcome =
             assertDoesNotThrow(
                 () -> InProcessEngine.runWithReplans(algorithm, spec, input, limits, replans),
@@ -183,15 +262,18 @@ class ReplanSequenceTest {
     }
   }
 
-  /** Returns the nonempty sequences, in which each replan takes the next of {@link #LIMITS}. */
+  /**
+   * Returns the nonempty sequences, whose replans alternate between the two limits of {@code
+   * order}.
+   */
   private static List<List<Replan>> listSequences(
-      int minRoundCount, int jobRoundCount, int limitsIndex, int maxLength) {
+      int minRoundCount, int jobRoundCount, List<ClusterLimits> order, int maxLength) {
     List<List<Replan>> sequences = new ArrayList<>();
-    int nextIndex = (limitsIndex + 1) % LIMITS.size();
     for (int count = minRoundCount; count < jobRoundCount && maxLength > 0; count++) {
-      Replan first = new Replan(count, LIMITS.get(nextIndex));
+      Replan first = new Replan(count, order.getFirst());
       sequences.add(List.of(first));
-      for (List<Replan> rest : listSequences(count, jobRoundCount, nextIndex, maxLength - 1)) {
+      for (List<Replan> rest :
+          listSequences(count, jobRoundCount, order.reversed(), maxLength - 1)) {
         sequences.add(Stream.concat(Stream.of(first), rest.stream()).toList());
       }
     }

@@ -80,15 +80,19 @@ class ReplaySequenceTest extends ScriptedScenario {
   /** Restarts all workers with half the task memory, and waits for the job's new plan. */
   static void shrinkWorkers(ScriptedScenario scenario) {
     SimulatedCluster cluster = scenario.cluster;
-    cluster.taskMemoryBytes /= 2;
-    List<SimulatedWorker> workers = List.copyOf(cluster.getWorkers());
-    workers.forEach(SimulatedWorker::killProcess);
-    workers.forEach(cluster::restartWorker);
+    restartWorkers(cluster, cluster.taskMemoryBytes / 2);
     scenario.waitUntil(
         "the job is planned again",
         () ->
             scenario.getEntry().execution().acceptance().taskMemoryBytes()
                 == cluster.taskMemoryBytes);
+  }
+
+  static void restartWorkers(SimulatedCluster cluster, long taskMemoryBytes) {
+    cluster.taskMemoryBytes = taskMemoryBytes;
+    List<SimulatedWorker> workers = List.copyOf(cluster.getWorkers());
+    workers.forEach(SimulatedWorker::killProcess);
+    workers.forEach(cluster::restartWorker);
   }
 
   /** Destroys every finished block that the job can compute again. */

@@ -99,6 +99,7 @@ final class ComputePhase implements Phase {
             input.getRuns(OutputKind.ROUND_RECORDS),
             input.getRuns(OutputKind.ROUND_STATE));
     step = program.planFirstStep();
+    job.replanner.setProgram(program);
 
     maxRoundRecords =
         plan.rounds().stream()

@@ -31,6 +31,11 @@ record Planner(
 
   /** Returns the plan for the first of {@code tiers} that admits the job. */
   Optional<Choice> findPlan(List<ClusterLimits> tiers) {
+    return streamPlans(tiers).findFirst();
+  }
+
+  /** Lazily returns the plans for {@code tiers} that admit the job, the preferred one first. */
+  Stream<Choice> streamPlans(List<ClusterLimits> tiers) {
     return tiers.stream()
         .map(tier -> tier.withMaxMachineCount(maxMachineCount))
         .flatMap(limits -> Stream.of(limits.withMaxSlotCount(preferredSlotCount), limits))
@@ -38,8 +43,7 @@ record Planner(
             limits ->
                 Admission.findPlan(algorithm, spec, statistics, limits)
                     .map(plan -> new Choice(limits, plan))
-                    .stream())
-        .findFirst();
+                    .stream());
   }
 
   /**

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class Replanner {
   private @Nullable Planner planner;
   private @Nullable ClusterLimits limits;
   private Planner.@Nullable Choice recoveredChoice;
+  private Predicate<ClusterLimits> admitsLimits = _ -> true;
   private List<ClusterLimits> checkedTiers = List.of();
   private List<ClusterLimits> widenedTiers = List.of();
 
@@ -69,6 +72,11 @@ final class Replanner {
 
   void setLastKeptStageIndex(int lastKeptStageIndex) {
     this.lastKeptStageIndex = lastKeptStageIndex;
+  }
+
+  /** Restricts later plans to the limits that {@code program} admits by then. */
+  void setProgram(JobProgram program) {
+    admitsLimits = program::admitsLimits;
   }
 
   boolean isResultRejected() {
@@ -216,10 +224,12 @@ final class Replanner {
         tiers.stream().map(tier -> tier.withReservedMachines(0));
     List<ClusterLimits> allTiers = Stream.concat(tiers.stream(), unreservedTiers).toList();
     return Objects.requireNonNull(planner)
-        .findPlan(
+        .streamPlans(
             Stream.concat(allTiers.stream().map(this::reserveInputCopies), allTiers.stream())
                 .distinct()
-                .toList());
+                .toList())
+        .filter(choice -> admitsLimits.test(choice.limits()))
+        .findFirst();
   }
 
   private ClusterLimits reserveInputCopies(ClusterLimits tier) {
