@@ -14,6 +14,8 @@ import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
+import com.bilwater.winnow.server.policy.ReplicaSpace;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -97,6 +99,7 @@ public final class DiskQueue {
         return;
       }
     }
+    capacityBytes = Math.min(capacityBytes, estimateZoneCapacityBytes(space));
     long diskBytes = Math.min(request.diskBytes(), capacityBytes);
     if (!reserveResultSpace(job, request.resultBytes())) {
       onReply.accept(enqueueJob(job, diskBytes, request.resultBytes()));
@@ -166,18 +169,20 @@ public final class DiskQueue {
         competingBytes += waiter.getValue().resultBytes();
       }
     }
-    if (resultSpace.canStore(resultBytes + competingBytes)) {
+    String shortage = resultSpace.findShortage(resultBytes + competingBytes);
+    if (shortage == null) {
       resultBytesByJobId.put(job.id(), resultBytes);
       return true;
     }
-    if (competingBytes > 0 && resultSpace.canStore(resultBytes)) {
+    shortage = competingBytes > 0 ? resultSpace.findShortage(resultBytes) : shortage;
+    if (shortage == null) {
       return false;
     }
     releaseReservation(job);
     throw new WinnowException(
         ErrorCode.INSUFFICIENT_DISK,
-        "the workers that are up cannot store a result of up to %d bytes on 3 machines; delete finished jobs, add disk space or workers, or drain the full workers"
-            .formatted(resultBytes));
+        "the workers that are up cannot store a result of up to %d bytes %s; delete finished jobs, add disk space or workers, or drain the full workers"
+            .formatted(resultBytes, shortage));
   }
 
   /** Takes the reservation from a LOADING job, whose driver discards what it has stored. */
@@ -206,8 +211,7 @@ public final class DiskQueue {
         capacityBytes += space.getBytes(info);
       }
     }
-    List<StoredResult> results =
-        catalog.getJobs().stream().map(JobEntry::getResult).filter(Objects::nonNull).toList();
+    List<StoredResult> results = listResults();
     capacityBytes -= results.stream().mapToLong(StoredResult::diskBytes).sum();
     if (capacityBytes <= 0 || Collections.max(bytesByMachineId.values()) <= capacityBytes / 2) {
       return Math.max(0, capacityBytes);
@@ -223,6 +227,28 @@ public final class DiskQueue {
     }
     long otherBytes = capacityBytes - Collections.max(bytesByMachineId.values());
     return Math.clamp(2 * otherBytes, 0, capacityBytes);
+  }
+
+  /**
+   * Returns the reservations that may be granted together, because half of their bytes fit outside
+   * the largest zone. A job that reserves more runs alone.
+   */
+  private long estimateZoneCapacityBytes(ReservableSpace space) {
+    ReplicaSpace replicaSpace = new ReplicaSpace();
+    catalog.getWorkers().getEntries().stream()
+        .map(WorkerEntry::getInfo)
+        .filter(WorkerEligibility::isInService)
+        .forEach(worker -> replicaSpace.addWorker(worker, space.getBytes(worker)));
+    long limitBytes = replicaSpace.computeZoneLimit();
+    if (limitBytes == Long.MAX_VALUE) {
+      return limitBytes;
+    }
+    long retainedBytes = listResults().stream().mapToLong(StoredResult::diskBytes).sum();
+    return Math.max(1, 2 * (limitBytes - retainedBytes / StoredResult.TARGET_REPLICA_COUNT));
+  }
+
+  private List<StoredResult> listResults() {
+    return catalog.getJobs().stream().map(JobEntry::getResult).filter(Objects::nonNull).toList();
   }
 
   /** Returns the bytes that other jobs have reserved, or wait for ahead of {@code job}. */

@@ -7,16 +7,16 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
+import com.bilwater.winnow.server.policy.ReplicaSpace;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether new results can have their replicas on three distinct machines. */
+/** Decides whether new results can have their replicas on three machines and in two zones. */
 final class ResultSpace {
   private final Catalog catalog;
   private final FailureDetector detector;
@@ -26,11 +26,14 @@ final class ResultSpace {
     this.detector = detector;
   }
 
-  /** Returns whether results of {@code resultBytes} per replica fit beside the published ones. */
-  boolean canStore(long resultBytes) {
+  /**
+   * Returns where results of {@code resultBytes} per replica do not fit beside the published ones,
+   * or null if they do.
+   */
+  @Nullable String findShortage(long resultBytes) {
     // The free space usually suffices, which saves a pass over the holders of every result.
-    if (resultBytes <= computeCapacityBytes(_ -> Long.MAX_VALUE)) {
-      return true;
+    if (findShortage(resultBytes, _ -> Long.MAX_VALUE) == null) {
+      return null;
     }
     Map<String, Long> bytesByWorkerId = new HashMap<>();
     for (JobEntry job : catalog.getJobs()) {
@@ -39,17 +42,17 @@ final class ResultSpace {
         result.visitHolders((id, byteCount) -> bytesByWorkerId.merge(id, byteCount, Long::sum));
       }
     }
-    return resultBytes <= computeCapacityBytes(id -> bytesByWorkerId.getOrDefault(id, 0L));
+    return findShortage(resultBytes, id -> bytesByWorkerId.getOrDefault(id, 0L));
   }
 
   /**
-   * Returns the size of the largest result that fits once each worker stores only its {@code
-   * retainedBytes}. There is no limit while a publication needs no third healthy machine.
+   * Assumes that each worker stores only its {@code retainedBytes}. The machines set no limit while
+   * a publication needs no third healthy one.
    */
-  private long computeCapacityBytes(ToLongFunction<String> retainedBytes) {
+  private @Nullable String findShortage(long resultBytes, ToLongFunction<String> retainedBytes) {
     Set<String> avoidedIds = Set.copyOf(detector.getHealth().getAvoidedWorkerIds());
     Set<String> healthyMachineIds = new HashSet<>();
-    Map<String, Long> bytesByMachineId = new HashMap<>();
+    ReplicaSpace space = new ReplicaSpace();
     for (WorkerEntry worker : catalog.getWorkers().getEntries()) {
       WorkerInfo info = worker.getInfo();
       if (!WorkerEligibility.canStoreReplicas(
@@ -59,27 +62,18 @@ final class ResultSpace {
       MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
       long storedBytes = heartbeat == null ? info.diskBytes() : heartbeat.usage().storedBytes();
       long freeBytes = heartbeat == null ? 0 : heartbeat.usage().freeDiskBytes();
-      bytesByMachineId.merge(
-          info.machineId(),
-          freeBytes + Math.max(0, storedBytes - retainedBytes.applyAsLong(info.id())),
-          Long::sum);
+      space.addWorker(
+          info, freeBytes + Math.max(0, storedBytes - retainedBytes.applyAsLong(info.id())));
       if (!avoidedIds.contains(info.id())) {
         healthyMachineIds.add(info.machineId());
       }
     }
-    if (healthyMachineIds.size() < StoredResult.TARGET_REPLICA_COUNT) {
-      return Long.MAX_VALUE;
+    if (healthyMachineIds.size() >= StoredResult.TARGET_REPLICA_COUNT
+        && resultBytes > space.computeMachineLimit(StoredResult.TARGET_REPLICA_COUNT)) {
+      return "on 3 machines";
     }
-    List<Long> sizes =
-        bytesByMachineId.values().stream().sorted(Comparator.reverseOrder()).toList();
-    long remainingBytes = sizes.stream().mapToLong(Long::longValue).sum();
-    long capacityBytes = Long.MAX_VALUE;
-    // Each of the largest machines takes at most one replica, and the others share the rest.
-    for (int index = 0; index < StoredResult.TARGET_REPLICA_COUNT; index++) {
-      capacityBytes =
-          Math.min(capacityBytes, remainingBytes / (StoredResult.TARGET_REPLICA_COUNT - index));
-      remainingBytes -= sizes.get(index);
-    }
-    return capacityBytes;
+    return resultBytes > space.computeZoneLimit()
+        ? "outside zone " + space.findLargestZone()
+        : null;
   }
 }
