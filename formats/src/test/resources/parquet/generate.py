@@ -25,6 +25,7 @@ for unit in ["ms", "ns"]:
     probe = array([{"rtt": 5}], struct({"rtt": duration(unit)}))
     parquet.write_table(table({**columns, "probe": probe}), f"duration-{unit}.parquet")
 pandas.DataFrame({"x": [1.0], "y": [2.0], "région": [7]}).set_index("région").to_parquet("named-index.parquet")
+pandas.DataFrame({"b": [5, 6, 8], "c": [7, 9, 4]}, index=pandas.RangeIndex(1, 4, name="source")).to_parquet("range-index.parquet")
 
 # Only `patient` ascends across the row groups.
 visits = {"height": [170, 180, 190] * 4, "patient": range(100, 136, 3), "dose": [0.5] * 12}

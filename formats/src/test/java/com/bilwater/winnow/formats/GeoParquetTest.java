@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputShape;
 import java.nio.file.Path;
@@ -32,7 +33,15 @@ class GeoParquetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", ", \"crs\": {\"type\": \"GeographicCRS\"}"})
+  @ValueSource(
+      strings = {
+        "",
+        ", \"crs\": {\"type\": \"GeographicCRS\"}",
+        ", \"crs\": {\"type\": \"CompoundCRS\", \"components\": [{\"type\": \"GeographicCRS\"},"
+            + " {}]}",
+        ", \"crs\": {\"type\": \"BoundCRS\", \"source_crs\": {\"type\": \"GeographicCRS\"}}",
+        ", \"crs\": \"GEOGCRS[]\""
+      })
   void readsPointsInDegreesAsLatitudeAndLongitude(String crsMember) throws Exception {
     MemoryInput input = createInput(POINTS, crsMember);
 
@@ -48,6 +57,42 @@ class GeoParquetTest {
 
     assertThat(input.readRows()).containsExactly(List.of(1.0, 2.0, "a"), List.of(-2.0, 0.5, "a"));
     assertThat(input.inspectInput().schema().geographic()).isFalse();
+  }
+
+  private byte[] exportNativePoint(String crsMember) throws Exception {
+    return DuckDb.exportParquet(
+        directory,
+        "SELECT {x: 1.5::DOUBLE, y: 2.5::DOUBLE} AS geom",
+        ", KV_METADATA {geo: '{\"columns\": {\"geom\": {\"encoding\": \"point\"%s}}}'}"
+            .formatted(crsMember));
+  }
+
+  @Test
+  void readsNativePointsInDegreesAsLatitudeAndLongitude() throws Exception {
+    MemoryInput input = new MemoryInput(InputShape.POINTS, exportNativePoint(""));
+
+    assertThat(input.readRows()).containsExactly(List.of(2.5, 1.5));
+    assertThat(input.inspectInput().schema().geographic()).isTrue();
+  }
+
+  @Test
+  void refusesPartsAndSideInputsInAnotherReferenceSystem() throws Exception {
+    String crsMember =
+        ", \"crs\": {\"type\": \"ProjectedCRS\", \"id\": {\"authority\": \"EPSG\", \"code\": %d}}";
+    byte[] first = exportNativePoint(crsMember.formatted(32632));
+    byte[] second = exportNativePoint(crsMember.formatted(32633));
+
+    assertThat(new MemoryInput(InputShape.POINTS, first, first).readRows()).hasSize(2);
+    new MemoryInput(InputShape.POINTS, first, second)
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "EPSG:32632", "EPSG:32633");
+    MemoryInput.assertRefused(
+        () ->
+            new MemoryInput(InputShape.POINTS, second)
+                .inspectSideInput(
+                    new MemoryInput(InputShape.POINTS, first),
+                    List.of(SideColumn.createCoordinates())),
+        ErrorCode.INPUT_MALFORMED,
+        "export both in one system");
   }
 
   @Test

@@ -333,6 +333,19 @@ class ParquetInputTest {
   }
 
   @Test
+  void refusesAPandasRangeIndexOnlyIfItHasARole() throws Exception {
+    MemoryInput input = new MemoryInput(InputShape.EDGES, readResource("range-index"));
+
+    input.assertRefused(ErrorCode.INPUT_AMBIGUOUS, "range index", "index=True");
+    input
+        .setOption("columns", "source,b")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "range index", "index=True");
+    assertThat(input.setOption("columns", "b,c").readRows()).hasSize(3);
+    assertThat(new MemoryInput(InputShape.POINTS, readResource("range-index")).readRows())
+        .hasSize(3);
+  }
+
+  @Test
   void skipsANamedPandasIndexOfPoints() throws Exception {
     assertThat(new MemoryInput(InputShape.POINTS, readResource("named-index")).readRows())
         .containsExactly(List.of(1.0, 2.0));

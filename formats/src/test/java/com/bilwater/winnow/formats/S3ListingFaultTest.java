@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +36,7 @@ class S3ListingFaultTest {
 
   private volatile boolean appendOnListing;
   private volatile String deniedPrefix = "none";
+  private final AtomicInteger remainingDenialCount = new AtomicInteger();
   private HttpServer server;
   private InputStore store;
 
@@ -80,6 +82,31 @@ class S3ListingFaultTest {
     commitExport();
     assertThat(MemoryInput.listAwaitedFiles(store, "s3://bucket/pings/part-*")).hasSize(2);
     assertThat(MemoryInput.listAwaitedFiles(store, "s3://bucket/pings/part-0")).hasSize(1);
+  }
+
+  @Test
+  void doesNotReadATableAsADirectoryAfterABriefDenial() {
+    timesByKey.clear();
+    timesByKey.put("pings/_delta_log/00000000000000000000.json", Instant.EPOCH);
+    timesByKey.put("pings/part-0", Instant.EPOCH);
+    remainingDenialCount.set(2);
+
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/pings"), ErrorCode.INPUT_NOT_ALLOWED, "AccessDenied");
+  }
+
+  @Test
+  void refusesTheDataDirectoryBesideDeniedMetadata() {
+    timesByKey.put("probes/metadata/v1.metadata.json", Instant.EPOCH);
+    timesByKey.put("probes/data/part-0", Instant.EPOCH);
+    timesByKey.put("probes/export/part-0", Instant.EPOCH);
+    deniedPrefix = "probes/metadata/";
+
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/probes/data"),
+        ErrorCode.INPUT_AMBIGUOUS,
+        "probes/metadata/ may not be listed");
+    assertThat(store.listFiles("s3://bucket/probes/export")).hasSize(1);
   }
 
   @Test
@@ -200,7 +227,7 @@ class S3ListingFaultTest {
     if (commitAfterListing && content.contains("pings/part-0")) {
       commitExport();
     }
-    boolean denied = prefix.equals(deniedPrefix);
+    boolean denied = prefix.equals(deniedPrefix) || remainingDenialCount.getAndDecrement() > 0;
     String body =
         denied
             ? "<Error><Code>AccessDenied</Code><Message>Denied</Message></Error>"

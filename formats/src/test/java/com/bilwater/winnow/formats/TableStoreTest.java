@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.listing.InputTree;
 import com.bilwater.winnow.stores.source.InputStore;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -56,7 +57,7 @@ class TableStoreTest {
     }
   }
 
-  private static Path copyTable(String name, Path directory) throws IOException {
+  static Path copyTable(String name, Path directory) throws IOException {
     for (Path file : listFiles(TABLES.resolve(name))) {
       Path copy = directory.resolve(TABLES.relativize(file));
       Files.createDirectories(Objects.requireNonNull(copy.getParent()));
@@ -383,6 +384,20 @@ class TableStoreTest {
         stagedKey.formatted(5),
         "--snapshot 4");
     assertThat(readSources(location, createOptions("4"))).hasSize(7);
+  }
+
+  @Test
+  void recognizesAnIcebergTableBehindAPageOfChecksumFiles() {
+    for (int index = 0; index < InputTree.MAX_NAME_COUNT; index++) {
+      SERVER.putObject("checksums/metadata/.v%d.metadata.json.crc".formatted(index), new byte[1]);
+    }
+    SERVER.putObject("checksums/metadata/v1.metadata.json", new byte[1]);
+    SERVER.putObject("checksums/data/part.parquet", new byte[1]);
+
+    MemoryInput.assertRefused(
+        () -> STORE.listFiles("s3://bucket/checksums/data"),
+        ErrorCode.INPUT_AMBIGUOUS,
+        "the Iceberg table");
   }
 
   @Test

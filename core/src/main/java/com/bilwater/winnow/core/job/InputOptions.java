@@ -47,7 +47,7 @@ public record InputOptions(
   /** Returns the snapshot and the parsed conditions, or refuses the job. */
   public FileSelection parseSelection() {
     ParameterChecks.requireValid(
-        snapshot == null || snapshot.matches("-?[0-9]{1,19}"),
+        snapshot == null || snapshot.matches("-?[0-9]{1,19}(:[0-9]{1,9})?"),
         "--snapshot",
         "'" + snapshot + "'",
         "the version of a Delta table or the snapshot id of an Iceberg table");

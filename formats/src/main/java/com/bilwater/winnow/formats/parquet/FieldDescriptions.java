@@ -1,8 +1,11 @@
 package com.bilwater.winnow.formats.parquet;
 
+import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.schema.SourceField.Structure;
+import com.bilwater.winnow.stores.source.InputErrors;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** What the metadata of a Parquet file says about its columns, beyond their stored types. */
 final class FieldDescriptions {
   private static final String PANDAS_KEY = "pandas";
+  private static final String RANGE_INDEX =
+      "a pandas range index, whose values are stored only by to_parquet(index=True)";
 
   private final ParquetFooter footer;
   private final List<ParquetColumn> columns;
@@ -35,6 +40,7 @@ final class FieldDescriptions {
   private final Set<String> indexNames = new HashSet<>();
   private Map<String, String> unitsByName = Map.of();
   private ParquetFooter.@Nullable RowGroupMetadata firstGroup;
+  private @Nullable String rangeIndexName;
   private boolean hasRecords;
 
   FieldDescriptions(ParquetFooter footer, Supplier<MemorySegment> workspace) {
@@ -84,12 +90,44 @@ final class FieldDescriptions {
         for (json.beginArray(); json.hasNext(); ) {
           if (json.peek() == JsonToken.STRING && indexNames.size() < InputLimits.MAX_FIELD_COUNT) {
             indexNames.add(json.nextString());
+          } else if (json.peek() == JsonToken.BEGIN_OBJECT) {
+            readRangeIndex(json);
           } else {
             json.skipValue();
           }
         }
         return;
       }
+    }
+  }
+
+  private void readRangeIndex(JsonReader json) throws IOException {
+    for (json.beginObject(); json.hasNext(); ) {
+      if (json.nextName().equals("name") && json.peek() == JsonToken.STRING) {
+        rangeIndexName = json.nextString();
+      } else {
+        json.skipValue();
+      }
+    }
+    json.endObject();
+  }
+
+  /** Refuses a named range index that would have a role among {@code fields} if it were stored. */
+  void checkRangeIndex(String location, InputRequest request, List<SourceField> fields) {
+    String name = rangeIndexName;
+    if (name == null
+        || request.table() != null
+        || fields.stream().anyMatch(field -> field.name().equals(name))) {
+      return;
+    }
+    List<SourceField> allFields = new ArrayList<>(fields);
+    allFields.add(new SourceField(name, SourceField.Kind.NUMBER, true, () -> RANGE_INDEX));
+    if (new ColumnResolver(location, request, allFields, ", of which the last is " + RANGE_INDEX)
+        .resolveColumns()
+        .fieldIndexes()
+        .contains(fields.size())) {
+      throw InputErrors.createMalformed(
+          location, "column %s is %s".formatted(InputErrors.quoteText(name), RANGE_INDEX));
     }
   }
 
@@ -120,6 +158,7 @@ final class FieldDescriptions {
           structure == Structure.VECTOR
               ? ", and the first row group has no vector with a value"
               : ", and the lengths differ";
+      String system = footer.getReferenceSystem(fields.size());
       boolean numeric = column.isNumeric() && valueCount > 0;
       SourceField.Kind numberKind =
           largeIntegers[fields.size()] ? SourceField.Kind.LARGE_INTEGER : SourceField.Kind.NUMBER;
@@ -127,7 +166,9 @@ final class FieldDescriptions {
           new SourceField(
               column.name(),
               numeric ? numberKind : SourceField.Kind.TEXT,
-              unitsByName.getOrDefault(column.name(), ""),
+              system.isEmpty()
+                  ? unitsByName.getOrDefault(column.name(), "")
+                  : SourceField.SYSTEM_UNIT + system,
               column.isUuid(),
               indexNames.contains(column.name()) || footer.isDropped(column),
               numeric ? valueCount : 1,

@@ -52,6 +52,10 @@ record ParquetColumn(
     return new ParquetColumn(name, element, maxDefinitionLevel, nesting, newStructure, pointAxis);
   }
 
+  ParquetColumn withNesting(Nesting newNesting) {
+    return new ParquetColumn(name, element, maxDefinitionLevel, newNesting, structure, pointAxis);
+  }
+
   ParquetColumn withName(String newName, int newPointAxis) {
     return new ParquetColumn(
         newName, element, maxDefinitionLevel, nesting, structure, newPointAxis);
@@ -143,8 +147,10 @@ record ParquetColumn(
   /**
    * Returns the predicate of {@code condition} on the stored values, or nothing if they have no
    * order. An INT96 is tested in microseconds.
+   *
+   * @param widened whether the column's table has since declared it a DOUBLE
    */
-  Optional<ValuePredicate> createPredicate(RowCondition condition) {
+  Optional<ValuePredicate> createPredicate(RowCondition condition, boolean widened) {
     ConvertedType converted = element.getConverted_type();
     int scale = getScale();
     ValuePredicate.Kind kind;
@@ -162,7 +168,7 @@ record ParquetColumn(
     } else if (isFloat16()) {
       kind = ValuePredicate.Kind.FLOAT16;
     } else if (isFloatingPoint()) {
-      kind = isNarrowFloat() ? ValuePredicate.Kind.FLOAT : ValuePredicate.Kind.DOUBLE;
+      kind = isNarrowFloat() && !widened ? ValuePredicate.Kind.FLOAT : ValuePredicate.Kind.DOUBLE;
     } else if ((getType() == Type.INT32 || getType() == Type.INT64) && !isUnsigned()) {
       kind = ValuePredicate.Kind.INTEGER;
     } else if (isNumeric()) {

@@ -73,6 +73,8 @@ final class ParquetFooter {
   private final List<Integer> pointLeaves = new ArrayList<>();
 
   private final long heapBytes;
+  private final Map<Integer, String> systemsByField = new HashMap<>();
+
   private int remainingElements;
   private int nameLength;
 
@@ -124,6 +126,7 @@ final class ParquetFooter {
         0,
         false);
     checkFormat(remainingElements == 0, "the schema is not a tree");
+    List<String> storedNames = columns.stream().map(ParquetColumn::name).toList();
     if (table != null) {
       columns.replaceAll(
           column ->
@@ -134,8 +137,9 @@ final class ParquetFooter {
                   ParquetColumn.NO_AXIS));
     }
     VectorReader.markVectors(columns);
-    if (columns.stream().anyMatch(ParquetColumn::mayBeGeometry)) {
-      expandPoints();
+    if (columns.stream()
+        .anyMatch(column -> column.mayBeGeometry() || column.name().endsWith(".x"))) {
+      expandPoints(storedNames);
     }
   }
 
@@ -146,25 +150,46 @@ final class ParquetFooter {
             * Math.min(InputLimits.MAX_SCHEMA_BYTES, flat ? footerBytes : Long.MAX_VALUE);
   }
 
-  private void expandPoints() {
-    Map<String, List<String>> axisNames = new HashMap<>();
+  private void expandPoints(List<String> storedNames) {
+    Map<String, GeoMetadata.Geometry> geometries = new HashMap<>();
     readMetadata(
         _ -> {},
         Set.of(GeoMetadata.METADATA_KEY),
-        (_, _, value) -> axisNames.putAll(GeoMetadata.readAxisNames(value)),
+        (_, _, value) -> geometries.putAll(GeoMetadata.readGeometries(value)),
         () -> {
           throw new ParquetException(
               "its geo metadata exceeds %d bytes".formatted(MAX_SMALL_METADATA_BYTES));
         });
     for (int leaf = 0, leafCount = columns.size(); leaf < leafCount; leaf++) {
       ParquetColumn column = columns.get(leaf);
-      List<String> names = axisNames.get(column.name());
-      if (names != null && column.mayBeGeometry()) {
+      String storedName = storedNames.get(leaf);
+      boolean axis =
+          !column.mayBeGeometry() && (storedName.endsWith(".x") || storedName.endsWith(".y"));
+      GeoMetadata.Geometry geometry =
+          geometries.get(axis ? storedName.substring(0, storedName.length() - 2) : storedName);
+      if (geometry == null || isDropped(column)) {
+        continue;
+      }
+      List<String> names = geometry.axisNames();
+      if (axis && !geometry.binary()) {
+        String prefix = column.name().substring(0, column.name().lastIndexOf('.') + 1);
+        columns.set(
+            leaf,
+            column.withName(
+                prefix + names.get(storedName.endsWith("x") ? 0 : 1), ParquetColumn.NO_AXIS));
+      } else if (column.mayBeGeometry() && geometry.binary()) {
         columns.set(leaf, column.withName(column.name() + "." + names.getFirst(), 0));
+        systemsByField.put(columns.size(), geometry.system());
         columns.add(column.withName(column.name() + "." + names.getLast(), 1));
         pointLeaves.add(leaf);
       }
+      systemsByField.put(leaf, geometry.system());
     }
+  }
+
+  /** Returns the {@linkplain GeoMetadata.Geometry#system reference system} of a field. */
+  String getReferenceSystem(int field) {
+    return systemsByField.getOrDefault(field, "");
   }
 
   /** Returns whether {@code column} is stored although its table no longer has it. */

@@ -90,6 +90,7 @@ public final class ParquetReader {
                 permit.releasePermit();
                 return sampler.readVectorSize(field);
               });
+      descriptions.checkRangeIndex(file.getLocation(), request, fields);
       ColumnResolver resolver = new ColumnResolver(file.getLocation(), request, fields);
       ColumnSelection selection = resolver.resolveColumns();
       checkColumns(footer, fields, selection);
@@ -124,7 +125,7 @@ public final class ParquetReader {
     }
   }
 
-  private static ColumnSelection addWeightBits(ParquetFooter footer, ColumnSelection selection) {
+  private ColumnSelection addWeightBits(ParquetFooter footer, ColumnSelection selection) {
     InputSchema schema = selection.schema();
     int weightColumn = schema.getValueColumnCount() - 1;
     if (!schema.weighted() || !selection.isStored(weightColumn)) {
@@ -132,6 +133,7 @@ public final class ParquetReader {
     }
     ParquetColumn column = footer.getColumns().get(selection.fieldIndexes().get(weightColumn));
     return column.isNarrowFloat()
+            && (rows.table() == null || !rows.table().doubleColumns().contains(column.name()))
         ? selection.withSchema(schema.withWeightBits(Byte.SIZE * column.getValueBytes()))
         : selection;
   }

@@ -85,7 +85,7 @@ final class RowGroupFilter implements RecordWriter {
       RowSelection.FieldCondition entry, RowCondition condition) {
     ParquetColumn column = columns.get(entry.field());
     return column
-        .createPredicate(condition)
+        .createPredicate(condition, entry.widened())
         .orElseThrow(
             () ->
                 InputErrors.createInvalidParameter(

@@ -28,7 +28,7 @@ public record ColumnSelection(
   /** The field index of a column whose value is in the path of the file. */
   public static final int NOT_STORED = -1;
 
-  static final int RULE_VERSION = 2;
+  static final int RULE_VERSION = 3;
 
   /**
    * What the selection assumes about the other rows and parts.
@@ -38,7 +38,7 @@ public record ColumnSelection(
    * @param columnsInferred whether the names chose the columns, so that a further name could too
    * @param idTypeInferred whether the first records chose the id type, which later ones must fit
    * @param ruleVersion the version of the rules for names and types; 0 in the layouts of releases
-   *     before 3.0.0, and 1 in those of 3.0.0
+   *     before 3.0.0, 1 in those of 3.0.0, and 2 in those of 4.0.0
    */
   public record Evidence(
       List<String> fieldTypes,
@@ -133,6 +133,9 @@ public record ColumnSelection(
   }
 
   private String normalizeType(String type) {
+    if (evidence.ruleVersion() < 3 && type.contains(SourceField.SYSTEM_UNIT)) {
+      return "numbers";
+    }
     return hasLegacyRules() ? type.replace(SourceField.UUID_TYPE, SourceField.STRING_TYPE) : type;
   }
 

@@ -1,10 +1,12 @@
 package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ final class FieldTable {
   private final InputRequest request;
   private final List<SourceField> fields;
   private final List<String> names;
+  private final Map<String, Integer> tableIndexesByName = new HashMap<>();
   private final int storedCount;
   private final String syntax;
 
@@ -37,8 +40,9 @@ final class FieldTable {
     this.request = request;
     this.syntax = syntax;
     storedCount = storedFields.size();
+    listTableColumns().forEach(name -> tableIndexesByName.put(name, tableIndexesByName.size()));
     fields = new ArrayList<>(storedFields);
-    for (Map.Entry<String, String> entry : PartitionValues.parseLocation(location).entrySet()) {
+    for (Map.Entry<String, String> entry : readPartitionValues().entrySet()) {
       if (storedFields.stream()
           .map(SourceField::name)
           .noneMatch(entry.getKey()::equalsIgnoreCase)) {
@@ -53,6 +57,17 @@ final class FieldTable {
     names = fields.stream().map(SourceField::name).collect(Collectors.toCollection(ArrayList::new));
   }
 
+  /** Other directories than those of a table's partition columns have no meaning. */
+  private Map<String, String> readPartitionValues() {
+    Map<String, String> values = PartitionValues.parseLocation(location);
+    TableSnapshot snapshot = request.table();
+    if (snapshot != null) {
+      values.keySet().retainAll(snapshot.partitionsByName().keySet());
+      snapshot.partitionsByName().keySet().forEach(name -> values.putIfAbsent(name, name));
+    }
+    return values;
+  }
+
   /**
    * Appends a field for an optional column that neither the file nor its path has, and returns it.
    */
@@ -60,6 +75,10 @@ final class FieldTable {
     fields.add(new SourceField(name, SourceField.Kind.TEXT, false, () -> ""));
     names.add(name);
     return fields.size() - 1;
+  }
+
+  private List<String> listTableColumns() {
+    return request.table() == null ? List.of() : request.table().columnNames();
   }
 
   String getLocation() {
@@ -74,12 +93,23 @@ final class FieldTable {
     return names.get(field);
   }
 
-  /** Lists the stored fields that have a meaning, which an unnamed row index has not. */
+  /**
+   * Lists the stored fields that have a meaning, which an unnamed row index has not. Those of a
+   * table are in the order of its schema.
+   */
   List<Integer> listStoredFields() {
     return IntStream.range(0, storedCount)
         .filter(field -> !fields.get(field).isUnnamedIndex())
         .boxed()
+        .sorted(Comparator.comparingInt(field -> findTableIndex(names.get(field))))
         .toList();
+  }
+
+  /** The coordinates of a point have the index of its column. Returns 0 without a table. */
+  private int findTableIndex(String name) {
+    return tableIndexesByName.getOrDefault(
+        name,
+        tableIndexesByName.getOrDefault(name.substring(0, Math.max(0, name.lastIndexOf('.'))), 0));
   }
 
   List<Integer> listPartitionFields() {
@@ -149,12 +179,27 @@ final class FieldTable {
                   field.structure() == SourceField.Structure.VECTOR
                       && field.name().equalsIgnoreCase(column + ".values"));
     }
-    boolean isIndex = INDEX.matcher(column).matches() && Integer.parseInt(column) <= storedCount;
+    List<String> tableColumns = listTableColumns();
+    boolean isIndex =
+        INDEX.matcher(column).matches()
+            && Integer.parseInt(column)
+                <= (tableColumns.isEmpty() ? storedCount : tableColumns.size());
     if (matches.size() == 1 && (numbersAreNames || !isIndex)) {
       return matches.getFirst();
     }
     if (isIndex) {
-      return Integer.parseInt(column) - 1;
+      int index = Integer.parseInt(column) - 1;
+      int field = tableColumns.isEmpty() ? index : names.indexOf(tableColumns.get(index));
+      if (field < 0) {
+        throw InputErrors.createInvalidParameter(
+            "%s: %s selects the table's column %s, but the file has %s; select columns that all files have, by their names"
+                .formatted(
+                    location,
+                    option,
+                    InputErrors.quoteText(tableColumns.get(index)),
+                    describeFields()));
+      }
+      return field;
     }
     throw InputErrors.createInvalidParameter(
         "%s: %s has the value %s, which matches %d columns; the file has %s; pass a unique name or a 1-based index"
@@ -175,6 +220,7 @@ final class FieldTable {
     for (int field : selectedFields) {
       SourceField source = fields.get(field);
       if (field >= storedCount) {
+        requirePartitionDirectory(source.name());
         partitionKeys.put(indexes.size(), source.name());
       }
       indexes.addAll(
@@ -196,6 +242,17 @@ final class FieldTable {
             request.getRequestedColumns().isEmpty(),
             request.isGraph() && request.options().idType() == null,
             ColumnSelection.RULE_VERSION));
+  }
+
+  private void requirePartitionDirectory(String name) {
+    TableSnapshot.Partition partition =
+        request.table() == null ? null : request.table().partitionsByName().get(name);
+    if (partition != null && !partition.inDirectories()) {
+      throw InputErrors.createMalformed(
+          location,
+          "the partition column %s can only be used in --where, because not every file has a directory KEY=VALUE with the value in the table's metadata; export the table as Parquet"
+              .formatted(InputErrors.quoteText(name)));
+    }
   }
 
   /** Refuses a list in a role that needs one value. */

@@ -32,8 +32,10 @@ public record RowSelection(
    *
    * @param conflict if a directory has the field's name, matches the values that differ from the
    *     directory's. Files were skipped by such directories, so those values refuse the job
+   * @param widened whether the table declares a DOUBLE, whatever the file stores
    */
-  public record FieldCondition(int field, RowCondition condition, @Nullable RowCondition conflict) {
+  public record FieldCondition(
+      int field, RowCondition condition, @Nullable RowCondition conflict, boolean widened) {
     public String describeConflict() {
       return "%s may mean the file's column or the directory %s=%s, and their values differ; rename one of them"
           .formatted(
@@ -48,7 +50,7 @@ public record RowSelection(
    * conditions}. An ambiguous marker is text, because writers have another name for a null
    * partition.
    */
-  public static boolean matchesPath(
+  private static boolean matchesPath(
       String location, List<RowCondition> conditions, NullMarkers nullMarkers) {
     return conditions.stream()
         .allMatch(
@@ -100,7 +102,7 @@ public record RowSelection(
 
   /**
    * Returns the conditions on the fields of the file at {@code location}, or nothing if none of its
-   * rows can match. A table's column that the file lacks is null.
+   * rows can match. A table's column that the file lacks is a partition, or else null.
    */
   public Optional<List<FieldCondition>> bindConditions(String location, List<String> fieldNames) {
     List<FieldCondition> bound = new ArrayList<>();
@@ -108,7 +110,14 @@ public record RowSelection(
     for (RowCondition condition : conditions) {
       int field = findField(location, fieldNames, condition);
       if (field >= 0) {
-        bound.add(new FieldCondition(field, condition, createConflict(location, condition)));
+        bound.add(
+            new FieldCondition(
+                field,
+                condition,
+                createConflict(location, condition),
+                table != null && table.doubleColumns().contains(fieldNames.get(field))));
+      } else if (table != null && table.describesPartitions()) {
+        matches &= isTestedPartition(table, location, condition);
       } else if (findPartitionValue(location, condition).isPresent()) {
         matches &=
             matchesPath(
@@ -124,6 +133,20 @@ public record RowSelection(
       }
     }
     return matches ? Optional.of(bound) : Optional.empty();
+  }
+
+  /** Returns whether the listing of {@code table} has selected its files by {@code condition}. */
+  private static boolean isTestedPartition(
+      TableSnapshot table, String location, RowCondition condition) {
+    String name = table.columnNames().get(findName(location, table.columnNames(), condition));
+    TableSnapshot.Partition partition = table.partitionsByName().get(name);
+    if (partition != null && !partition.known()) {
+      throw InputErrors.createMalformed(
+          location,
+          "the file lacks the column of %s, and may have been imported into a partition of that column; rewrite the table's data files"
+              .formatted(condition.formatOption()));
+    }
+    return partition != null;
   }
 
   /** The files of a table are skipped by its metadata, which agrees with their rows. */

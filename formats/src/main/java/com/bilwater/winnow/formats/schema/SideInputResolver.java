@@ -83,6 +83,7 @@ final class SideInputResolver {
     List<Integer> namedFields = namedColumns.stream().map(this::findNamedField).toList();
     List<Integer> fields =
         new ArrayList<>(coordinates.isEmpty() ? List.of() : findCoordinates(namedFields));
+    requireSameSystem(fields);
     List<Column> columns = new ArrayList<>(coordinates);
     ColumnType idType =
         side.mainHasRecords() ? mainSelection.schema().getTypes().getFirst() : ColumnType.STRING;
@@ -100,6 +101,23 @@ final class SideInputResolver {
             !coordinates.isEmpty() && mainSelection.schema().geographic(),
             side.declaration()),
         fields);
+  }
+
+  /**
+   * Refuses coordinates if both they and the main input's declare a reference system, and those
+   * differ.
+   */
+  private void requireSameSystem(List<Integer> fields) {
+    String type = fields.isEmpty() ? "" : table.getField(fields.getFirst()).describeType();
+    String mainType = mainSelection.evidence().fieldTypes().stream().findFirst().orElse("");
+    if (type.contains(SourceField.SYSTEM_UNIT)
+        && mainType.contains(SourceField.SYSTEM_UNIT)
+        && !type.equals(mainType)) {
+      throw InputErrors.createMalformed(
+          table.getLocation(),
+          "the coordinates are %s, but those of the main input are %s; export both in one system"
+              .formatted(type, mainType));
+    }
   }
 
   /** A table of changes has the columns of its result, but only the added and the removed rows. */

@@ -24,6 +24,9 @@ public record SourceField(
     int valueCount,
     Structure structure,
     Supplier<String> example) {
+  /** Starts the unit of a coordinate, before the name of its reference system. */
+  public static final String SYSTEM_UNIT = "of the reference system ";
+
   static final String STRING_TYPE = "strings";
   static final String UUID_TYPE = "UUIDs";
 

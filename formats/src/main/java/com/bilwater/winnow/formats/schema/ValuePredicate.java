@@ -216,7 +216,8 @@ public final class ValuePredicate {
       return kind != Kind.STRING || text.mayMatchBounds(min, max);
     }
     boolean narrow = min.length == Integer.BYTES;
-    if (min.length != max.length || !(narrow || min.length == Long.BYTES)) {
+    // The 4-byte bounds of a timestamp are days from before a promotion of its column.
+    if (min.length != max.length || (narrow ? kind == Kind.TIMESTAMP : min.length != Long.BYTES)) {
       return true;
     }
     RowCondition.Operator operator = condition.operator();

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,18 +53,25 @@ final class AvroReader {
     input = new DataInputStream(file);
   }
 
-  /** Passes each record of {@code file} to {@code visitor}. */
-  static void readRecords(InputStream file, Consumer<Map<?, ?>> visitor) throws IOException {
-    new AvroReader(file).readFile(visitor);
+  /** Creates the visitor of a file's records from the entries of its header. */
+  @FunctionalInterface
+  interface VisitorFactory {
+    Consumer<Map<?, ?>> createVisitor(Map<?, ?> header);
   }
 
-  private void readFile(Consumer<Map<?, ?>> visitor) throws IOException {
+  /** Passes each record of {@code file} to the visitor, with its fields in the schema's order. */
+  static void readRecords(InputStream file, VisitorFactory factory) throws IOException {
+    new AvroReader(file).readFile(factory);
+  }
+
+  private void readFile(VisitorFactory factory) throws IOException {
     if (!Arrays.equals(readBytes(MAGIC.length), MAGIC)) {
       throw new IOException("it is not an Avro file");
     }
     Map<?, ?> header = (Map<?, ?>) Objects.requireNonNull(readValue(HEADER_SCHEMA, 0));
     JsonElement schema = JsonParser.parseString(decodeEntry(header, "avro.schema", "\"null\""));
     registerTypes(schema);
+    Consumer<Map<?, ?>> visitor = factory.createVisitor(header);
     String codec = decodeEntry(header, "avro.codec", "null");
     byte[] sync = readBytes(SYNC_BYTES);
     DataInputStream file = input;
@@ -93,7 +101,7 @@ final class AvroReader {
     }
   }
 
-  private static String decodeEntry(Map<?, ?> header, String key, String defaultValue) {
+  static String decodeEntry(Map<?, ?> header, String key, String defaultValue) {
     return header.get(key) instanceof byte[] bytes
         ? new String(bytes, StandardCharsets.UTF_8)
         : defaultValue;
@@ -172,7 +180,7 @@ final class AvroReader {
 
   private Map<String, @Nullable Object> readRecord(JsonElement schema, int depth)
       throws IOException {
-    Map<String, @Nullable Object> values = new HashMap<>();
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
     for (JsonElement field : listElements(schema, "fields")) {
       values.put(requireString(field, "name"), readValue(requireMember(field, "type"), depth));
     }

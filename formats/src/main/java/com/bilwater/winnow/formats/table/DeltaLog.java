@@ -7,11 +7,7 @@ import static com.bilwater.winnow.formats.table.JsonMembers.requireString;
 
 import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.FileSelection;
-import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.formats.parquet.StringLeafReader;
-import com.bilwater.winnow.formats.schema.NullMarkers;
-import com.bilwater.winnow.formats.schema.PartitionValues;
-import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParseException;
@@ -22,6 +18,7 @@ import com.google.gson.stream.JsonToken;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the log of a Delta table from the selected version back to a checkpoint. The newest
- * action on a file decides, so only the names in the later commits are kept.
+ * action on a file decides, so only hashes of the names in the later commits are kept.
  */
 final class DeltaLog {
   private static final Pattern COMMIT = Pattern.compile("([0-9]{20})\\.json");
@@ -66,13 +63,13 @@ final class DeltaLog {
           "variantShredding-preview");
 
   private static final int MAX_READER_VERSION = 3;
+  private static final String PARTITION_VALUES = "add.partitionValues";
 
   private final TableFiles files;
-  private final List<RowCondition> conditions;
   private final String directory;
 
   /** The files that an action of a later commit has added or removed. */
-  private final Set<String> decidedLocations = new HashSet<>();
+  private final NameHashSet decidedLocations = new NameHashSet();
 
   /** The files of the newest complete checkpoint up to the selected version. */
   private List<String> checkpointNames = List.of();
@@ -86,15 +83,18 @@ final class DeltaLog {
   /** False in the first pass, which looks only for the schema and the protocol. */
   private boolean collectsFiles;
 
-  private DeltaLog(TableFiles files, List<RowCondition> conditions) {
+  private DeltaLog(TableFiles files) {
     this.files = files;
-    this.conditions = conditions;
     directory = files.getRoot() + "_delta_log/";
   }
 
   /** Adds the data files to {@code files}. Returns nothing if the input has no Delta log. */
   static Optional<TableSnapshot> readSnapshot(TableFiles files, FileSelection selection) {
-    DeltaLog log = new DeltaLog(files, selection.conditions());
+    DeltaLog log = new DeltaLog(files);
+    if (selection.snapshotId() != null
+        && selection.snapshotId().contains(IcebergTable.SCHEMA_SEPARATOR)) {
+      return Optional.empty();
+    }
     long maxVersion =
         selection.snapshotId() == null ? Long.MAX_VALUE : Long.parseLong(selection.snapshotId());
     log.listLog(maxVersion);
@@ -103,6 +103,9 @@ final class DeltaLog {
     }
     long version = selection.snapshotId() == null ? log.latestVersion : maxVersion;
     if (version < 0 || version > log.latestVersion) {
+      if (!new IcebergVersions(files).isEmpty()) {
+        return Optional.empty();
+      }
       throw InputErrors.createInvalidParameter(
           "--snapshot is %d, but the latest version of %s is %d"
               .formatted(version, files.getLocation(), log.latestVersion));
@@ -113,12 +116,29 @@ final class DeltaLog {
     }
     if (selection.snapshotId() == null) {
       log.stagingDirectories.forEach(log::requireNoLaterCommit);
+      if (!log.schema.generatesIceberg()) {
+        log.requireNoIcebergMetadata();
+      }
     }
-    TableSnapshot snapshot =
-        log.schema.createSnapshot(version, files.getLocation(), selection.conditions());
+    log.schema.getColumns().bindConditions(files.getLocation(), selection.conditions());
     log.collectsFiles = true;
     log.replayLog(version);
-    return Optional.of(snapshot);
+    return Optional.of(log.getSchema().createSnapshot(version));
+  }
+
+  private DeltaSchema getSchema() {
+    return Objects.requireNonNull(schema);
+  }
+
+  /** A migration in place leaves the metadata of the former format behind. */
+  private void requireNoIcebergMetadata() {
+    IcebergVersions versions = new IcebergVersions(files);
+    if (!versions.isEmpty()) {
+      throw InputErrors.createAmbiguous(
+          files.getLocation(),
+          "the directory has both a Delta log and Iceberg metadata, and either may be obsolete. Pass --snapshot %d to read the Delta table, or the Iceberg table's metadata_location, such as --input %s"
+              .formatted(latestVersion, versions.listCandidates().getFirst()));
+    }
   }
 
   private void listLog(long maxVersion) {
@@ -185,11 +205,11 @@ final class DeltaLog {
 
   /** A commit may both remove a file and add it with another deletion vector, in any order. */
   private void readActions(String location, boolean checkpoint) {
-    Set<String> changedLocations =
+    NameHashSet changedLocations =
         files.parseFile(
             location,
             input -> {
-              Set<String> changed = new HashSet<>();
+              NameHashSet changed = new NameHashSet();
               JsonReader json = JsonMembers.openReader(input);
               json.setStrictness(Strictness.LENIENT);
               while (json.peek() != JsonToken.END_DOCUMENT) {
@@ -198,9 +218,10 @@ final class DeltaLog {
                 if (collectsFiles && !checkpoint) {
                   findMember(action, "add")
                       .or(() -> findMember(action, "remove"))
+                      .filter(this::mayMatchAction)
                       .map(file -> resolvePath(files.getRoot(), requireString(file, "path")))
-                      .filter(path -> isSelected(path) && changed.add(path))
-                      .ifPresent(files::chargeName);
+                      .filter(path -> !decidedLocations.containsName(path) && changed.addName(path))
+                      .ifPresent(_ -> files.chargeBytes(NameHashSet.BYTES_PER_NAME));
                 }
               }
               return changed;
@@ -208,15 +229,33 @@ final class DeltaLog {
     decidedLocations.addAll(changedLocations);
   }
 
+  /** A removal need not have the partition values of its file. */
+  private boolean mayMatchAction(JsonElement file) {
+    Map<String, String> values = JsonMembers.readStrings(file, "partitionValues");
+    return values.isEmpty() || matchesPartition(values);
+  }
+
+  private boolean matchesPartition(Map<String, String> valuesByStoredName) {
+    return getSchema()
+        .getColumns()
+        .matchesPartition(getSchema().convertPartition(valuesByStoredName));
+  }
+
   private void applyAction(JsonElement action) {
     if (collectsFiles) {
       findMember(action, "add")
           .ifPresent(
-              file ->
+              file -> {
+                String location = resolvePath(files.getRoot(), requireString(file, "path"));
+                Map<String, String> values = JsonMembers.readStrings(file, "partitionValues");
+                if (!decidedLocations.containsName(location) && matchesPartition(values)) {
+                  addPartition(location, values);
                   addFile(
-                      requireString(file, "path"),
+                      location,
                       requireMember(file, "size").getAsLong(),
-                      findMember(file, "deletionVector").isPresent()));
+                      findMember(file, "deletionVector").isPresent());
+                }
+              });
       findMember(action, "sidecar")
           .ifPresent(sidecar -> readSidecar(requireString(sidecar, "path")));
       return;
@@ -234,7 +273,8 @@ final class DeltaLog {
                 schema =
                     new DeltaSchema(
                         requireString(metadata, "schemaString"),
-                        listStrings(metadata, "partitionColumns")));
+                        listStrings(metadata, "partitionColumns"),
+                        JsonMembers.readStrings(metadata, "configuration")));
   }
 
   private static List<String> listStrings(JsonElement object, String name) {
@@ -286,7 +326,10 @@ final class DeltaLog {
               schemas.forEach(
                   text ->
                       schema =
-                          new DeltaSchema(text, listValues(leaves, "metaData.partitionColumns")));
+                          new DeltaSchema(
+                              text,
+                              listValues(leaves, "metaData.partitionColumns"),
+                              readConfiguration(leaves)));
               return List.<String>of();
             });
     sidecars.forEach(this::readSidecar);
@@ -298,16 +341,36 @@ final class DeltaLog {
     return values;
   }
 
+  private static Map<String, String> readConfiguration(StringLeafReader leaves) {
+    Map<String, String> configuration = new HashMap<>();
+    leaves.visitMaps("metaData.configuration", (entries, _) -> configuration.putAll(entries));
+    return configuration;
+  }
+
   private void readFileActions(StringLeafReader leaves) {
+    BitSet rejectedRows = new BitSet();
+    if (getSchema().isPartitioned() && !getSchema().getColumns().getTests().isEmpty()) {
+      leaves.visitMaps(
+          PARTITION_VALUES,
+          (values, row) -> rejectedRows.set(Math.toIntExact(row), !matchesPartition(values)));
+    }
     Map<Long, String> pathsByRow = new HashMap<>();
     leaves.visitValues(
         "add.path",
         (path, row) -> {
-          if (isSelected(resolvePath(files.getRoot(), path))) {
-            files.chargeName(path);
+          if (!rejectedRows.get(Math.toIntExact(row))
+              && !decidedLocations.containsName(resolvePath(files.getRoot(), path))) {
+            files.chargeBytes(path.length());
             pathsByRow.put(row, path);
           }
         });
+    if (getSchema().isPartitioned()) {
+      leaves.visitMaps(
+          PARTITION_VALUES,
+          (values, row) ->
+              Optional.ofNullable(pathsByRow.get(row))
+                  .ifPresent(path -> addPartition(resolvePath(files.getRoot(), path), values)));
+    }
     Set<Long> vectorRows = new HashSet<>();
     leaves.visitValues(
         "add.deletionVector.storageType",
@@ -320,7 +383,12 @@ final class DeltaLog {
         "add.size",
         (size, row) ->
             Optional.ofNullable(pathsByRow.remove(row))
-                .ifPresent(path -> addFile(path, Long.parseLong(size), vectorRows.contains(row))));
+                .ifPresent(
+                    path ->
+                        addFile(
+                            resolvePath(files.getRoot(), path),
+                            Long.parseLong(size),
+                            vectorRows.contains(row))));
     if (!pathsByRow.isEmpty()) {
       throw new JsonParseException("a file of a checkpoint has no size");
     }
@@ -331,30 +399,14 @@ final class DeltaLog {
     return uri.matches("(/|[a-zA-Z][a-zA-Z0-9+.-]*:/).*") ? files.convertUri(path) : base + path;
   }
 
-  private boolean isSelected(String location) {
-    return !decidedLocations.contains(location)
-        && RowSelection.matchesPath(
-            location,
-            Objects.requireNonNull(schema).selectPartitionConditions(conditions),
-            NullMarkers.TEXT);
+  private void addPartition(String location, Map<String, String> valuesByStoredName) {
+    getSchema().getColumns().addFile(location, getSchema().convertPartition(valuesByStoredName));
   }
 
-  private void addFile(String path, long sizeBytes, boolean hasDeletionVector) {
-    String location = resolvePath(files.getRoot(), path);
-    if (!isSelected(location)) {
-      return;
-    }
+  private void addFile(String location, long sizeBytes, boolean hasDeletionVector) {
     if (hasDeletionVector) {
       throw files.createUnsupported(
           "a deletion vector for " + location, "remove those with REORG TABLE ... APPLY (PURGE)");
-    }
-    for (String column : Objects.requireNonNull(schema).getPartitionColumns()) {
-      if (PartitionValues.listKeys(location).stream().noneMatch(column::equalsIgnoreCase)) {
-        throw files.createUnsupported(
-            "the partition column %s without a directory %1$s=VALUE in %s, as with random file prefixes or column mapping"
-                .formatted(column, location),
-            "export it as Parquet");
-      }
     }
     files.addDataFile(location, sizeBytes);
   }

@@ -6,65 +6,99 @@ import static com.bilwater.winnow.formats.table.JsonMembers.requireMember;
 import static com.bilwater.winnow.formats.table.JsonMembers.requireString;
 
 import com.bilwater.winnow.core.input.TableSnapshot;
-import com.bilwater.winnow.core.job.RowCondition;
-import com.bilwater.winnow.formats.schema.RowSelection;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The columns of a Delta table, by the dotted paths of their leaves. */
+/** The {@code metaData} action of a Delta table. */
 final class DeltaSchema {
+  private final TableColumns columns = new TableColumns();
+  private final Map<Integer, String> namesByFieldId = new TreeMap<>();
   private final Map<String, String> namesByStoredName = new TreeMap<>();
   private final List<String> partitionColumns;
+  private final boolean mapsFieldIds;
+  private final boolean generatesIceberg;
 
-  DeltaSchema(String schemaString, List<String> partitionColumns) {
-    this.partitionColumns = partitionColumns;
+  DeltaSchema(
+      String schemaString, List<String> partitionColumns, Map<String, String> configuration) {
+    mapsFieldIds = "id".equalsIgnoreCase(configuration.get("delta.columnMapping.mode"));
+    generatesIceberg =
+        configuration.getOrDefault("delta.universalFormat.enabledFormats", "").contains("iceberg");
     addFields(JsonParser.parseString(schemaString), "", "");
+    this.partitionColumns =
+        namesByStoredName.values().stream()
+            .filter(name -> partitionColumns.stream().anyMatch(name::equalsIgnoreCase))
+            .toList();
   }
 
   private void addFields(JsonElement struct, String prefix, String storedPrefix) {
     for (JsonElement field : listElements(struct, "fields")) {
       String name = requireString(field, "name");
+      JsonElement metadata = findMember(field, "metadata").orElseGet(JsonObject::new);
       String storedName =
-          findMember(field, "metadata")
-              .flatMap(metadata -> findMember(metadata, "delta.columnMapping.physicalName"))
+          findMember(metadata, "delta.columnMapping.physicalName")
               .map(JsonElement::getAsString)
               .orElse(name);
+      if (mapsFieldIds) {
+        namesByFieldId.put(
+            requireMember(metadata, "delta.columnMapping.id").getAsInt(), prefix + name);
+        findMember(metadata, "delta.columnMapping.nested.ids")
+            .map(ids -> ids.getAsJsonObject().asMap())
+            .orElse(Map.of())
+            .forEach(
+                (path, id) -> {
+                  if (path.endsWith(".element")) {
+                    namesByFieldId.put(id.getAsInt(), prefix + name);
+                  }
+                });
+      }
       addType(requireMember(field, "type"), prefix + name, storedPrefix + storedName);
     }
   }
 
   private void addType(JsonElement type, String name, String storedName) {
-    switch (type.isJsonObject() ? requireString(type, "type") : "") {
+    String typeName = type.isJsonObject() ? requireString(type, "type") : type.getAsString();
+    switch (typeName) {
       case "struct" -> addFields(type, name + ".", storedName + ".");
       case "array" -> addType(requireMember(type, "elementType"), name, storedName);
       case "udt" -> addType(requireMember(type, "sqlType"), name, storedName);
-      default -> namesByStoredName.put(storedName.toLowerCase(Locale.ROOT), name);
-    }
-  }
-
-  List<String> getPartitionColumns() {
-    return partitionColumns;
-  }
-
-  List<RowCondition> selectPartitionConditions(List<RowCondition> conditions) {
-    return conditions.stream()
-        .filter(
-            condition -> partitionColumns.stream().anyMatch(condition.column()::equalsIgnoreCase))
-        .toList();
-  }
-
-  /** Refuses a condition on a column that the table at {@code location} lacks. */
-  TableSnapshot createSnapshot(long version, String location, List<RowCondition> conditions) {
-    List<String> names = List.copyOf(namesByStoredName.values());
-    for (RowCondition condition : conditions) {
-      if (RowSelection.findName(location, names, condition) < 0) {
-        throw RowSelection.createUnknownColumn(location, condition, names);
+      default -> {
+        namesByStoredName.put(storedName.toLowerCase(Locale.ROOT), name);
+        columns.addColumn(name, typeName);
       }
     }
-    return new TableSnapshot(Long.toString(version), Map.of(), namesByStoredName);
+  }
+
+  TableColumns getColumns() {
+    return columns;
+  }
+
+  boolean isPartitioned() {
+    return !partitionColumns.isEmpty();
+  }
+
+  /** Returns whether the table writes Iceberg metadata of its own files, as with UniForm. */
+  boolean generatesIceberg() {
+    return generatesIceberg;
+  }
+
+  /** Converts the {@code partitionValues} of a file to the value of each partition column. */
+  Map<String, String> convertPartition(Map<String, String> valuesByStoredName) {
+    Map<String, String> valuesByName = new HashMap<>();
+    partitionColumns.forEach(name -> valuesByName.put(name, ""));
+    valuesByStoredName.forEach(
+        (storedName, value) ->
+            valuesByName.replace(
+                namesByStoredName.getOrDefault(storedName.toLowerCase(Locale.ROOT), ""), value));
+    return valuesByName;
+  }
+
+  TableSnapshot createSnapshot(long version) {
+    return columns.createSnapshot(Long.toString(version), namesByFieldId, namesByStoredName, true);
   }
 }

@@ -7,53 +7,50 @@ import static com.bilwater.winnow.formats.table.JsonMembers.requireString;
 
 import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.RowCondition;
-import com.bilwater.winnow.formats.schema.RowSelection;
-import com.bilwater.winnow.formats.schema.ValuePredicate;
+import com.bilwater.winnow.formats.schema.InputLimits;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonParseException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of an Iceberg table by field id, and the conditions on their bounds. */
+/** The columns of an Iceberg table by field id, and the conditions on a manifest's entries. */
 final class IcebergSchema {
+  private static final int MAX_MAPPED_NAME_COUNT = 4 * InputLimits.MAX_FIELD_COUNT;
+
+  private final TableColumns columns = new TableColumns();
   private final Map<Integer, String> namesByFieldId = new TreeMap<>();
-  private final Map<Integer, String> typesByFieldId = new HashMap<>();
-  private final Set<Integer> fieldsWithDefaults = new HashSet<>();
-  private final List<Map.Entry<Long, ValuePredicate>> predicates = new ArrayList<>();
+  private final Map<String, Long> fieldIdsByName = new HashMap<>();
+  private final Set<String> namesWithDefaults = new HashSet<>();
 
   /** Reads {@code schema}, or refuses a condition that does not fit it. */
   IcebergSchema(JsonElement schema, TableFiles files, List<RowCondition> conditions) {
     addFields(schema, "");
-    List<String> names = List.copyOf(namesByFieldId.values());
-    for (RowCondition condition : conditions) {
-      int index = RowSelection.findName(files.getLocation(), names, condition);
-      if (index < 0) {
-        throw RowSelection.createUnknownColumn(files.getLocation(), condition, names);
-      }
-      int fieldId = List.copyOf(namesByFieldId.keySet()).get(index);
-      if (fieldsWithDefaults.contains(fieldId)) {
+    columns.bindConditions(files.getLocation(), conditions);
+    for (TableColumns.ColumnTest test : columns.getTests()) {
+      if (namesWithDefaults.contains(test.name())) {
         throw files.createUnsupported(
-            "an initial-default for the column of " + condition.formatOption(),
+            "an initial-default for the column of " + test.condition().formatOption(),
             "export it as Parquet");
       }
-      predicates.add(
-          Map.entry(
-              (long) fieldId,
-              createPredicate(condition, typesByFieldId.getOrDefault(fieldId, ""))));
     }
   }
 
   private void addFields(JsonElement struct, String prefix) {
     for (JsonElement field : listElements(struct, "fields")) {
-      int fieldId = requireMember(field, "id").getAsInt();
-      addType(requireMember(field, "type"), fieldId, prefix + requireString(field, "name"));
-      findMember(field, "initial-default").ifPresent(_ -> fieldsWithDefaults.add(fieldId));
+      String name = prefix + requireString(field, "name");
+      addType(requireMember(field, "type"), requireMember(field, "id").getAsInt(), name);
+      findMember(field, "initial-default").ifPresent(_ -> namesWithDefaults.add(name));
     }
   }
 
@@ -66,21 +63,58 @@ final class IcebergSchema {
               requireMember(type, "element"), requireMember(type, "element-id").getAsInt(), name);
       default -> {
         namesByFieldId.put(fieldId, name);
-        typesByFieldId.put(fieldId, typeName);
+        fieldIdsByName.put(name, (long) fieldId);
+        columns.addColumn(name, typeName);
       }
     }
   }
 
-  private static ValuePredicate createPredicate(RowCondition condition, String type) {
-    return switch (type) {
-      case "int", "long" -> new ValuePredicate(condition, ValuePredicate.Kind.INTEGER, 0);
-      case "float" -> new ValuePredicate(condition, ValuePredicate.Kind.FLOAT, 0);
-      case "double" -> new ValuePredicate(condition, ValuePredicate.Kind.DOUBLE, 0);
-      case "date" -> new ValuePredicate(condition, ValuePredicate.Kind.DATE, 0);
-      case "timestamp", "timestamptz" ->
-          new ValuePredicate(condition, ValuePredicate.Kind.TIMESTAMP, 6);
-      case "string" -> new ValuePredicate(condition, ValuePredicate.Kind.STRING, 0);
-      default -> new ValuePredicate(condition, ValuePredicate.Kind.OTHER, 0);
+  TableColumns getColumns() {
+    return columns;
+  }
+
+  /**
+   * Returns the identity values of the {@code partition} of a manifest's entry, whose values are in
+   * the order of the manifest's {@code specification}.
+   */
+  Map<String, String> convertPartition(List<JsonElement> specification, Map<?, ?> partition) {
+    List<?> values = new ArrayList<>(partition.values());
+    if (values.size() != specification.size()) {
+      throw new JsonParseException("a manifest's partition-spec does not fit its entries");
+    }
+    Map<String, String> valuesByName = new HashMap<>();
+    for (int index = 0; index < values.size(); index++) {
+      JsonElement field = specification.get(index);
+      String name =
+          requireString(field, "transform").equals("identity")
+              ? namesByFieldId.get(requireMember(field, "source-id").getAsInt())
+              : null;
+      if (name != null) {
+        columns.addPartitionColumn(name);
+        String text = formatValue(values.get(index), columns.getType(name));
+        if (text != null) {
+          valuesByName.put(name, text);
+        }
+      }
+    }
+    return valuesByName;
+  }
+
+  /** Returns null for a type whose values are bytes, such as a decimal. */
+  private static @Nullable String formatValue(@Nullable Object value, String type) {
+    return switch (value) {
+      case null -> "";
+      case Long days when type.equals("date") -> LocalDate.ofEpochDay(days).toString();
+      case Long time when type.startsWith("timestamp") -> {
+        BigDecimal[] seconds =
+            BigDecimal.valueOf(time, TableColumns.getTimeScale(type))
+                .divideAndRemainder(BigDecimal.ONE);
+        yield Instant.ofEpochSecond(
+                seconds[0].longValue(), seconds[1].movePointRight(9).longValue())
+            .toString();
+      }
+      case byte[] _ -> null;
+      default -> type.equals("time") ? null : value.toString();
     };
   }
 
@@ -89,14 +123,15 @@ final class IcebergSchema {
    * cover every partition transform that has an order.
    */
   boolean mayMatchFile(Map<?, ?> dataFile) {
-    return predicates.stream()
+    return columns.getTests().stream()
         .allMatch(
-            entry ->
-                entry
-                    .getValue()
-                    .mayMatchBounds(
-                        findBound(dataFile.get("lower_bounds"), entry.getKey()),
-                        findBound(dataFile.get("upper_bounds"), entry.getKey())));
+            test -> {
+              Long fieldId = Objects.requireNonNull(fieldIdsByName.get(test.name()));
+              return test.predicate()
+                  .mayMatchBounds(
+                      findBound(dataFile.get("lower_bounds"), fieldId),
+                      findBound(dataFile.get("upper_bounds"), fieldId));
+            });
   }
 
   private static byte[] findBound(@Nullable Object bounds, Long fieldId) {
@@ -112,25 +147,44 @@ final class IcebergSchema {
 
   /**
    * Creates the snapshot; {@code nameMapping} has the names of the columns in files without field
-   * ids.
+   * ids. Only such imported files omit the columns of their partitions.
    */
   TableSnapshot createSnapshot(String id, List<JsonElement> nameMapping) {
     Map<String, String> namesByStoredName = new TreeMap<>();
     namesByFieldId
         .values()
         .forEach(name -> namesByStoredName.put(name.toLowerCase(Locale.ROOT), name));
-    for (JsonElement field : nameMapping) {
-      String name =
-          findMember(field, "field-id")
-              .map(fieldId -> namesByFieldId.getOrDefault(fieldId.getAsInt(), ""))
-              .orElse("");
-      if (listElements(field, "fields").isEmpty()) {
-        listElements(field, "names")
-            .forEach(
-                storedName ->
-                    namesByStoredName.put(storedName.getAsString().toLowerCase(Locale.ROOT), name));
+    nameMapping.forEach(field -> addMapping(field, "", namesByStoredName));
+    return columns.createSnapshot(id, namesByFieldId, namesByStoredName, !nameMapping.isEmpty());
+  }
+
+  private void addMapping(JsonElement field, String prefix, Map<String, String> namesByStoredName) {
+    for (JsonElement storedName : listElements(field, "names")) {
+      addMappedPath(
+          field, prefix + storedName.getAsString().toLowerCase(Locale.ROOT), namesByStoredName);
+    }
+  }
+
+  private void addMappedPath(
+      JsonElement field, String path, Map<String, String> namesByStoredName) {
+    String name =
+        findMember(field, "field-id")
+            .map(fieldId -> namesByFieldId.getOrDefault(fieldId.getAsInt(), ""))
+            .orElse("");
+    namesByStoredName.put(path, name);
+    if (namesByStoredName.size() > MAX_MAPPED_NAME_COUNT) {
+      throw new JsonParseException(
+          "the name mapping has more than %d paths".formatted(MAX_MAPPED_NAME_COUNT));
+    }
+    List<JsonElement> children = listElements(field, "fields");
+    for (JsonElement child : children) {
+      addMapping(child, path + ".", namesByStoredName);
+      // The elements of a list have the path of the list.
+      if (children.size() == 1
+          && listElements(child, "names").stream()
+              .anyMatch(childName -> childName.getAsString().equals("element"))) {
+        addMappedPath(child, path, namesByStoredName);
       }
     }
-    return new TableSnapshot(id, namesByFieldId, namesByStoredName);
   }
 }

@@ -22,12 +22,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the metadata file, the manifest list and the manifests of one snapshot of an Iceberg table.
  */
 final class IcebergTable {
+  /** In {@code --snapshot}, precedes the id of a schema that is later than the snapshot. */
+  static final String SCHEMA_SEPARATOR = ":";
+
   private static final int MAX_FORMAT_VERSION = 3;
   private static final Long DELETED_STATUS = 2L;
   private static final Long EQUALITY_DELETES = 2L;
@@ -57,7 +60,7 @@ final class IcebergTable {
   /** Adds the data files to {@code files}. Returns nothing if the input has no Iceberg metadata. */
   static Optional<TableSnapshot> readSnapshot(TableFiles files, FileSelection selection) {
     if (TableFormats.ICEBERG_METADATA_SUFFIX.matcher(files.getLocation()).find()) {
-      return Optional.of(new IcebergTable(files, files.getLocation()).readFiles(selection, true));
+      return Optional.of(new IcebergTable(files, files.getLocation()).readFiles(selection));
     }
     IcebergVersions versions = new IcebergVersions(files);
     if (versions.isEmpty()) {
@@ -65,7 +68,7 @@ final class IcebergTable {
     }
     String current = versions.findCurrentFile();
     if (current != null) {
-      return Optional.of(new IcebergTable(files, current).readFiles(selection, true));
+      return Optional.of(new IcebergTable(files, current).readFiles(selection));
     }
     String id = selection.snapshotId();
     if (id == null) {
@@ -74,8 +77,10 @@ final class IcebergTable {
     // A snapshot is immutable, so every metadata file that lists it gives the same data files.
     for (String candidate : versions.listCandidates()) {
       IcebergTable table = new IcebergTable(files, candidate);
-      if (table.findElement("snapshots", "snapshot-id", id).isPresent()) {
-        return Optional.of(table.readFiles(selection, false));
+      if (table
+          .findElement("snapshots", "snapshot-id", id.split(SCHEMA_SEPARATOR, 2)[0])
+          .isPresent()) {
+        return Optional.of(table.readFiles(selection));
       }
     }
     throw InputErrors.createInvalidParameter(
@@ -124,8 +129,11 @@ final class IcebergTable {
     return matches.stream().findFirst();
   }
 
-  /** Only a {@code committed} metadata file may give its current snapshot a later schema. */
-  private TableSnapshot readFiles(FileSelection selection, boolean committed) {
+  /**
+   * A named snapshot has its own schema, and the current one has the table's. The returned id names
+   * both, so that a later listing of it has the same columns.
+   */
+  private TableSnapshot readFiles(FileSelection selection) {
     int formatVersion = requireMember(header, "format-version").getAsInt();
     if (formatVersion > MAX_FORMAT_VERSION) {
       throw files.createUnsupported(
@@ -133,7 +141,9 @@ final class IcebergTable {
     }
     String currentId =
         findMember(header, "current-snapshot-id").map(JsonElement::getAsString).orElse("-1");
-    String id = Objects.requireNonNullElse(selection.snapshotId(), currentId);
+    String[] ids =
+        Objects.requireNonNullElse(selection.snapshotId(), currentId).split(SCHEMA_SEPARATOR, 2);
+    String id = ids[0];
     JsonElement snapshot =
         findElement("snapshots", "snapshot-id", id)
             .orElseThrow(
@@ -145,34 +155,63 @@ final class IcebergTable {
                         : InputErrors.createInvalidParameter(
                             "%s has no snapshot %s; its current one is %s"
                                 .formatted(metadataLocation, id, currentId)));
-    JsonElement schemaJson =
-        findMember(snapshot, "schema-id")
-            .filter(_ -> !committed || !id.equals(currentId))
-            .or(() -> findMember(header, "current-schema-id"))
-            .flatMap(schemaId -> findElement("schemas", "schema-id", schemaId.getAsString()))
-            .orElseGet(() -> requireMember(header, "schema"));
-    IcebergSchema schema = new IcebergSchema(schemaJson, files, selection.conditions());
+    Optional<String> ownSchemaId = findMember(snapshot, "schema-id").map(JsonElement::getAsString);
+    Optional<String> schemaId =
+        (ids.length > 1 ? Optional.of(ids[1]) : ownSchemaId)
+            .filter(_ -> selection.snapshotId() != null)
+            .or(() -> findMember(header, "current-schema-id").map(JsonElement::getAsString));
+    IcebergSchema schema =
+        new IcebergSchema(readSchema(schemaId.orElse(null)), files, selection.conditions());
     List<String> manifests =
         new ArrayList<>(
             listElements(snapshot, "manifests").stream().map(JsonElement::getAsString).toList());
     if (findMember(snapshot, "manifests").isEmpty()) {
       visitRecords(
           requireString(snapshot, "manifest-list"),
-          manifest -> {
-            manifests.add(requireField(manifest, "manifest_path", String.class));
-            files.chargeName(manifests.getLast());
+          _ ->
+              manifest -> {
+                manifests.add(requireField(manifest, "manifest_path", String.class));
+                files.chargeBytes(manifests.getLast().length());
+              });
+    }
+    for (String manifest : manifests) {
+      visitRecords(
+          manifest,
+          entries -> {
+            List<JsonElement> specification =
+                parseArray(AvroReader.decodeEntry(entries, "partition-spec", "[]"));
+            return entry -> addEntry(entry, schema, specification);
           });
     }
-    manifests.forEach(manifest -> visitRecords(manifest, entry -> addEntry(entry, schema)));
     return schema.createSnapshot(
-        id,
-        findMember(header, "properties")
-            .flatMap(properties -> findMember(properties, "schema.name-mapping.default"))
-            .map(mapping -> JsonParser.parseString(mapping.getAsString()).getAsJsonArray().asList())
+        schemaId.equals(ownSchemaId) ? id : id + schemaId.map(SCHEMA_SEPARATOR::concat).orElse(""),
+        findProperty("schema.name-mapping.default")
+            .map(IcebergTable::parseArray)
             .orElse(List.of()));
   }
 
-  private void visitRecords(String uri, Consumer<Map<?, ?>> visitor) {
+  /** Format version 1 may have one schema without an id. */
+  private JsonElement readSchema(@Nullable String schemaId) {
+    return schemaId == null
+        ? requireMember(header, "schema")
+        : findElement("schemas", "schema-id", schemaId)
+            .orElseThrow(
+                () ->
+                    InputErrors.createInvalidParameter(
+                        "%s has no schema %s".formatted(metadataLocation, schemaId)));
+  }
+
+  private static List<JsonElement> parseArray(String text) {
+    return JsonParser.parseString(text).getAsJsonArray().asList();
+  }
+
+  private Optional<String> findProperty(String name) {
+    return findMember(header, "properties")
+        .flatMap(properties -> findMember(properties, name))
+        .map(JsonElement::getAsString);
+  }
+
+  private void visitRecords(String uri, AvroReader.VisitorFactory visitor) {
     var _ =
         files.parseFile(
             resolveUri(uri),
@@ -188,7 +227,7 @@ final class IcebergTable {
         .orElseThrow(() -> new IllegalArgumentException("a manifest lacks the field " + name));
   }
 
-  private void addEntry(Map<?, ?> entry, IcebergSchema schema) {
+  private void addEntry(Map<?, ?> entry, IcebergSchema schema, List<JsonElement> specification) {
     if (requireField(entry, "status", Long.class).equals(DELETED_STATUS)) {
       return;
     }
@@ -202,23 +241,39 @@ final class IcebergTable {
               : format.equalsIgnoreCase("puffin") ? "deletion vectors" : "position deletes";
       throw files.createUnsupported(
           kind + " in " + path,
-          "apply and remove them with rewrite_data_files and rewrite_position_delete_files");
+          "apply and remove them with rewrite_data_files (delete-file-threshold=1) and"
+              + " rewrite_position_delete_files (rewrite-all=true)");
     }
-    if (!schema.mayMatchFile(file)) {
+    Map<String, String> partition =
+        schema.convertPartition(specification, requireField(file, "partition", Map.class));
+    if (!schema.getColumns().matchesPartition(partition) || !schema.mayMatchFile(file)) {
       return;
     }
     if (!format.equalsIgnoreCase("parquet")) {
       throw files.createUnsupported(
           "the %s file %s".formatted(format, path), "rewrite its data files as Parquet");
     }
-    files.addDataFile(resolveUri(path), requireField(file, "file_size_in_bytes", Long.class));
+    String location = resolveUri(path);
+    schema.getColumns().addFile(location, partition);
+    files.addDataFile(location, requireField(file, "file_size_in_bytes", Long.class));
   }
 
-  /** In a copy of a table, the paths under its original location stand for those under the copy. */
+  /**
+   * In a copy of a table, the paths under its original location stand for those under the copy. The
+   * metadata of an original is elsewhere if its {@code write.metadata.path} says so.
+   */
   private String resolveUri(String uri) {
     String directory = metadataLocation.substring(0, metadataLocation.lastIndexOf('/') + 1);
     String originalRoot = requireString(header, "location").replaceFirst("/?$", "/");
-    return uri.startsWith(originalRoot) && directory.endsWith("/" + IcebergVersions.DIRECTORY)
+    boolean separate =
+        findProperty("write.metadata.path")
+            .filter(
+                path ->
+                    !path.replaceFirst("/?$", "/").equals(originalRoot + IcebergVersions.DIRECTORY))
+            .isPresent();
+    return uri.startsWith(originalRoot)
+            && directory.endsWith("/" + IcebergVersions.DIRECTORY)
+            && !separate
         ? directory.substring(0, directory.length() - IcebergVersions.DIRECTORY.length())
             + uri.substring(originalRoot.length())
         : files.convertUri(uri);

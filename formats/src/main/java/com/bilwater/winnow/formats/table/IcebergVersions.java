@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.table;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,7 @@ final class IcebergVersions {
   private static final String SUFFIX = ".metadata.json";
   private static final String HINT_NAME = "version-hint.text";
   private static final int MAX_HINT_BYTES = 1024;
+  private static final int MAX_HINT_ATTEMPT_COUNT = 8;
   private static final int MAX_PRINTED_FILES = 4;
 
   private final TableFiles files;
@@ -51,8 +53,24 @@ final class IcebergVersions {
   IcebergVersions(TableFiles files) {
     this.files = files;
     directory = files.getRoot() + DIRECTORY;
-    hint = readHint();
+    hint = readStableHint();
     files.visitNames(directory, this::addName);
+  }
+
+  /**
+   * Each commit replaces the hint, so it may change or be absent between its lookup and its read.
+   */
+  private @Nullable Matcher readStableHint() {
+    for (int attempt = 0; attempt < MAX_HINT_ATTEMPT_COUNT; attempt++) {
+      try {
+        return readHint();
+      } catch (WinnowException e) {
+        if (e.getCode() != ErrorCode.INPUT_CHANGED && e.getCode() != ErrorCode.INPUT_INCOMPLETE) {
+          throw e;
+        }
+      }
+    }
+    return null;
   }
 
   /** As in PyIceberg, a hint is the N of {@code vN}, or a name with or without its suffix. */

@@ -6,7 +6,9 @@ import com.google.gson.stream.JsonReader;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -33,6 +35,18 @@ final class JsonMembers {
 
   static String requireString(JsonElement object, String name) {
     return requireMember(object, name).getAsString();
+  }
+
+  /**
+   * Returns the members of an object of strings, in which a null is empty; none if it is absent.
+   */
+  static Map<String, String> readStrings(JsonElement object, String name) {
+    Map<String, String> strings = new HashMap<>();
+    findMember(object, name)
+        .map(members -> members.getAsJsonObject().asMap())
+        .orElse(Map.of())
+        .forEach((key, value) -> strings.put(key, value.isJsonNull() ? "" : value.getAsString()));
+    return strings;
   }
 
   /** Returns the elements of an array; none if it is absent. */

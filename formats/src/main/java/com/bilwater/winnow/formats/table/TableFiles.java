@@ -156,9 +156,9 @@ final class TableFiles {
     requireLimits();
   }
 
-  /** Counts a name that is kept while the metadata is read. */
-  void chargeName(String name) {
-    scanBytes += name.length();
+  /** Counts the heap of a name that is kept while the metadata is read. */
+  void chargeBytes(long byteCount) {
+    scanBytes += byteCount;
     requireLimits();
   }
 
@@ -168,7 +168,7 @@ final class TableFiles {
         || scanBytes > SCAN_BYTES_PER_LISTING_BYTE * maxListingBytes) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "Table %s exceeds the limit of %d files with %d bytes of names; select partitions with --where, compact the table, or raise the workers' --memory"
+          "Table %s exceeds the limit of %d files with %d bytes of names; select partitions with --where, compact the table, write a checkpoint of a Delta log, or raise the workers' --memory"
               .formatted(location, InputPattern.MAX_FILE_COUNT, maxListingBytes));
     }
   }

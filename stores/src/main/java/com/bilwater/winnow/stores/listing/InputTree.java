@@ -35,6 +35,11 @@ public interface InputTree {
   /** Returns whether {@code directory} has the entry {@code name}; false if access is denied. */
   boolean hasEntry(String directory, String name);
 
+  /** Returns whether the names in an existing {@code directory} may not be listed. */
+  default boolean isDenied(String directory) {
+    return false;
+  }
+
   /**
    * Returns the first names in {@code directory} that start with {@code prefix}; none if it is
    * absent or access is denied.

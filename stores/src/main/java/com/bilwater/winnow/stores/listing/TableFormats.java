@@ -39,6 +39,8 @@ public final class TableFormats {
 
   private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
+  private static final List<String> FILE_PREFIXES = List.of("snap-", "v", "0", "schema-");
+
   /** The formats whose root has {@code entryName}, and a {@code fileName} in {@code directory}. */
   private enum Format {
     DELTA("Delta Lake", "_delta_log", "", ""),
@@ -72,7 +74,13 @@ public final class TableFormats {
       if (directory.isEmpty()) {
         return Optional.of(root + entryName);
       }
-      return tree.listNames(root + directory, "").stream()
+      // Other names, such as those of Hadoop's checksum files, may fill the first page.
+      List<String> names = tree.listNames(root + directory, "");
+      return Stream.concat(
+              names.stream(),
+              FILE_PREFIXES.stream()
+                  .filter(_ -> names.size() == InputTree.MAX_NAME_COUNT)
+                  .flatMap(prefix -> tree.listNames(root + directory, prefix).stream()))
           .filter(fileName.asMatchPredicate())
           .findFirst()
           .map(name -> root + directory + name);
@@ -128,6 +136,7 @@ public final class TableFormats {
     }
     for (String directory : directories) {
       checkAcidPath(directory);
+      checkDeniedMetadata(directory);
       for (Format format : Format.values()) {
         Optional<String> evidence = format.findEvidence(tree, directory);
         if (evidence.isPresent()) {
@@ -138,6 +147,21 @@ public final class TableFormats {
               format == Format.DELTA || format == Format.ICEBERG);
         }
       }
+    }
+  }
+
+  /**
+   * Refuses an input in {@code root/data/} beside a {@code root/metadata/} that cannot be listed.
+   */
+  private void checkDeniedMetadata(String root) {
+    String metadata = root + Format.ICEBERG.directory;
+    if ((input + "/").startsWith(root + "data/")
+        && tree.hasEntry(root, Format.ICEBERG.entryName)
+        && tree.isDenied(metadata)) {
+      throw new WinnowException(
+          ErrorCode.INPUT_AMBIGUOUS,
+          "Input %s may be the data of an Iceberg table, which keeps deleted rows, and %s may not be listed. Allow the workers to list it, or copy the files to another directory"
+              .formatted(input, metadata));
     }
   }
 

@@ -174,8 +174,22 @@ public final class S3InputStore implements InputStore, MetadataStore {
 
     @Override
     public boolean scanEntries(InputPattern pattern) {
-      String prefix = base + GLOB_CHARACTER.split(glob, 2)[0];
-      return new S3Scanner(client, pattern, prefix).scanObjects() && prefix.equals(base);
+      return new S3Scanner(client, pattern, getScanPrefix()).scanObjects()
+          && getScanPrefix().equals(base);
+    }
+
+    private String getScanPrefix() {
+      return base + GLOB_CHARACTER.split(glob, 2)[0];
+    }
+
+    /** The scan needs access to all that is under its prefix, so a denial there is a failure. */
+    private <T> Optional<T> runLookup(String location, Supplier<Optional<T>> lookup) {
+      return location.startsWith(getScanPrefix()) ? lookup.get() : ignoreDenial(lookup);
+    }
+
+    @Override
+    public boolean isDenied(String directory) {
+      return ignoreDenial(() -> Optional.of(findFirstObject(client, directory))).isEmpty();
     }
 
     @Override
@@ -240,13 +254,13 @@ public final class S3InputStore implements InputStore, MetadataStore {
      * Returns the first page with entries that start with {@code prefix}, up to their next slash.
      */
     private S3Listing listEntries(String prefix) {
-      return ignoreDenial(() -> findFirstPage(client, prefix, MAX_NAME_COUNT, "/"))
+      return runLookup(prefix, () -> findFirstPage(client, prefix, MAX_NAME_COUNT, "/"))
           .orElse(new S3Listing(List.of(), List.of(), ""));
     }
 
     @Override
     public Optional<InputStream> openFile(String location) {
-      return ignoreDenial(() -> findObject(client, location))
+      return runLookup(location, () -> findObject(client, location))
           .map(ListedObject::file)
           .map(
               file -> {

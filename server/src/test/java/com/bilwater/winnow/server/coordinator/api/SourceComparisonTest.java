@@ -164,7 +164,8 @@ class SourceComparisonTest {
 
   private static long digestSchema(String columnName) {
     return TableSnapshot.computeSchemaDigest(
-        new TableSnapshot("1", Map.of(3, columnName), Map.of()));
+        new TableSnapshot(
+            "1", Map.of(3, columnName), Map.of(), List.of(columnName), Set.of(), Map.of()));
   }
 
   private static Verdict compareThreeHolders(
