@@ -4,6 +4,7 @@ import com.bilwater.winnow.runtime.NodeLocal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -38,10 +39,27 @@ public final class HeapAccount {
   public final class Reservation implements AutoCloseable {
     private final HeapUse use;
     private volatile long byteCount;
+    private volatile long requestedBytes;
 
-    private Reservation(HeapUse use, long byteCount) {
+    private Reservation(HeapUse use) {
       this.use = use;
-      this.byteCount = byteCount;
+    }
+
+    /** Returns false, and keeps the size, unless {@code newBytes} in all are free now. */
+    public boolean tryGrowTo(long newBytes) {
+      if (newBytes <= requestedBytes) {
+        return true;
+      }
+      synchronized (HeapAccount.this) {
+        addBytes(use, -byteCount);
+        long chargedBytes = findCharge(use, newBytes);
+        if (chargedBytes >= 0) {
+          byteCount = chargedBytes;
+          requestedBytes = newBytes;
+        }
+        addBytes(use, byteCount);
+        return chargedBytes >= 0;
+      }
     }
 
     @Override
@@ -58,6 +76,7 @@ public final class HeapAccount {
         long remainingBytes = Math.min(byteCount, maxBytes);
         addBytes(use, remainingBytes - byteCount);
         byteCount = remainingBytes;
+        requestedBytes = remainingBytes;
         if (waitersByUse.isEmpty()) {
           return;
         }
@@ -93,28 +112,24 @@ public final class HeapAccount {
 
   /** Returns null if {@code byteCount} bytes are not free now. */
   public @Nullable Reservation tryReserve(HeapUse use, long byteCount) {
-    if (byteCount <= 0) {
-      return new Reservation(use, 0);
-    }
-    synchronized (this) {
-      long chargedBytes = Math.min(byteCount, getMaxBytes(use));
-      long totalBytes = 0;
-      for (int level = 0; level < reservedBytesByLevel.length; level++) {
-        if (level == use.level.ordinal()) {
-          chargedBytes = Math.min(chargedBytes, ceilingBytesByLevel[level] - totalBytes);
-        }
-        totalBytes += reservedBytesByLevel[level];
-        if (level >= use.level.ordinal()
-            && totalBytes + chargedBytes > ceilingBytesByLevel[level]) {
-          return null;
-        }
+    Reservation reservation = new Reservation(use);
+    return reservation.tryGrowTo(byteCount) ? reservation : null;
+  }
+
+  /** Returns what a request for {@code byteCount} bytes is charged, or -1 if that is not free. */
+  private long findCharge(HeapUse use, long byteCount) {
+    long chargedBytes = Math.min(byteCount, getMaxBytes(use));
+    long totalBytes = 0;
+    for (int level = 0; level < reservedBytesByLevel.length; level++) {
+      if (level == use.level.ordinal()) {
+        chargedBytes = Math.min(chargedBytes, ceilingBytesByLevel[level] - totalBytes);
       }
-      if (reservedBytesByUse[use.ordinal()] + chargedBytes > getMaxBytes(use)) {
-        return null;
+      totalBytes += reservedBytesByLevel[level];
+      if (level >= use.level.ordinal() && totalBytes + chargedBytes > ceilingBytesByLevel[level]) {
+        return -1;
       }
-      addBytes(use, chargedBytes);
-      return new Reservation(use, chargedBytes);
     }
+    return reservedBytesByUse[use.ordinal()] + chargedBytes > getMaxBytes(use) ? -1 : chargedBytes;
   }
 
   /**
@@ -123,7 +138,7 @@ public final class HeapAccount {
    */
   public CompletableFuture<Reservation> requestBytes(HeapUse use, long byteCount) {
     if (byteCount <= 0) {
-      return CompletableFuture.completedFuture(new Reservation(use, 0));
+      return CompletableFuture.completedFuture(new Reservation(use));
     }
     Waiter waiter = new Waiter(byteCount, new CompletableFuture<>());
     synchronized (this) {
@@ -138,7 +153,7 @@ public final class HeapAccount {
     if (request.cancel(false)) {
       grantWaiters();
     } else {
-      request.resultNow().close();
+      request.join().close();
     }
   }
 
@@ -170,14 +185,15 @@ public final class HeapAccount {
   }
 
   private void grantWaiters(HeapUse use, Queue<Waiter> waiters, List<Runnable> notifications) {
-    for (; !waiters.isEmpty(); waiters.remove()) {
-      Waiter waiter = waiters.element();
-      if (!waiter.grant().isCancelled()) {
-        Reservation reservation = tryReserve(use, waiter.byteCount());
-        if (reservation == null) {
-          return;
-        }
+    for (Iterator<Waiter> queue = waiters.iterator(); queue.hasNext(); ) {
+      Waiter waiter = queue.next();
+      if (waiter.grant().isCancelled()) {
+        queue.remove();
+      } else if (tryReserve(use, waiter.byteCount()) instanceof Reservation reservation) {
+        queue.remove();
         notifications.add(() -> completeRequest(waiter, reservation));
+      } else if (use.isGrantedInOrder()) {
+        return;
       }
     }
   }

@@ -3,6 +3,8 @@ package com.bilwater.winnow.protocol.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.security.NodeKey;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import com.bilwater.winnow.runtime.NodeCounter;
@@ -185,8 +187,11 @@ final class Connection {
     long byteCount = message.length;
     long earlierBytes = queuedMessageBytes.getAndAdd(byteCount);
     long chargedBytes = earlierBytes + byteCount <= FREE_MESSAGE_BYTES ? 0 : byteCount;
-    if (earlierBytes > MAX_QUEUED_MESSAGE_BYTES
-        || !resources.queuedMessages.tryReserve(chargedBytes)) {
+    HeapAccount.Reservation reservation =
+        earlierBytes > MAX_QUEUED_MESSAGE_BYTES
+            ? null
+            : resources.heap.tryReserve(HeapUse.QUEUED_MESSAGES, chargedBytes);
+    if (reservation == null) {
       queuedMessageBytes.addAndGet(-byteCount);
       NodeCounter.TRANSPORT_DROPPED_MESSAGES.addCount(1);
       return true;
@@ -194,7 +199,7 @@ final class Connection {
     Runnable release =
         () -> {
           queuedMessageBytes.addAndGet(-byteCount);
-          resources.queuedMessages.releaseBytes(chargedBytes);
+          reservation.close();
         };
     ByteBuffer frame = encodeSmallFrame(FrameType.MESSAGE, 0, message);
     WireStream stream;

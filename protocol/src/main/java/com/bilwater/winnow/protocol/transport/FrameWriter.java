@@ -1,5 +1,7 @@
 package com.bilwater.winnow.protocol.transport;
 
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.core.system.CpuPriority;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import com.bilwater.winnow.runtime.NodeCounter;
@@ -30,7 +32,9 @@ final class FrameWriter {
 
   // The connection's monitor guards these two.
   private boolean writing;
-  private @Nullable ByteBuffer refusedOutput;
+  private @Nullable RefusedOutput refusedOutput;
+
+  private record RefusedOutput(ByteBuffer bytes, HeapAccount.@Nullable Reservation reservation) {}
 
   FrameWriter(
       Connection connection,
@@ -72,7 +76,7 @@ final class FrameWriter {
 
   void discardOutput() {
     if (refusedOutput != null) {
-      releaseAccount(refusedOutput.capacity());
+      releaseHeap(refusedOutput.reservation(), 0);
       refusedOutput = null;
     }
   }
@@ -90,7 +94,7 @@ final class FrameWriter {
   }
 
   private void writeFrames(boolean resuming) {
-    ByteBuffer earlierOutput;
+    RefusedOutput earlierOutput;
     synchronized (connection) {
       earlierOutput = refusedOutput;
       if (writing || (earlierOutput == null ? connection.getQueue().isEmpty() : !resuming)) {
@@ -101,8 +105,8 @@ final class FrameWriter {
     }
     try (IoBuffers buffers = IoBuffers.borrowBuffers()) {
       if (earlierOutput != null) {
-        buffers.wire.clear().put(earlierOutput).flip();
-        if (!writeBuffer(buffers.wire, earlierOutput.capacity())) {
+        buffers.wire.clear().put(earlierOutput.bytes()).flip();
+        if (!writeBuffer(buffers.wire, earlierOutput.reservation())) {
           return;
         }
       }
@@ -114,18 +118,16 @@ final class FrameWriter {
 
   private void writeBatches(IoBuffers buffers) throws IOException {
     for (int writeCount = 1; ; writeCount++) {
-      int maxBytes =
-          resources.unwrittenOutput.tryReserve(IoBuffers.WIRE_BYTES - MIN_WRITE_BYTES)
-              ? IoBuffers.WIRE_BYTES
-              : MIN_WRITE_BYTES;
+      HeapAccount.Reservation reservation =
+          resources.heap.tryReserve(HeapUse.UNWRITTEN_OUTPUT, getCharge(IoBuffers.WIRE_BYTES));
       try {
-        buffers.wire.clear().limit(maxBytes);
+        buffers.wire.clear().limit(reservation == null ? MIN_WRITE_BYTES : IoBuffers.WIRE_BYTES);
         encodeBatch(buffers);
       } catch (IOException | RuntimeException e) {
-        releaseAccount(maxBytes);
+        releaseHeap(reservation, 0);
         throw e;
       }
-      if (!writeBuffer(buffers.wire.flip(), maxBytes)) {
+      if (!writeBuffer(buffers.wire.flip(), reservation)) {
         return;
       }
       boolean drained;
@@ -180,38 +182,41 @@ final class FrameWriter {
    * Returns whether the socket took all of {@code wire}. Otherwise it keeps the rest, and gives up
    * the writer's role.
    *
-   * @param reservedBytes the size for which the account has been charged
+   * @param reservation is reduced to the output that is kept
    */
-  private boolean writeBuffer(ByteBuffer wire, int reservedBytes) throws IOException {
+  private boolean writeBuffer(ByteBuffer wire, HeapAccount.@Nullable Reservation reservation)
+      throws IOException {
     int keptBytes = 0;
     try {
       while (wire.hasRemaining()) {
         if (socket.write(wire) == 0) {
-          keptBytes = keepOutput(wire);
+          keptBytes = keepOutput(wire, reservation);
           return false;
         }
       }
       return true;
     } finally {
-      resources.unwrittenOutput.releaseBytes(getCharge(reservedBytes) - getCharge(keptBytes));
+      releaseHeap(reservation, keptBytes);
     }
   }
 
-  private int keepOutput(ByteBuffer wire) {
+  private int keepOutput(ByteBuffer wire, HeapAccount.@Nullable Reservation reservation) {
     ByteBuffer rest = ByteBuffer.allocate(wire.remaining()).put(wire).flip();
     synchronized (connection) {
       if (connection.isClosed()) {
         return 0;
       }
-      refusedOutput = rest;
+      refusedOutput = new RefusedOutput(rest, reservation);
       writing = false;
     }
     connection.getLoop().executeTask(() -> connection.setWriteInterest(true));
     return rest.capacity();
   }
 
-  private void releaseAccount(int byteCount) {
-    resources.unwrittenOutput.releaseBytes(getCharge(byteCount));
+  private static void releaseHeap(HeapAccount.@Nullable Reservation reservation, int keptBytes) {
+    if (reservation != null) {
+      reservation.shrinkTo(getCharge(keptBytes));
+    }
   }
 
   /** One record is free, so that every connection can always write. */

@@ -1,12 +1,13 @@
 package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.memory.MemoryAccount;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  * and waits at its sender until the receiver has heap for it.
  */
 final class LargeFrames {
-  private final MemoryAccount account;
-  private final List<Receiver> waitingReceivers = new ArrayList<>();
+  private static final long COPY_COUNT = 2;
+
+  private final NodeRuntime runtime = NodeRuntime.getCurrent();
+  private final HeapAccount heap = HeapAccount.getInstance();
+  private final int maxMessageBytes;
 
   LargeFrames(int maxMessageBytes) {
-    account = new MemoryAccount("large frames", maxMessageBytes);
+    this.maxMessageBytes = maxMessageBytes;
   }
 
   /** Opens {@code stream}, and runs {@code onEnd} once it no longer needs {@code payload}. */
@@ -63,26 +67,14 @@ final class LargeFrames {
             FrameType.parseCode(fields.get()),
             fields.getInt(),
             fields.getInt());
-    TransportOptions.checkMessageLength(receiver.byteCount, account.getMaxBytes());
+    TransportOptions.checkMessageLength(receiver.byteCount, maxMessageBytes);
+    var request = heap.requestBytes(HeapUse.LARGE_FRAMES, COPY_COUNT * receiver.byteCount);
+    receiver.request = request;
     stream.accept(() -> receiver);
-    synchronized (this) {
-      waitingReceivers.add(receiver);
-    }
-    admitReceivers();
-  }
-
-  private void admitReceivers() {
-    List<Receiver> admitted = new ArrayList<>();
-    synchronized (this) {
-      for (Iterator<Receiver> waiting = waitingReceivers.iterator(); waiting.hasNext(); ) {
-        Receiver receiver = waiting.next();
-        if (account.tryReserve(receiver.byteCount)) {
-          waiting.remove();
-          admitted.add(receiver);
-        }
-      }
-    }
-    admitted.forEach(Receiver::grantCredit);
+    // A later grant comes from a thread that may hold the monitor of another connection.
+    var _ =
+        request.thenRunAsync(
+            receiver::grantCredit, request.isDone() ? Runnable::run : runtime::startVirtualThread);
   }
 
   private final class Receiver implements StreamHandler<byte[]> {
@@ -92,7 +84,7 @@ final class LargeFrames {
     private final int id;
     private final int byteCount;
     private volatile byte[] payload = FrameType.NO_PAYLOAD;
-    private boolean released;
+    private volatile @Nullable CompletableFuture<HeapAccount.Reservation> request;
 
     Receiver(Connection connection, WireStream stream, FrameType type, int id, int byteCount) {
       this.connection = connection;
@@ -128,13 +120,7 @@ final class LargeFrames {
     }
 
     private void releaseHeap() {
-      synchronized (LargeFrames.this) {
-        if (!released && !waitingReceivers.remove(this)) {
-          account.releaseBytes(byteCount);
-        }
-        released = true;
-      }
-      admitReceivers();
+      heap.withdrawRequest(Objects.requireNonNull(request));
     }
   }
 }

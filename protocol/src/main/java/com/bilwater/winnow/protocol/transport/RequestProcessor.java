@@ -3,7 +3,8 @@ package com.bilwater.winnow.protocol.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.memory.MemoryAccount;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.message.RequestTypes;
 import com.bilwater.winnow.runtime.NodeCounter;
 import java.util.concurrent.Callable;
@@ -33,8 +34,7 @@ final class RequestProcessor<M> {
   /** A request beyond this limit is dropped, as if the network had lost it. */
   private final Semaphore handlerPermits;
 
-  /** The one-way messages whose handlers are running. Their senders do not wait for them. */
-  private final MemoryAccount messageAccount;
+  private final HeapAccount heap = HeapAccount.getInstance();
 
   RequestProcessor(
       Class<M> messageType,
@@ -46,32 +46,31 @@ final class RequestProcessor<M> {
     this.frameHandler = frameHandler;
     this.options = options;
     handlerPermits = new Semaphore(Math.max(MIN_HANDLER_LIMIT, options.maxServerConnections()));
-    messageAccount = new MemoryAccount("received messages", options.maxMessageBytes());
   }
 
   void handleMessage(byte[] bytes) {
     try {
       M message = decodeRequest(bytes);
-      int byteCount = bytes.length;
-      if (frameHandler.handleMessage(message, byteCount)) {
+      if (frameHandler.handleMessage(message, bytes.length)) {
         return;
-      } else if (!messageAccount.tryReserve(byteCount)) {
+      }
+      HeapAccount.Reservation reservation =
+          heap.tryReserve(HeapUse.RECEIVED_MESSAGES, bytes.length);
+      if (reservation == null) {
         NodeCounter.TRANSPORT_DROPPED_MESSAGES.addCount(1);
-      } else if (!tryStartHandler(() -> runMessage(message, byteCount))) {
-        messageAccount.releaseBytes(byteCount);
+      } else if (!tryStartHandler(() -> runMessage(message, reservation))) {
+        reservation.close();
       }
     } catch (RuntimeException e) {
       var _ = describeFailure(e);
     }
   }
 
-  private void runMessage(M message, int byteCount) {
-    try {
+  private void runMessage(M message, HeapAccount.Reservation reservation) {
+    try (reservation) {
       var _ = requestHandler.handleRequest(message);
     } catch (Exception e) {
       var _ = describeFailure(e);
-    } finally {
-      messageAccount.releaseBytes(byteCount);
     }
   }
 

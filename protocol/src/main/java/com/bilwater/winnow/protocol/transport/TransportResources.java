@@ -1,6 +1,6 @@
 package com.bilwater.winnow.protocol.transport;
 
-import com.bilwater.winnow.core.memory.MemoryAccount;
+import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.runtime.NodeLocal;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -15,8 +15,6 @@ final class TransportResources {
   private static final int CORES_PER_BULK_LOOP = 4;
   private static final int MAX_OUTBOUND_TLS_HANDSHAKES = 48;
   private static final int MAX_DIRECT_WRITERS = 8;
-  private static final long ACCOUNT_BYTES_PER_CORE = 2 << 20;
-  private static final long MAX_QUEUED_MESSAGE_BYTES = 9 << 20;
 
   final NodeRuntime runtime = NodeRuntime.getCurrent();
 
@@ -29,13 +27,7 @@ final class TransportResources {
   /** Bounds the {@link IoBuffers} of threads that write instead of waking a loop. */
   final Semaphore directWritePermits = new Semaphore(Math.min(coreCount + 1, MAX_DIRECT_WRITERS));
 
-  /** Output that a full socket has refused. Without it, a connection writes one record at once. */
-  final MemoryAccount unwrittenOutput =
-      new MemoryAccount("unwritten output", coreCount * ACCOUNT_BYTES_PER_CORE);
-
-  /** One-way messages that wait for their connection. Without it, they are dropped. */
-  final MemoryAccount queuedMessages =
-      new MemoryAccount("queued messages", MAX_QUEUED_MESSAGE_BYTES);
+  final HeapAccount heap = HeapAccount.getInstance();
 
   /** Bounds the heap of the TLS handshakes of a task that contacts a thousand peers at once. */
   final Semaphore outboundTlsPermits = new Semaphore(MAX_OUTBOUND_TLS_HANDSHAKES, true);

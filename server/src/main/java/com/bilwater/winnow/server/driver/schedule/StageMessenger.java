@@ -47,10 +47,11 @@ final class StageMessenger {
   private static final int COLUMN_HEAP_BYTES_PER_RUN = 2000;
 
   /**
-   * The {@link ColumnHeap} estimate at which an update starts no further attempt. Each attempt
-   * repeats the columns, and the worker decodes all of them before it can reject one.
+   * The estimate of the columns and inputs at which an update starts no further attempt. Its sender
+   * and its worker have all of them in their heaps at once. The encoding takes at most half as
+   * much.
    */
-  private static final long MAX_UPDATE_COLUMN_BYTES = 4 << 20;
+  private static final long MAX_UPDATE_HEAP_BYTES = 4 << 20;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -329,7 +330,7 @@ final class StageMessenger {
     List<Long> cancelledIds = new ArrayList<>();
     List<Long> dequeuedIds = new ArrayList<>();
     List<Long> queriedIds = new ArrayList<>();
-    long updateColumnBytes = 0;
+    long updateHeapBytes = 0;
     boolean startDeferred = false;
     for (TaskAttempt attempt : load.attempts) {
       boolean sent = attempt.id <= channel.lastStartedId;
@@ -337,12 +338,12 @@ final class StageMessenger {
         cancelledIds.add(attempt.id);
       } else if (attempt.state != AttemptStatus.State.UNKNOWN || (sent && !repeatsStarts)) {
         (attempt.moveTarget == null ? queriedIds : dequeuedIds).add(attempt.id);
-      } else if (updateColumnBytes < MAX_UPDATE_COLUMN_BYTES) {
+      } else if (updateHeapBytes < MAX_UPDATE_HEAP_BYTES) {
         started.add(createAttempt(attempt));
         channel.lastStartedId = Math.max(channel.lastStartedId, attempt.id);
         TaskWork work = started.getLast().work();
         long columnBytes = ColumnHeap.estimateBytes(work);
-        updateColumnBytes += columnBytes;
+        updateHeapBytes += columnBytes + InputListHeap.estimateBytes(work);
         channel.runCount +=
             work instanceof TaskWork.Compute compute
                 ? compute.inputs().size() + compute.broadcast().size()

@@ -4,6 +4,7 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.BlockSlice;
@@ -59,7 +60,7 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   private final Semaphore downloadPermits =
       new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DOWNLOAD));
   private final DownloadHeap heap =
-      new DownloadHeap(Runtime.getRuntime().maxMemory() / 6, DownloadSession.QUEUE_TIMEOUT);
+      new DownloadHeap(HeapAccount.getInstance(), DownloadSession.QUEUE_TIMEOUT);
   private final Semaphore rangePermits = new Semaphore(MAX_BUFFERED_RANGES);
   private final Semaphore rowGroupPermits = new Semaphore(MAX_BUFFERED_ROW_GROUPS);
 

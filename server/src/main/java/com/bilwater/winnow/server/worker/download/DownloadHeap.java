@@ -1,12 +1,17 @@
 package com.bilwater.winnow.server.worker.download;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +25,13 @@ final class DownloadHeap {
   private static final long UNRESERVED_BYTES = 64 << 10;
 
   /** The size of a manifest is unknown until it has been decoded. */
-  private static final int CAPACITY_KIB_PER_LOOKUP = 1536;
+  private static final int CAPACITY_BYTES_PER_LOOKUP = 1536 << 10;
+
+  /** What a download without a slot keeps for its connection and one batch. */
+  private static final long BUFFER_BYTES = 256 << 10;
+
+  /** These downloads need no reservation for their buffers, so they are never refused. */
+  private static final int UNRESERVED_BUFFER_COUNT = 4;
 
   private static final int MANIFEST_COLUMN_BYTES = 64;
   private static final int CSV_COLUMN_BYTES = 128;
@@ -29,33 +40,44 @@ final class DownloadHeap {
   private static final int SLICE_BYTES = 192;
   private static final int ROW_GROUP_BYTES = 80;
 
-  private final int capacityKib;
-  private final Semaphore freeKib;
+  private final HeapAccount heap;
+  private final AtomicInteger downloadCount = new AtomicInteger();
   private final Semaphore lookupPermits;
   private final Duration timeout;
 
   /** A result, and the heap that has been reserved for its download. */
   final class Reservation implements AutoCloseable {
     final CatalogMessage.PublishedResult result;
-    private final int reservedKib;
+    private final HeapAccount.Reservation tableHeap;
+    private final HeapAccount.Reservation bufferHeap;
 
-    private Reservation(CatalogMessage.PublishedResult result, int reservedKib) {
+    private Reservation(
+        CatalogMessage.PublishedResult result,
+        HeapAccount.Reservation tableHeap,
+        HeapAccount.Reservation bufferHeap) {
       this.result = result;
-      this.reservedKib = reservedKib;
+      this.tableHeap = tableHeap;
+      this.bufferHeap = bufferHeap;
+      downloadCount.incrementAndGet();
     }
 
     @Override
     public void close() {
-      freeKib.release(reservedKib);
+      downloadCount.decrementAndGet();
+      tableHeap.close();
+      bufferHeap.close();
     }
   }
 
-  private record Lookup(@Nullable Reservation reservation, int requiredKib) {}
+  /** Has no reservation if {@code requiredBytes} are not free, or if that is 0 and no buffer is. */
+  private record Lookup(@Nullable Reservation reservation, long requiredBytes) {}
 
-  DownloadHeap(long capacityBytes, Duration timeout) {
-    capacityKib = Math.clamp(capacityBytes >> 10, 1, Integer.MAX_VALUE);
-    freeKib = new Semaphore(capacityKib);
-    lookupPermits = new Semaphore(Math.ceilDiv(capacityKib, CAPACITY_KIB_PER_LOOKUP), true);
+  DownloadHeap(HeapAccount heap, Duration timeout) {
+    this.heap = heap;
+    lookupPermits =
+        new Semaphore(
+            (int) Math.ceilDiv(heap.getMaxBytes(HeapUse.DOWNLOADS), CAPACITY_BYTES_PER_LOOKUP),
+            true);
     this.timeout = timeout;
   }
 
@@ -81,38 +103,44 @@ final class DownloadHeap {
   }
 
   /**
-   * Returns the result of {@code lookup} once its download fits, or null after the timeout. One
-   * that exceeds the capacity takes all of it.
+   * Returns the result of {@code lookup} once its download fits, or null after the timeout or
+   * without a buffer. One that exceeds the capacity takes all of it.
    */
   @Nullable Reservation reserveDownload(
       Supplier<CatalogMessage.PublishedResult> lookup,
       ToLongFunction<CatalogMessage.PublishedResult> byteEstimator)
       throws InterruptedException {
-    long deadlineNanos = NodeRuntime.getCurrent().getTimeNanos() + timeout.toNanos();
-    int heldKib = 0;
+    NodeRuntime runtime = NodeRuntime.getCurrent();
+    long deadlineNanos = runtime.getTimeNanos() + timeout.toNanos();
+    var request = heap.requestBytes(HeapUse.DOWNLOADS, 0);
+    Reservation reservation = null;
     try {
-      while (acquirePermits(lookupPermits, 1, deadlineNanos)) {
+      while (true) {
+        var tableHeap =
+            runtime.awaitResult(request, Duration.ofNanos(deadlineNanos - runtime.getTimeNanos()));
+        if (!runtime.tryAcquire(
+            lookupPermits, 1, Duration.ofNanos(deadlineNanos - runtime.getTimeNanos()))) {
+          return null;
+        }
         Lookup outcome;
         try {
-          outcome = tryReserve(lookup, byteEstimator, heldKib);
+          outcome = tryReserve(lookup, byteEstimator, tableHeap);
         } finally {
           lookupPermits.release();
         }
-        if (outcome.reservation() != null) {
-          heldKib = 0;
-          return outcome.reservation();
+        if (outcome.requiredBytes() == 0) {
+          reservation = outcome.reservation();
+          return reservation;
         }
-        int requiredKib = outcome.requiredKib();
-        freeKib.release(heldKib);
-        heldKib = 0;
-        if (!acquirePermits(freeKib, requiredKib, deadlineNanos)) {
-          break;
-        }
-        heldKib = requiredKib;
+        heap.withdrawRequest(request);
+        request = heap.requestBytes(HeapUse.DOWNLOADS, outcome.requiredBytes());
       }
+    } catch (ExecutionException | TimeoutException _) {
       return null;
     } finally {
-      freeKib.release(heldKib);
+      if (reservation == null) {
+        heap.withdrawRequest(request);
+      }
     }
   }
 
@@ -120,18 +148,17 @@ final class DownloadHeap {
   private Lookup tryReserve(
       Supplier<CatalogMessage.PublishedResult> lookup,
       ToLongFunction<CatalogMessage.PublishedResult> byteEstimator,
-      int heldKib) {
+      HeapAccount.Reservation tableHeap) {
     CatalogMessage.PublishedResult result = lookup.get();
-    long excessBytes = byteEstimator.applyAsLong(result) - UNRESERVED_BYTES;
-    int requiredKib = Math.clamp(excessBytes >> 10, heldKib, capacityKib);
-    boolean reserved = freeKib.tryAcquire(requiredKib - heldKib);
-    return new Lookup(reserved ? new Reservation(result, requiredKib) : null, requiredKib);
-  }
-
-  private static boolean acquirePermits(Semaphore permits, int permitCount, long deadlineNanos)
-      throws InterruptedException {
-    NodeRuntime runtime = NodeRuntime.getCurrent();
-    return runtime.tryAcquire(
-        permits, permitCount, Duration.ofNanos(deadlineNanos - runtime.getTimeNanos()));
+    long requiredBytes = byteEstimator.applyAsLong(result) - UNRESERVED_BYTES;
+    if (!tableHeap.tryGrowTo(requiredBytes)) {
+      return new Lookup(null, requiredBytes);
+    }
+    HeapAccount.Reservation bufferHeap =
+        heap.tryReserve(
+            HeapUse.DOWNLOAD_BUFFERS,
+            downloadCount.get() < UNRESERVED_BUFFER_COUNT ? 0 : BUFFER_BYTES);
+    return new Lookup(
+        bufferHeap == null ? null : new Reservation(result, tableHeap, bufferHeap), 0);
   }
 }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker.driverhost;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -63,8 +64,7 @@ public final class DriverHost implements AutoCloseable {
       new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   private final ColumnBudget columnBudget = new ColumnBudget(Runtime.getRuntime().maxMemory() / 5);
   private final ScheduledExecutorService eventLoop = runtime.startEventLoop("driver");
-  private final ReportQueue reports =
-      new ReportQueue(eventLoop, Runtime.getRuntime().maxMemory() / 12);
+  private final ReportQueue reports = new ReportQueue(eventLoop, HeapAccount.getInstance());
 
   public DriverHost(
       WorkerInfo host,

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.driverhost;
 
-import com.bilwater.winnow.core.memory.MemoryAccount;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -14,36 +15,35 @@ final class ReportQueue {
   static final int SUMMARY_UNIT_BYTES = 128;
 
   private final Executor eventLoop;
-  private final MemoryAccount reportAccount;
-  private final MemoryAccount summaryAccount;
+  private final HeapAccount heap;
 
-  /** Allows {@code maxBytes} of complete reports, and as much again without outputs. */
-  ReportQueue(Executor eventLoop, long maxBytes) {
+  ReportQueue(Executor eventLoop, HeapAccount heap) {
     this.eventLoop = eventLoop;
-    reportAccount = new MemoryAccount("driver reports", maxBytes);
-    summaryAccount = new MemoryAccount("driver report summaries", maxBytes);
+    this.heap = heap;
   }
 
   void postReport(
       DriverMessage.Report report, int encodedBytes, Consumer<DriverMessage.Report> handler) {
-    if (!tryPost(reportAccount, encodedBytes, report, handler)
+    if (!tryPost(HeapUse.REPORTS, encodedBytes, report, handler)
         && report instanceof DriverMessage.StageReport stageReport) {
       long summaryBytes = SUMMARY_UNIT_BYTES * (1L + stageReport.statuses().size());
-      var _ = tryPost(summaryAccount, summaryBytes, stageReport.withoutOutputs(), handler);
+      var _ =
+          tryPost(HeapUse.REPORT_SUMMARIES, summaryBytes, stageReport.withoutOutputs(), handler);
     }
   }
 
   private boolean tryPost(
-      MemoryAccount account,
+      HeapUse use,
       long byteCount,
       DriverMessage.Report report,
       Consumer<DriverMessage.Report> handler) {
-    if (!account.tryReserve(byteCount)) {
+    HeapAccount.Reservation reservation = heap.tryReserve(use, byteCount);
+    if (reservation == null) {
       return false;
     }
     eventLoop.execute(
         () -> {
-          account.releaseBytes(byteCount);
+          reservation.close();
           handler.accept(report);
         });
     return true;

@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.memory.MemoryAccount;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.FrameHandler;
 import com.bilwater.winnow.protocol.transport.MessageStream;
@@ -24,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * and always over the direct path.
  */
 public final class FrameForwarder implements FrameHandler<Message> {
-  private static final long MAX_BUFFERED_BYTES = 6 << 20;
+
   private static final int MAX_BUFFERS_PER_DIRECTION = 2;
 
   private final RpcClient<Message> client;
-  private final MemoryAccount account = new MemoryAccount("forwarded pages", MAX_BUFFERED_BYTES);
+  private final HeapAccount heap = HeapAccount.getInstance();
 
   /** Creates a handler whose requests must all be a {@link Message.Forward}. */
   public FrameForwarder(RpcClient<Message> client) {
@@ -88,7 +89,7 @@ public final class FrameForwarder implements FrameHandler<Message> {
 
       // The forwarder's monitor guards these.
       private final Queue<Credit> waitingCredits = new ArrayDeque<>();
-      private final Queue<Long> grantedSizes = new ArrayDeque<>();
+      private final Queue<HeapAccount.Reservation> grantedBuffers = new ArrayDeque<>();
       private int sendingCount;
       private boolean closed;
 
@@ -122,13 +123,16 @@ public final class FrameForwarder implements FrameHandler<Message> {
       private void grantCredits() {
         while (!closed
             && !waitingCredits.isEmpty()
-            && grantedSizes.size() + sendingCount < MAX_BUFFERS_PER_DIRECTION) {
+            && grantedBuffers.size() + sendingCount < MAX_BUFFERS_PER_DIRECTION) {
           Credit credit = waitingCredits.element();
-          if (account.tryReserve(credit.byteCount())) {
-            grantedSizes.add(waitingCredits.remove().byteCount());
+          HeapAccount.Reservation reservation =
+              heap.tryReserve(HeapUse.FORWARDED_PAGES, credit.byteCount());
+          if (reservation != null) {
+            waitingCredits.remove();
+            grantedBuffers.add(reservation);
             byte[] buffer = new byte[(int) credit.byteCount()];
             getStream().grantCredit(MemorySegment.ofArray(buffer), credit.recordCount());
-          } else if (grantedSizes.size() + sendingCount == 0) {
+          } else if (grantedBuffers.size() + sendingCount == 0) {
             handleReset(
                 new Reason(
                     ErrorCode.CLUSTER_UNAVAILABLE,
@@ -145,18 +149,18 @@ public final class FrameForwarder implements FrameHandler<Message> {
           if (closed) {
             return;
           }
-          long byteCount = grantedSizes.remove();
+          HeapAccount.Reservation reservation = grantedBuffers.remove();
           sendingCount++;
-          Runnable release = () -> finishSending(byteCount);
+          Runnable release = () -> finishSending(reservation);
           if (!getOther().getStream().trySendPages(pages, recordCount, release)) {
             release.run();
           }
         }
       }
 
-      private void finishSending(long byteCount) {
+      private void finishSending(HeapAccount.Reservation reservation) {
         synchronized (FrameForwarder.this) {
-          account.releaseBytes(byteCount);
+          reservation.close();
           sendingCount--;
           grantCredits();
         }
@@ -182,8 +186,8 @@ public final class FrameForwarder implements FrameHandler<Message> {
       synchronized (FrameForwarder.this) {
         for (Side side : List.of(origin, target)) {
           side.closed = true;
-          side.grantedSizes.forEach(account::releaseBytes);
-          side.grantedSizes.clear();
+          side.grantedBuffers.forEach(HeapAccount.Reservation::close);
+          side.grantedBuffers.clear();
         }
       }
     }

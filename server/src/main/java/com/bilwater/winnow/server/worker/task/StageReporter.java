@@ -9,6 +9,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage.Route;
 import com.bilwater.winnow.protocol.message.ReportRequest;
 import com.bilwater.winnow.protocol.message.TaskMessage.RunStage;
+import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.worker.relay.RelayTree;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the drivers' {@link RunStage} messages, and decides when to report. The end of an attempt
@@ -36,6 +38,9 @@ public final class StageReporter {
 
   /** A relay may hold the end of an attempt for this fraction of its run time. */
   private static final int RUN_TIME_PER_RELAY_DELAY = 20;
+
+  /** A report with this many bytes of outputs omits further ones, for which its driver calls. */
+  private static final long MAX_OUTPUT_BYTES = 1 << 20;
 
   /** The worker's attempts, and a single thread that may wait for their locks. */
   public interface Environment {
@@ -204,14 +209,26 @@ public final class StageReporter {
         subscription.route, report, (int) Math.max(MIN_RELAY_DELAY_MILLIS, relayDelayMillis));
   }
 
+  private static long estimateEncodedBytes(@Nullable TaskOutput output) {
+    return output == null
+        ? 0
+        : output.summary().length
+            + output.streams().stream()
+                .mapToLong(
+                    stream -> 8L * stream.runPartitions().length + 32L * stream.blocks().size())
+                .sum();
+  }
+
   /** Sends each output once. An end without it shows the driver that it has missed a report. */
   private DriverMessage.StageReport createReport(Subscription subscription) {
     List<AttemptStatus> statuses = new ArrayList<>();
     boolean unfinished = false;
+    long outputBytes = 0;
     for (AttemptStatus status :
         environment.getStatuses(subscription.lease, subscription.attemptIds)) {
       boolean repeated = status.hasEnded() && !subscription.reportedEndIds.add(status.attemptId());
-      statuses.add(repeated ? status.withoutOutput() : status);
+      statuses.add(repeated || outputBytes >= MAX_OUTPUT_BYTES ? status.withoutOutput() : status);
+      outputBytes += estimateEncodedBytes(statuses.getLast().output());
       unfinished |= !status.hasEnded() && status.state() != AttemptStatus.State.UNKNOWN;
     }
     subscription.dueMillis = Long.MAX_VALUE;

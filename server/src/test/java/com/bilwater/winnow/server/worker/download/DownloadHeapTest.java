@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker.download;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -19,7 +20,8 @@ class DownloadHeapTest {
 
   @Test
   void admitsOnlySmallDownloadsBesideOneThatExceedsTheCapacity() throws Exception {
-    DownloadHeap heap = new DownloadHeap(CAPACITY_BYTES, Duration.ofMillis(10));
+    DownloadHeap heap =
+        new DownloadHeap(new HeapAccount(6 * CAPACITY_BYTES), Duration.ofMillis(10));
     DownloadHeap.Reservation first = heap.reserveDownload(() -> RESULT, _ -> 9 * CAPACITY_BYTES);
 
     assertThat(heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES / 2)).isNull();
@@ -30,7 +32,8 @@ class DownloadHeapTest {
 
   @Test
   void releasesTheHeapOfAQueuedDownloadWhoseResultWasDeleted() throws Exception {
-    DownloadHeap heap = new DownloadHeap(CAPACITY_BYTES, Duration.ofSeconds(30));
+    DownloadHeap heap =
+        new DownloadHeap(new HeapAccount(6 * CAPACITY_BYTES), Duration.ofSeconds(30));
     DownloadHeap.Reservation first = heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES);
     CountDownLatch lookupStarted = new CountDownLatch(1);
     AtomicInteger lookupCount = new AtomicInteger();

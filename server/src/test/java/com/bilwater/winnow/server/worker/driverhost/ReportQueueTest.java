@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker.driverhost;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -16,7 +17,8 @@ class ReportQueueTest {
   private static final int REPORT_BYTES = 2 * ReportQueue.SUMMARY_UNIT_BYTES;
 
   private final Queue<Runnable> pendingActions = new ArrayDeque<>();
-  private final ReportQueue queue = new ReportQueue(pendingActions::add, 2 * REPORT_BYTES);
+  private final ReportQueue queue =
+      new ReportQueue(pendingActions::add, new HeapAccount(12 * 2 * REPORT_BYTES + 12));
   private final List<String> events = new ArrayList<>();
 
   @Test
