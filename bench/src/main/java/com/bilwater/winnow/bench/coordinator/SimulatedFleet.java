@@ -110,7 +110,8 @@ final class SimulatedFleet implements AutoCloseable {
                           JobCounters.ZERO,
                           0,
                           null,
-                          null))
+                          null,
+                          0))
               .toList();
       var usage = new MembershipMessage.WorkerUsage(0, 0, 200L << 20, 1L << 30, 1L << 39, 0, "", 0);
       return new MembershipMessage.Heartbeat(

@@ -97,6 +97,10 @@ public final class HeapAccount {
     return INSTANCE.getValue();
   }
 
+  public long getCeilingBytes(HeapLevel level) {
+    return ceilingBytesByLevel[level.ordinal()];
+  }
+
   public long getMaxBytes(HeapUse use) {
     return use.getMaxBytes(heapBytes);
   }
@@ -189,7 +193,10 @@ public final class HeapAccount {
       Waiter waiter = queue.next();
       if (waiter.grant().isCancelled()) {
         queue.remove();
-      } else if (tryReserve(use, waiter.byteCount()) instanceof Reservation reservation) {
+        continue;
+      }
+      Reservation reservation = tryReserve(use, waiter.byteCount());
+      if (reservation != null) {
         queue.remove();
         notifications.add(() -> completeRequest(waiter, reservation));
       } else if (use.isGrantedInOrder()) {

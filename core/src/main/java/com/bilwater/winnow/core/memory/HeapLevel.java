@@ -6,7 +6,9 @@ package com.bilwater.winnow.core.memory;
  * ones stay below that level's ceiling, so earlier levels always leave room for it.
  */
 public enum HeapLevel {
-  DRIVERS(0.45),
+  /** These drivers may wait for the disk space of an accepted job, and so for its recovery. */
+  LOADS(0.36),
+  RECOVERIES(0.45),
   REQUESTS(0.54),
   SCHEMAS(0.61),
   DECODING(0.63),

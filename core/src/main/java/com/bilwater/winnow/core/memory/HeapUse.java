@@ -5,6 +5,12 @@ package com.bilwater.winnow.core.memory;
  * others of its level, and guarantees nothing.
  */
 public enum HeapUse {
+  /** The state of a driver that loads its job, until it stops. */
+  LOADING_DRIVERS(HeapLevel.LOADS, 0.36),
+
+  /** The state of a driver that has taken over an accepted job. */
+  RECOVERED_DRIVERS(HeapLevel.RECOVERIES, 0.36),
+
   /** The columns of queued and running attempts, which come from any number of drivers. */
   ATTEMPTS(HeapLevel.REQUESTS, 1 / 5.0),
 
@@ -19,6 +25,9 @@ public enum HeapUse {
 
   /** The analysis of a wide header or a large metadata value, between two reads. */
   METADATA(HeapLevel.DECODING, 3 / 32.0),
+
+  /** The input manifest that a recovering driver reads before it knows its demand. */
+  MANIFEST_READS(HeapLevel.DECODING, 1 / 16.0),
 
   /** The buffers from which other workers are sent input parts. */
   PART_BUFFERS(HeapLevel.OUTBOUND, 1 / 9.0),

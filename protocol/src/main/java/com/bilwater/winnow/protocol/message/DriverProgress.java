@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputBytes the size of the input once this driver has listed it, and otherwise 0
  * @param replicaReport null until the driver knows the blocks that the job cannot recompute
  * @param shortage what the job has been lacking, if anything
+ * @param minHostTaskMemoryBytes unless 0, the driver waits to be moved to a worker with that much
  */
 public record DriverProgress(
     JobLease lease,
@@ -24,11 +25,23 @@ public record DriverProgress(
     JobCounters counters,
     long inputBytes,
     @Nullable ReplicaReport replicaReport,
-    @Nullable Shortage shortage) {
+    @Nullable Shortage shortage,
+    long minHostTaskMemoryBytes) {
   /** Returns the progress of a driver that has not reported any. */
   public static DriverProgress createInitial(JobAssignment assignment) {
     return new DriverProgress(
-        assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters(), 0, null, null);
+        assignment.lease(),
+        "starting",
+        0,
+        0,
+        null,
+        false,
+        0,
+        assignment.counters(),
+        0,
+        null,
+        null,
+        0);
   }
 
   /** What a driver may find on another side of a network partition. */

@@ -148,7 +148,8 @@ public final class JobDriver {
             job.context.getProgressCounters(),
             job.context.getInputBytes(),
             areReferencesKnown() ? job.storage.reporter.getReport() : null,
-            findShortage()));
+            findShortage(),
+            phase == null ? 0 : phase.getMinHostTaskMemoryBytes()));
   }
 
   private DriverProgress.@Nullable Shortage findShortage() {

@@ -2,11 +2,13 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.DriverHeap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +67,7 @@ class ColumnQueueTest extends ScriptedScenario {
     cluster
         .getWorkers()
         .forEach(
-            worker -> assertThat(worker.columnBudget.tryStartManifestRead(BUDGET_HOLDER)).isTrue());
+            worker -> assertThat(worker.driverHeap.tryStartManifestRead(BUDGET_HOLDER)).isTrue());
     loop.advanceTime(5000);
 
     assertThat(getEntry().driver().epoch()).isEqualTo(2);
@@ -76,7 +78,7 @@ class ColumnQueueTest extends ScriptedScenario {
         "the manifest is requested",
         () -> getMessages(BlockMessage.GetRawBlock.class).findAny().isPresent());
     loop.advanceTime(1000);
-    assertThat(getDriverHost().columnBudget.tryStartManifestRead(BUDGET_HOLDER)).isTrue();
+    assertThat(getDriverHost().driverHeap.tryStartManifestRead(BUDGET_HOLDER)).isTrue();
     assertJobSucceeds();
   }
 
@@ -105,12 +107,13 @@ class ColumnQueueTest extends ScriptedScenario {
 
   private void reserveBudgets(boolean accepted) {
     for (SimulatedWorker worker : cluster.getWorkers()) {
-      assertThat(worker.columnBudget.tryReserve(BUDGET_HOLDER, 1 << 20, accepted)).isTrue();
+      worker.driverHeap = new DriverHeap(new HeapAccount(36 << 20));
+      assertThat(worker.driverHeap.tryReserve(BUDGET_HOLDER, Long.MAX_VALUE, accepted)).isTrue();
     }
   }
 
   private void releaseBudgets() {
-    cluster.getWorkers().forEach(worker -> worker.columnBudget.releaseReservation(BUDGET_HOLDER));
+    cluster.getWorkers().forEach(worker -> worker.driverHeap.releaseReservation(BUDGET_HOLDER));
   }
 
   private boolean isQueued() {

@@ -8,8 +8,8 @@ import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.JobDriver;
-import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
 import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
+import com.bilwater.winnow.server.driver.cluster.DriverHeap;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.policy.ClusterView;
@@ -120,8 +120,8 @@ final class HostedDriver implements DriverEnvironment {
   }
 
   @Override
-  public ColumnBudget getColumnBudget() {
-    return host.columnBudget;
+  public DriverHeap getDriverHeap() {
+    return host.driverHeap;
   }
 
   @Override
@@ -177,7 +177,7 @@ final class HostedDriver implements DriverEnvironment {
     driver = null;
     callbacks.clear();
     host.listingBudget.releaseReservation(assignment.lease());
-    host.columnBudget.releaseReservation(assignment.lease());
+    host.driverHeap.releaseReservation(assignment.lease());
     host.drivers.remove(assignment.lease());
   }
 }

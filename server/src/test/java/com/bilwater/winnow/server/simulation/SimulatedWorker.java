@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
@@ -14,7 +15,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
+import com.bilwater.winnow.server.driver.cluster.DriverHeap;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.storage.replication.OutputReplicator;
 import com.bilwater.winnow.server.storage.replication.ReplicationEnvironment;
@@ -41,7 +42,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   final SimulatedHealth health = new SimulatedHealth(this, this::requestHeartbeat);
   final OutputReplicator replicator = new OutputReplicator(this);
   final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
-  final ColumnBudget columnBudget = new ColumnBudget(1 << 20);
+  DriverHeap driverHeap = new DriverHeap(new HeapAccount(Runtime.getRuntime().maxMemory()));
   final ListingBudget listingBudget = new ListingBudget(1 << 20);
   VersionedView view = VersionedView.EMPTY;
   int slowdownFactor = 1;

@@ -129,14 +129,30 @@ public final class DriverSupervisor {
       // A failed driver's offer still counts against its host, so its job must not wait here.
       boolean deferred = offersBlocked && offerBytes > 0 && job.driver().host() == null;
       if (slotsFull || (!deferred && !assignDriver(job, offerBytes, entry.getValue()))) {
-        slotsFull |= offerBytes == 0;
-        offersBlocked = true;
+        boolean anyHostFits = getMinHostTaskMemoryBytes(job) == 0;
+        slotsFull |= anyHostFits && offerBytes == 0;
+        offersBlocked |= anyHostFits;
         if (!isDriverRunning(job)) {
           // The drivers that occupy the slots may be waiting for this space.
           diskQueue.releaseReservation(job);
         }
       }
     }
+  }
+
+  /** Returns the task memory that the running driver of {@code job} requires of its host, or 0. */
+  private long getMinHostTaskMemoryBytes(JobEntry job) {
+    DriverProgress progress = findProgress(job);
+    return progress != null && progress.minHostTaskMemoryBytes() > 0 && isDriverRunning(job)
+        ? progress.minHostTaskMemoryBytes()
+        : 0;
+  }
+
+  private @Nullable String findHostingProblem(
+      JobEntry job, WorkerInfo worker, long minTaskMemoryBytes) {
+    return worker.taskMemoryBytes() < minTaskMemoryBytes
+        ? worker.id() + " has too little memory for the driver"
+        : partitions.findHostingProblem(job, worker);
   }
 
   /** Returns whether the driver reports progress, as one does that is about to be moved. */
@@ -174,7 +190,7 @@ public final class DriverSupervisor {
             > detector.getTimeouts().getDriverSilenceMillis(attemptCount)) {
       return host.workerId() + " is unresponsive";
     }
-    String problem = partitions.findHostingProblem(job, worker.getInfo());
+    String problem = findHostingProblem(job, worker.getInfo(), getMinHostTaskMemoryBytes(job));
     DriverState state = getState(host, job.getLease());
     state.recordCommits(job, environment.getTimeMillis());
     if (problem != null && isMoveDue(worker.getInfo(), state)) {
@@ -210,12 +226,13 @@ public final class DriverSupervisor {
               new CatalogMessage.FailJob(job.getLease(), reason, job.execution().counters())));
       return true;
     }
+    long minTaskMemoryBytes = getMinHostTaskMemoryBytes(job);
     DriverPlacement.Slot slot =
         placement.reserveSlot(
             job.driver().host(),
             offerBytes,
             placement.getSlotClass(job),
-            worker -> partitions.findHostingProblem(job, worker));
+            worker -> findHostingProblem(job, worker, minTaskMemoryBytes));
     if (slot == null) {
       return false;
     }

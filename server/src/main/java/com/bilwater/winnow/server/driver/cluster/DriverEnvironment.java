@@ -27,7 +27,7 @@ public interface DriverEnvironment {
   /** Returns the budget that the host's drivers share. Stopping a driver releases its part. */
   ListingBudget getListingBudget();
 
-  ColumnBudget getColumnBudget();
+  DriverHeap getDriverHeap();
 
   /** Calls a worker. A timeout or a connection failure is a {@link Message.Unreachable} reply. */
   void callWorker(

@@ -156,7 +156,7 @@ public final class SourceLoader {
     return stage;
   }
 
-  boolean isListed() {
+  public boolean isListed() {
     return sources != null;
   }
 
@@ -171,6 +171,11 @@ public final class SourceLoader {
   /** Returns the job's share of the cluster, chosen before its own tasks made workers busy. */
   public int getMaxSlotCount() {
     return maxSlotCount;
+  }
+
+  /** Returns the number of load tasks, or 0 before the inspection. */
+  public int getTaskCount() {
+    return groups.size();
   }
 
   /** Returns the number of machines that the blocks are sized for. */

@@ -32,6 +32,11 @@ public final class WidthPolicy {
     return computeMaxSlotCount(workerCount, Runtime.getRuntime().maxMemory());
   }
 
+  /** Returns the heap for the rounds of a job of {@code slotCount} slots, and for its workers. */
+  public static long estimateDriverBytes(long slotCount, int workerCount) {
+    return DRIVER_BYTES_PER_SLOT * slotCount + DRIVER_BYTES_PER_WORKER * workerCount;
+  }
+
   public static int computeMaxSlotCount(int workerCount, long heapBytes) {
     long freeBytes = (long) (DRIVER_HEAP_SHARE * heapBytes) - DRIVER_BYTES_PER_WORKER * workerCount;
     return Math.clamp(freeBytes / DRIVER_BYTES_PER_SLOT, MIN_HEAP_SLOT_COUNT, Integer.MAX_VALUE);

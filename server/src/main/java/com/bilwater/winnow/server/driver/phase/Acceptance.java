@@ -171,6 +171,10 @@ final class Acceptance implements CommitQueue.Commit {
     return Objects.requireNonNull(choice);
   }
 
+  ClusterLimits getLimits() {
+    return getChoice().limits();
+  }
+
   private long countLoadedBytes() {
     return Block.countBytes(loadStage.getBlocks(_ -> true));
   }

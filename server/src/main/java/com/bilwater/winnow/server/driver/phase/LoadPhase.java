@@ -19,6 +19,7 @@ import com.bilwater.winnow.server.driver.input.SourceIdentifier;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
 import com.bilwater.winnow.server.driver.input.Upload;
+import com.bilwater.winnow.server.driver.input.WidthPolicy;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -151,10 +152,10 @@ public final class LoadPhase implements Phase {
         mainLoader.getLocator().discardProvisionalSources();
         resetLoad(mainLoader.getLocator());
       }
+      boolean preparing = loadStage == null;
       Stage loaded = advanceLoad();
-      long columnBytes = spec.listInputLocations().size() * mainLoader.getColumnBytes();
-      if (!ColumnQueuePhase.tryReserve(job, columnBytes)) {
-        return new ColumnQueuePhase(job, columnBytes, createFactory(job, algorithm, offer));
+      if (preparing && !HeapQueuePhase.tryReserve(job, estimateHeapDemand())) {
+        return new HeapQueuePhase(job, estimateHeapDemand(), createFactory(job, algorithm, offer));
       }
       capacity.updateCap(loadStage);
       if (loaded == null) {
@@ -182,6 +183,12 @@ public final class LoadPhase implements Phase {
     if (reservation == null) {
       if (!acceptance.ensurePlanned()) {
         return this;
+      }
+      HeapDemand demand =
+          estimateHeapDemand()
+              .withRounds(acceptance.getLimits(), mainLoader.getSources().countBytes());
+      if (HeapQueuePhase.requiresOtherHost(job, demand)) {
+        return new HeapQueuePhase(job, demand, createFactory(job, algorithm, offer));
       }
       long plannedBytes = acceptance.getPlannedDiskBytes();
       reservation =
@@ -218,6 +225,32 @@ public final class LoadPhase implements Phase {
     }
     capacity.chargeUndeletedChunks();
     return computePhase;
+  }
+
+  /** Grows with each step that prepares the load. */
+  private HeapDemand estimateHeapDemand() {
+    List<SourceLoader> loaders = listLoaders();
+    HeapDemand demand =
+        new HeapDemand(
+            spec.listInputLocations().size() * mainLoader.getColumnBytes(),
+            0,
+            loaders.stream()
+                .filter(SourceLoader::isListed)
+                .mapToLong(loader -> loader.getSources().parts().size())
+                .sum(),
+            loaders.stream().mapToLong(SourceLoader::getTaskCount).sum(),
+            0,
+            0);
+    if (mainLoader.getTaskCount() == 0) {
+      return demand;
+    }
+    int slotCount =
+        Math.min(
+            mainLoader.getMaxSlotCount(),
+            WidthPolicy.getMaxSlotCount(job.workers.getRing().size()));
+    return demand.withRounds(
+        job.workers.getClusterLimits().withMaxSlotCount(slotCount),
+        mainLoader.getSources().countBytes());
   }
 
   /** Returns whether the skipped workers have no other parts, and resets the load if they do. */

@@ -24,4 +24,9 @@ public interface Phase {
     }
     return stage.writesBlocks && !stage.durable ? Activity.COMPUTING : Activity.LOADING;
   }
+
+  /** Returns the task memory of the host that the driver waits to be moved to, or 0. */
+  default long getMinHostTaskMemoryBytes() {
+    return 0;
+  }
 }

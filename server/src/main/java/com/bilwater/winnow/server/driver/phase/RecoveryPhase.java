@@ -48,7 +48,7 @@ public final class RecoveryPhase implements Phase {
   private boolean readPending;
   private @Nullable ManifestPartCheck partCheck;
   private long nextReadMillis;
-  private boolean columnsReserved;
+  private boolean heapReserved;
   private Planner.@Nullable Choice cachedChoice;
 
   public RecoveryPhase(JobServices job, Algorithm algorithm) {
@@ -73,6 +73,11 @@ public final class RecoveryPhase implements Phase {
         case ManifestPointer.Inline inline -> manifests.add(inline.bytes());
         case ManifestPointer.Stored stored -> {
           if (readPartCount < stored.blockIds().size()) {
+            HeapDemand demand = estimateManifestDemand(stored);
+            if (!heapReserved && !readPending && HeapQueuePhase.requiresOtherHost(job, demand)) {
+              endManifestRead();
+              return new HeapQueuePhase(job, demand, createFactory(job, algorithm));
+            }
             readManifestPart(stored);
             return this;
           }
@@ -86,14 +91,11 @@ public final class RecoveryPhase implements Phase {
           manifests.add(bytes);
         }
       }
-      if (!columnsReserved) {
-        long columnBytes =
-            decodeInput().sources().stream()
-                .mapToLong(source -> ColumnHeap.estimateBytes(source.inspection()))
-                .sum();
-        columnsReserved = ColumnQueuePhase.tryReserve(job, columnBytes);
-        if (!columnsReserved) {
-          return new ColumnQueuePhase(job, columnBytes, createFactory(job, algorithm));
+      if (!heapReserved) {
+        HeapDemand demand = estimateHeapDemand(pointers);
+        heapReserved = HeapQueuePhase.tryReserve(job, demand);
+        if (!heapReserved) {
+          return new HeapQueuePhase(job, demand, createFactory(job, algorithm));
         }
       }
     }
@@ -147,9 +149,30 @@ public final class RecoveryPhase implements Phase {
     return (Manifest.Input) Manifest.decodeManifest(manifests.getFirst());
   }
 
+  /** All parts but the last have the same size. */
+  private HeapDemand estimateManifestDemand(ManifestPointer.Stored manifest) {
+    long partBytes = readParts.size() / Math.max(1, readPartCount);
+    return new HeapDemand(0, partBytes * (manifest.blockIds().size() - 1), 0, 0, 0, 0);
+  }
+
+  private HeapDemand estimateHeapDemand(List<ManifestPointer> pointers) {
+    Manifest.Input input = decodeInput();
+    long columnBytes =
+        input.sources().stream()
+            .mapToLong(source -> ColumnHeap.estimateBytes(source.inspection()))
+            .sum();
+    return new HeapDemand(columnBytes, 0, 0, input.tasks().size(), 0, 0)
+        .withRounds(
+            findChangedLimits(pointers).map(Manifest.Limits::limits).orElse(input.limits()),
+            input.statistics().byteCount());
+  }
+
   private Optional<Manifest.Limits> findChangedLimits() {
-    for (ManifestPointer pointer :
-        job.context.assignment.manifests().subList(1, manifests.size()).reversed()) {
+    return findChangedLimits(job.context.assignment.manifests().subList(0, manifests.size()));
+  }
+
+  private static Optional<Manifest.Limits> findChangedLimits(List<ManifestPointer> pointers) {
+    for (ManifestPointer pointer : pointers.subList(1, pointers.size()).reversed()) {
       if (pointer instanceof ManifestPointer.Inline inline
           && Manifest.decodeManifest(inline.bytes()) instanceof Manifest.Limits limits) {
         return Optional.of(limits);
@@ -183,7 +206,7 @@ public final class RecoveryPhase implements Phase {
     readParts = new ByteArrayOutputStream();
     readPartCount = 0;
     partCheck = null;
-    job.context.environment.getColumnBudget().endManifestRead(job.context.lease);
+    job.context.environment.getDriverHeap().endManifestRead(job.context.lease);
   }
 
   private void readManifestPart(ManifestPointer.Stored manifest) {
@@ -205,8 +228,8 @@ public final class RecoveryPhase implements Phase {
         return;
       }
     }
-    if (columnsReserved
-        || job.context.environment.getColumnBudget().tryStartManifestRead(job.context.lease)) {
+    if (heapReserved
+        || job.context.environment.getDriverHeap().tryStartManifestRead(job.context.lease)) {
       long blockId = blockIds.get(readPartCount);
       Block block = Objects.requireNonNull(job.storage.blocks.findBlock(blockId));
       partCheck =

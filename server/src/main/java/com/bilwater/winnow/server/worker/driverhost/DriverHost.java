@@ -17,8 +17,8 @@ import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.driver.JobDriver;
-import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
 import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
+import com.bilwater.winnow.server.driver.cluster.DriverHeap;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.node.CallFailures;
@@ -62,7 +62,7 @@ public final class DriverHost implements AutoCloseable {
   private final Map<JobLease, HostedDriver> drivers = new ConcurrentHashMap<>();
   private final ListingBudget listingBudget =
       new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
-  private final ColumnBudget columnBudget = new ColumnBudget(Runtime.getRuntime().maxMemory() / 5);
+  private final DriverHeap driverHeap = new DriverHeap(HeapAccount.getInstance());
   private final ScheduledExecutorService eventLoop = runtime.startEventLoop("driver");
   private final ReportQueue reports = new ReportQueue(eventLoop, HeapAccount.getInstance());
 
@@ -182,6 +182,8 @@ public final class DriverHost implements AutoCloseable {
   @Override
   public void close() {
     eventLoop.shutdownNow();
+    // The account outlives the workers of the warm-up.
+    drivers.keySet().forEach(driverHeap::releaseReservation);
   }
 
   private Message dispatchRequest(DriverMessage.Request request) {
@@ -242,8 +244,8 @@ public final class DriverHost implements AutoCloseable {
     }
 
     @Override
-    public ColumnBudget getColumnBudget() {
-      return columnBudget;
+    public DriverHeap getDriverHeap() {
+      return driverHeap;
     }
 
     @Override
@@ -301,7 +303,7 @@ public final class DriverHost implements AutoCloseable {
       stopped = true;
       drivers.remove(assignment.lease());
       listingBudget.releaseReservation(assignment.lease());
-      columnBudget.releaseReservation(assignment.lease());
+      driverHeap.releaseReservation(assignment.lease());
       timers.values().forEach(timer -> timer.cancel(false));
       timers.clear();
     }
