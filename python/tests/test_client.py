@@ -12,10 +12,11 @@ import unittest
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 from unittest import mock
 
 from winnow import Client, Job, WinnowError
+from winnow.transport import Transport
 from winnow.upload import LocalInput, Upload
 
 RESULT = b"source,target\n1,2\n"
@@ -416,6 +417,29 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.request_paths, ["/winnow/v1/jobs"])
         self.assertEqual((request["manifest_entry"], request["base_directory"]), (entry, str(self.directory)))
         self.assertEqual(request["upload"]["side_files"][0]["location"], str(self.directory / "centers.csv"))
+
+    def test_retry_names_a_deleted_input_before_it_names_the_replaced_job(self) -> None:
+        (self.directory / "export").mkdir()
+        (self.directory / "export/_SUCCESS").touch()
+        (self.directory / "previous.csv").write_bytes(RESULT)
+        submissions = []
+
+        def answer_request(method: str, path: str, document: Any = None) -> object:
+            if method == "GET":
+                return {"jobs": [json.loads(encode_job("RUNNING"))]}
+            submissions.append(document)
+            raise WinnowError("INPUT_CHANGED", "injected")
+
+        client = Client("http://127.0.0.1:1", self.directory)
+        with mock.patch.object(Transport, "request_json", side_effect=answer_request), self.assertRaisesRegex(WinnowError, "no files"):
+            client.submit_job("msf", self.directory / "export", request_id="own", retry_failed=True, previous=self.directory / "previous.csv")
+        self.assertEqual([request.get("absent_inputs") for request in submissions], [None, ["input"]])
+        self.assertEqual(len(submissions[1]["upload"]["side_files"]), 1)
+
+        (self.directory / "export/0.csv").write_bytes(RESULT)
+        with mock.patch.object(Transport, "request_json", side_effect=answer_request), self.assertRaisesRegex(WinnowError, "injected"):
+            client.submit_job("msf", self.directory / "export", request_id="own", retry_failed=True)
+        self.assertEqual([request.get("replaced_job_id") for request in submissions[2:]], [None, "7"])
 
     def test_merges_both_forms_of_parameters(self) -> None:
         client = Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory)

@@ -240,7 +240,8 @@ class Client:
                 if job.id != earlier_job.id or not job.reason or job.reason.code != "INPUT_CHANGED":
                     return job
             except WinnowError as error:
-                if error.code != "INPUT_CHANGED":
+                # With other options, the cluster compares the input when it is asked for the replacement.
+                if error.code not in ("INPUT_CHANGED", "REQUEST_ID_CONFLICT"):
                     raise
         return submit(earlier_job)
 

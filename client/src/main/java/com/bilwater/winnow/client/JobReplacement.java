@@ -41,6 +41,8 @@ public final class JobReplacement {
       return submitter.submitJob();
     }
     Reason failure = findFailure(earlierJob);
+    String cause =
+        failure == null ? "whose input has changed" : "which ended with " + failure.code();
     if (failure == null) {
       try {
         JobStatus status = submitter.submitJob();
@@ -52,19 +54,16 @@ public final class JobReplacement {
           return status;
         }
       } catch (WinnowException e) {
-        if (e.getCode() != ErrorCode.INPUT_CHANGED) {
+        // With other options, the cluster compares the input when it is asked for the replacement.
+        cause = e.getCode() == ErrorCode.REQUEST_ID_CONFLICT ? "if its input has changed" : cause;
+        if (e.getCode() != ErrorCode.INPUT_CHANGED
+            && e.getCode() != ErrorCode.REQUEST_ID_CONFLICT) {
           throw e;
         }
       }
     }
     noticeListener.accept(
-        "Replacing job %s (%s), %s"
-            .formatted(
-                earlierJob.id(),
-                earlierJob.name(),
-                failure == null
-                    ? "whose input has changed"
-                    : "which ended with " + failure.code()));
+        "Replacing job %s (%s), %s".formatted(earlierJob.id(), earlierJob.name(), cause));
     JobStatus status = ScopedValue.where(REPLACED_JOB, earlierJob).call(submitter::submitJob);
     if (status.requestId().isEmpty()) {
       noticeListener.accept(

@@ -30,7 +30,6 @@ final class S3Client {
   private static final int MAX_ERROR_BYTES = 4096;
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
   private static final Set<Integer> WRONG_REGION_STATUSES = Set.of(301, 307, 400);
-  private static final Set<Integer> TRANSIENT_STATUSES = Set.of(408, 500, 502, 504);
   private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503, 509);
 
   private static final Set<String> EXPIRY_ERROR_CODES =
@@ -204,7 +203,9 @@ final class S3Client {
           ErrorCode.CREDENTIALS_EXPIRED,
           problem + "; renew the session token in the credentials file or the environment");
     }
-    if (TRANSIENT_STATUSES.contains(status) || TRANSIENT_ERROR_CODES.contains(errorCode)) {
+    if (status == HttpURLConnection.HTTP_CLIENT_TIMEOUT
+        || (status / 100 == 5 && status != HttpURLConnection.HTTP_NOT_IMPLEMENTED)
+        || TRANSIENT_ERROR_CODES.contains(errorCode)) {
       throw new IOException(problem);
     }
     throw new WinnowException(

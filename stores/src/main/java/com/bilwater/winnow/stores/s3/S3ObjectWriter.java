@@ -51,13 +51,14 @@ public final class S3ObjectWriter {
   private static final int SEARCH_BLOCK_BYTES = 64 << 10;
   private static final int MAX_MATCH_BYTES = 8 << 10;
   private static final int NOT_FOUND = HttpURLConnection.HTTP_NOT_FOUND;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int NOT_IMPLEMENTED = HttpURLConnection.HTTP_NOT_IMPLEMENTED;
   private static final Set<Integer> CHANGE_STATUSES =
       Set.of(NOT_FOUND, HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_PRECON_FAILED);
 
   /** The object is archived or encrypted, deleted, or empty. */
   private static final Set<Integer> UNREADABLE_STATUSES =
-      Set.of(HttpURLConnection.HTTP_FORBIDDEN, NOT_FOUND, 416);
+      Set.of(HttpURLConnection.HTTP_FORBIDDEN, NOT_FOUND, RANGE_NOT_SATISFIABLE);
 
   private static final int EXPORT_ID_LENGTH = 36;
   private static final int MAX_PART_COUNT = 10_000;
@@ -162,7 +163,16 @@ public final class S3ObjectWriter {
   }
 
   private Optional<StoredObject> sendHead(S3Client client) throws IOException {
-    Response response = sendRequest(client, "HEAD", Map.of(), Map.of(), null, Set.of(NOT_FOUND));
+    Response response;
+    try {
+      response = sendRequest(client, "HEAD", Map.of(), Map.of(), null, Set.of(NOT_FOUND));
+    } catch (WinnowException _) {
+      // Only the error code in a body tells throttling or a skewed clock from denied access.
+      response = readFirstByte(client, Set.of(NOT_FOUND, RANGE_NOT_SATISFIABLE));
+      if (response.status() == RANGE_NOT_SATISFIABLE) {
+        throw new IOException("S3 has rejected HEAD, but not GET");
+      }
+    }
     return response.status() == NOT_FOUND ? Optional.empty() : Optional.of(response.parseObject());
   }
 

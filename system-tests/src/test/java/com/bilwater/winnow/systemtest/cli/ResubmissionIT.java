@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Repeats requests on a real cluster after their input or the cluster has changed. */
 class ResubmissionIT {
   private static final AtomicInteger TEST_COUNT = new AtomicInteger();
+  private static final Path TABLE = Path.of("../formats/src/test/resources/tables/delta");
   private static final String HEADER = "source,target,weight\n";
   private static final String POINTS = "x,y\n0.5,0.5\n1.5,0.5\n9.5,9.5\n10.5,9.5\n";
 
@@ -196,6 +197,23 @@ class ResubmissionIT {
   }
 
   @Test
+  void retryChangesTheOptionsOnlyTogetherWithTheInput() throws Exception {
+    writePart(0, "1,2,5");
+    String run =
+        "run msf --input %s --output %1$s.csv --request-id %1$s --retry-failed ".formatted(name);
+    String firstId = runJob(run + "--min-records 1");
+    assertThat(runOnCluster(1, run + "--min-records 2").readStdout())
+        .contains("REQUEST_ID_CONFLICT");
+
+    writePart(1, "2,3,5");
+    String secondId = runJob(run + "--min-records 2");
+    runner.runWinnow(0, "seal %s --input-version 2".formatted(name));
+
+    assertThat(List.of(firstId, secondId, runJob(run + "--input-version 2")))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void retryStartsFromNoResultThatItDiscards() throws Exception {
     writePart(0, "1,2,5");
     Path result = Files.writeString(directory.resolve(name + ".csv"), HEADER + "1,3,5\n");
@@ -229,15 +247,31 @@ class ResubmissionIT {
         .contains("REFUSED", "it lacks 2");
   }
 
-  @Test
-  void attachesToAJobOfATableUntilTheTableHasAnotherSnapshot() throws Exception {
+  private void copyTable() throws Exception {
     server.addImmutablePrefix(name + "/day=");
-    Path table = Path.of("../formats/src/test/resources/tables/delta");
-    try (Stream<Path> files = Files.walk(table)) {
+    try (Stream<Path> files = Files.walk(TABLE)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        server.putObject(name + "/" + table.relativize(file), Files.readAllBytes(file));
+        server.putObject(name + "/" + TABLE.relativize(file), Files.readAllBytes(file));
       }
     }
+  }
+
+  @Test
+  void attachesAfterTheTableOfAFixedSnapshotIsDropped() throws Exception {
+    copyTable();
+    String run =
+        "run msf --input s3://bucket/%s --snapshot 4 --output %1$s.csv --request-id %1$s"
+            .formatted(name);
+    String jobId = runJob(run);
+
+    server.listKeys(name + "/").forEach(server::deleteObject);
+
+    assertThat(runJob(run)).isEqualTo(jobId);
+  }
+
+  @Test
+  void attachesToAJobOfATableUntilTheTableHasAnotherSnapshot() throws Exception {
+    copyTable();
     String run =
         "run msf --input s3://bucket/%s --where day>2027-01-07 --output %1$s.csv --request-id %1$s"
             .formatted(name);
@@ -248,7 +282,7 @@ class ResubmissionIT {
         .containsExactly("4", 4L);
     assertThat(runJob(run)).isEqualTo(first.id());
     // The commit removes the files that the previous one has added, and adds its removed ones.
-    String commit = Files.readString(table.resolve("_delta_log/%020d.json".formatted(4)));
+    String commit = Files.readString(TABLE.resolve("_delta_log/%020d.json".formatted(4)));
     server.putObject(
         name + "/_delta_log/%020d.json".formatted(5),
         commit

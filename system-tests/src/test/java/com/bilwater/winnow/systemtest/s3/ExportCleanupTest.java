@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -261,6 +262,32 @@ class ExportCleanupTest {
     export.endUploads();
 
     assertOnlyResult("new");
+  }
+
+  @Test
+  void throttlingWithStatus400IsNoDeniedAccess() {
+    Export export = new Export("new");
+    writeManifest("0c");
+    AtomicInteger requestCount = new AtomicInteger();
+    server.setFaultSelector(
+        exchange ->
+            exchange.getRequestURI().getPath().endsWith(MANIFEST_KEY)
+                    && requestCount.incrementAndGet() <= 2
+                ? Fault.THROTTLING
+                : Fault.NONE);
+
+    export.commitExport();
+
+    assertThat(server.findObject(MANIFEST_KEY)).isEmpty();
+  }
+
+  @Test
+  void workerWithRevokedCredentialsLeavesTheDeletionsToAnother() {
+    Export export = new Export("new");
+    export.commitExport();
+    server.setFaultSelector(_ -> Fault.ACCESS_DENIED);
+
+    assertThatThrownBy(export::deleteReplacedObjects).hasMessageContaining("AccessDenied");
   }
 
   @Test

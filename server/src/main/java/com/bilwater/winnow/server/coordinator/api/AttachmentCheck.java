@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -171,13 +172,14 @@ final class AttachmentCheck {
       WorkerProcess host = job.driver().host();
       firstEpoch = Math.min(firstEpoch, job.driver().epoch());
       if (host == null || job.driver().epoch() > firstEpoch || isCoveredByOffer(attachment, job)) {
-        // A new driver lists the input after this submission.
-        return Optional.empty();
+        // A new driver lists the input after this submission, but at a logged snapshot.
+        return compareLoggedSnapshots(job).map(refusal -> discardReplacement(job, refusal));
       }
       Message reply =
           callWorker(host, new DriverMessage.GetSources(job.getLease()), DRIVER_TIMEOUT);
       if (reply instanceof ListedSources sources && sources.mainSource() != null) {
         return compareInputs(attachment, job, sources)
+            .or(() -> compareLoggedSnapshots(job))
             .map(refusal -> discardReplacement(job, refusal));
       }
       if (!(reply instanceof Message.Unreachable)
@@ -189,6 +191,35 @@ final class AttachmentCheck {
       }
     } while (runtime.getTimeNanos() - startNanos < REPLY_TIMEOUT.toNanos());
     return Optional.of(describePendingListing(attachment.jobId()));
+  }
+
+  /** Compares each table whose snapshot a driver has chosen with the snapshot of a new job. */
+  private Optional<Reason> compareLoggedSnapshots(JobEntry job) {
+    JobSpec spec = job.submission().spec();
+    for (Map.Entry<String, ListingDigest> logged :
+        job.execution().listingsByLocation().entrySet()) {
+      String location = logged.getKey();
+      String snapshotId = logged.getValue().snapshotId();
+      if (snapshotId == null) {
+        continue;
+      }
+      FileSelection selection =
+          location.equals(spec.input()) ? spec.inputOptions().parseSelection() : FileSelection.ALL;
+      List<Message> replies = digestSharedInput(location, selection.withSnapshot(snapshotId));
+      SourceComparison comparison =
+          !replies.isEmpty() && replies.getLast() instanceof TaskMessage.InputDigest chosen
+              ? compareSharedInput(
+                  location,
+                  selection,
+                  SourceIdentity.ofSingleListing(chosen.digest(), false, chosen.schemaDigest()),
+                  false)
+              : SourceComparison.combineFailures(replies, false);
+      Optional<Reason> refusal = describeRefusal(job, location, comparison);
+      if (refusal.isPresent()) {
+        return refusal;
+      }
+    }
+    return Optional.empty();
   }
 
   /** Ends a pending replacement of a changed input, so that the client's retry creates another. */
@@ -333,15 +364,27 @@ final class AttachmentCheck {
       FileSelection selection,
       @Nullable SourceIdentity recorded,
       boolean localPath) {
+    List<Message> replies = digestSharedInput(location, selection);
+    if (!replies.isEmpty() && replies.getLast() instanceof TaskMessage.InputDigest current) {
+      return SourceComparison.compareSharedListing(recorded, current);
+    }
+    SourceComparison comparison = SourceComparison.combineFailures(replies, localPath);
+    // A fixed snapshot is immutable, so one that can no longer be listed was dropped or has
+    // expired.
+    boolean fixed = selection.snapshotId() != null || location.endsWith(".metadata.json");
+    return fixed && comparison.verdict() == Verdict.CHANGED ? SourceComparison.GONE : comparison;
+  }
+
+  /** Returns the replies of some workers, up to the first digest. */
+  private List<Message> digestSharedInput(String location, FileSelection selection) {
     List<Message> replies = new ArrayList<>();
     for (WorkerEntry worker : sampleWorkers()) {
-      Message reply = digestInput(worker, new TaskMessage.DigestInput(location, false, selection));
-      if (reply instanceof TaskMessage.InputDigest current) {
-        return SourceComparison.compareSharedListing(recorded, current);
+      replies.add(digestInput(worker, new TaskMessage.DigestInput(location, false, selection)));
+      if (replies.getLast() instanceof TaskMessage.InputDigest) {
+        break;
       }
-      replies.add(reply);
     }
-    return SourceComparison.combineFailures(replies, localPath);
+    return replies;
   }
 
   private List<WorkerReply> digestWorkerParts(

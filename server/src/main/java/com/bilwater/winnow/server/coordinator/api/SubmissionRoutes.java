@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.BatchSubmission.Outcome;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.Message;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
@@ -125,7 +128,62 @@ final class SubmissionRoutes {
                 job.parameters()));
   }
 
+  /**
+   * Returns the job that {@code request} would replace with other options, if that has not failed
+   * and only a listing can show that its input has changed.
+   */
+  private Optional<JobEntry> findJobWithSameInputs(SubmitRequest request) {
+    if (request.replacedJobId() == null) {
+      return Optional.empty();
+    }
+    return service
+        .callLeader(
+            leader ->
+                Optional.ofNullable(leader.getCatalog().findJobByRequestId(request.requestId()))
+                    .filter(_ -> leader.getCatalog().findRepeatedJob(request) == null))
+        .filter(
+            job ->
+                job.isFinished()
+                    ? job.getState() == JobState.SUCCEEDED
+                    : job.getState() != JobState.LOADING)
+        .filter(job -> hasOnlyOtherOptions(job.submission().spec(), request.job()));
+  }
+
+  private static boolean hasOnlyOtherOptions(JobSpec earlier, JobSpec spec) {
+    return !earlier.equals(spec)
+        && earlier.listInputLocations().equals(spec.listInputLocations())
+        && Objects.equals(earlier.inputVersion(), spec.inputVersion())
+        && Objects.equals(earlier.inputOptions().snapshot(), spec.inputOptions().snapshot());
+  }
+
+  /** Returns why {@code job} may not be replaced with other options. */
+  private Optional<Reason> requireChangedInput(SubmitRequest request, JobEntry job) {
+    Reason refusal =
+        AttachmentCheck.Attachment.find(request, job)
+            .flatMap(
+                attachment ->
+                    attachmentCheck.waitForRefusal(attachment, AttachmentCheck.REPLY_TIMEOUT))
+            .orElse(null);
+    return switch (refusal == null ? null : refusal.code()) {
+      case INPUT_CHANGED -> Optional.empty();
+      case CLUSTER_UNAVAILABLE -> Optional.ofNullable(refusal);
+      case null, default ->
+          service.callLeader(
+              leader ->
+                  Optional.ofNullable(
+                      leader
+                          .getCatalog()
+                          .findRejection(
+                              new SubmitRequest(request.requestId(), request.job(), null))));
+    };
+  }
+
   private SubmittedJob commitSubmission(SubmitRequest request) {
+    Optional<Reason> conflict =
+        findJobWithSameInputs(request).flatMap(job -> requireChangedInput(request, job));
+    if (conflict.isPresent()) {
+      return SubmittedJob.createRejected(conflict.get());
+    }
     for (int attempt = 0; attempt < MAX_SUBMISSION_ATTEMPTS; attempt++) {
       service.commitChange((leader, onApplied) -> leader.submitJob(request, onApplied));
       Optional<SubmittedJob> submitted = findSubmittedJob(request);
@@ -138,14 +196,28 @@ final class SubmissionRoutes {
 
   /** Returns the jobs in the order of the body. */
   private List<SubmittedJob> commitBatch(BatchBody.Batch batch) {
-    List<Integer> indexes = List.copyOf(batch.requests().keySet());
     Map<Integer, SubmittedJob> jobs = new ConcurrentSkipListMap<>();
     batch.errors().forEach((index, error) -> jobs.put(index, SubmittedJob.createRejected(error)));
+    Reason unlisted =
+        new Reason(
+            ErrorCode.CLUSTER_UNAVAILABLE,
+            "This replacement needs a listing first; submit it to /v1/jobs");
+    SortedMap<Integer, SubmitRequest> requests = new TreeMap<>(batch.requests());
+    batch
+        .requests()
+        .forEach(
+            (index, request) -> {
+              if (findJobWithSameInputs(request).isPresent()) {
+                requests.remove(index);
+                jobs.put(index, SubmittedJob.createRejected(unlisted));
+              }
+            });
+    List<Integer> indexes = List.copyOf(requests.keySet());
     service.commitChange(
         (leader, onApplied) ->
             leader.submitBatch(
                 batch.run(),
-                List.copyOf(batch.requests().values()),
+                List.copyOf(requests.values()),
                 (index, error) -> jobs.put(indexes.get(index), SubmittedJob.createRejected(error)),
                 onApplied));
     batch

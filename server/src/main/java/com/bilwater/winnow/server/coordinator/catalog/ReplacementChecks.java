@@ -117,8 +117,8 @@ final class ReplacementChecks {
         ErrorCode.INPUT_CHANGED,
         ("Job %d has overwritten its side input '%s', so a replacement would start from the result"
              + " that it discards. 'winnow result %1$d' downloads that result. To compute another,"
-             + " put the file that job %1$d read back at %s, run 'winnow delete %1$d', and repeat"
-             + " the command")
+             + " set '%2$s' to a copy of the file that job %1$d read, or put that file back at %3$s"
+             + " and run 'winnow delete %1$d'. Then repeat the command")
             .formatted(replaced.id(), name, getLocation(replaced, name)));
   }
 

@@ -138,7 +138,7 @@ public final class ExportCleanup {
       try {
         objects.openObject(location).deleteObject();
       } catch (WinnowException e) {
-        S3ObjectWriter.requireDeniedAccess(e);
+        objects.requireDeniedKey(e);
         LOG.warn(
             "{} is obsolete; delete it, or allow s3:DeleteObject: {}", location, e.getMessage());
       }

@@ -50,6 +50,15 @@ public record ExportObjects(
     return openObject(export.output()).findObject().filter(this::isOwnObject).isPresent();
   }
 
+  /**
+   * Rethrows {@code failure} unless it is specific to its key. With revoked credentials the primary
+   * object is denied too, and another worker has to do the task.
+   */
+  void requireDeniedKey(WinnowException failure) {
+    S3ObjectWriter.requireDeniedAccess(failure);
+    var _ = isCommitted();
+  }
+
   /** Throws {@code OUTPUT_CHANGED} unless each reusable key has its table, from any export. */
   public void requireTables() {
     for (ExportDescriptor.Table table : export.tables()) {

@@ -27,8 +27,13 @@ final class ManifestInvalidation {
   static void deleteContradictingManifest(
       ExportObjects objects, ExportUpload primaryUpload, BooleanSupplier exportCurrent) {
     String location = objects.getDirectory() + MANIFEST_NAME;
-    Optional<StoredObject> manifest =
-        S3ObjectWriter.findPermittedObject(objects.objectOpener(), location);
+    Optional<StoredObject> manifest;
+    try {
+      manifest = objects.openObject(location).findObject();
+    } catch (WinnowException e) {
+      objects.requireDeniedKey(e);
+      return;
+    }
     if (manifest.isEmpty()) {
       return;
     }
