@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.input.LoadedSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job resumes beside files that may belong to another catalog. */
 class ForeignFileTest extends ScriptedScenario {
@@ -29,11 +31,28 @@ class ForeignFileTest extends ScriptedScenario {
   @ParameterizedTest
   @CsvSource({"1, 0", "0, 1"})
   void computesNothingFromAStoredManifestOfAnotherInput(long extraRowCount, long extraByteCount) {
+    assertNothingIsComputedFrom(bytes -> growInput(bytes, extraRowCount, extraByteCount));
+  }
+
+  @Test
+  void computesNothingFromAStoredManifestOfAnotherLocation() {
+    assertNothingIsComputedFrom(ForeignFileTest::moveInput);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The catalogs of earlier releases log nothing else about the manifest",
+      withExceptions = AssertionError.class)
+  void computesNothingFromAStoredManifestOfEqualLocationAndSize() {
+    assertNothingIsComputedFrom(ForeignFileTest::reverseTasks);
+  }
+
+  private void assertNothingIsComputedFrom(UnaryOperator<byte[]> manifestRewriter) {
     startJob(40_000, 1);
     var pointer = (ManifestPointer.Stored) getEntry().execution().manifests().getFirst();
     SimulatedBlock block = job.blocks.get(pointer.blockIds().getFirst());
     byte[] originalBytes = block.manifestBytes;
-    block.manifestBytes = growInput(originalBytes, extraRowCount, extraByteCount);
+    block.manifestBytes = manifestRewriter.apply(originalBytes);
     restartCluster(ForeignFileTest::removePartChecksums);
 
     loop.advanceTime(WAIT_TIMEOUT_MILLIS / 4);
@@ -139,6 +158,24 @@ class ForeignFileTest extends ScriptedScenario {
             original.maxValues());
     return Manifest.encodeManifest(
         new Manifest.Input(statistics, input.limits(), input.tasks(), input.sources()));
+  }
+
+  private static byte[] moveInput(byte[] manifestBytes) {
+    var input = (Manifest.Input) Manifest.decodeManifest(manifestBytes);
+    LoadedSource source = input.sources().getFirst();
+    var movedSource =
+        new LoadedSource(
+            "/other", source.inspection(), source.kind(), source.extents(), source.selection());
+    return Manifest.encodeManifest(
+        new Manifest.Input(
+            input.statistics(), input.limits(), input.tasks(), List.of(movedSource)));
+  }
+
+  private static byte[] reverseTasks(byte[] manifestBytes) {
+    var input = (Manifest.Input) Manifest.decodeManifest(manifestBytes);
+    return Manifest.encodeManifest(
+        new Manifest.Input(
+            input.statistics(), input.limits(), input.tasks().reversed(), input.sources()));
   }
 
   /** Gives a driver the pointers that a release before 4.0.0 has logged. */

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.input.LoadedSource;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
@@ -35,12 +36,24 @@ final class ManifestPartCheck {
         : loggedChecksum == checksum;
   }
 
-  /** Returns whether {@code bytes} are the manifest of an input of {@code acceptedSize}. */
-  static boolean describesInput(byte[] bytes, JobAssignment.@Nullable InputSize acceptedSize) {
+  /**
+   * Returns whether {@code bytes}, which were read for {@code pointer}, can be the input's manifest
+   * of the job of {@code assignment}.
+   */
+  static boolean describesInput(
+      ManifestPointer.Stored pointer, byte[] bytes, JobAssignment assignment) {
+    if (!pointer.partChecksums().isEmpty()) {
+      return true;
+    }
+    // Uploads, and the manifests of release 1.0.0, have no location.
     return Manifest.decodeManifest(bytes) instanceof Manifest.Input input
         && new JobAssignment.InputSize(
                 input.statistics().byteCount(), input.statistics().countSourceRows())
-            .equals(acceptedSize);
+            .equals(assignment.acceptedSize())
+        && input.sources().stream()
+            .limit(1)
+            .map(LoadedSource::location)
+            .allMatch(location -> location == null || location.equals(assignment.spec().input()));
   }
 
   boolean hasRead(String workerId) {

@@ -83,8 +83,7 @@ public final class RecoveryPhase implements Phase {
           }
           byte[] bytes = readParts.toByteArray();
           endManifestRead();
-          if (manifests.isEmpty()
-              && !ManifestPartCheck.describesInput(bytes, assignment.acceptedSize())) {
+          if (manifests.isEmpty() && !ManifestPartCheck.describesInput(stored, bytes, assignment)) {
             nextReadMillis = job.context.getTimeMillis() + MISMATCH_RETRY_MILLIS;
             return this;
           }
