@@ -36,9 +36,7 @@ public interface InputTree {
   boolean hasEntry(String directory, String name);
 
   /** Returns whether the names in an existing {@code directory} may not be listed. */
-  default boolean isDenied(String directory) {
-    return false;
-  }
+  boolean isDenied(String directory);
 
   /**
    * Returns the first names in {@code directory} that start with {@code prefix}; none if it is

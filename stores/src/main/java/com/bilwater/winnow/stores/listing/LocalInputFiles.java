@@ -148,6 +148,12 @@ public final class LocalInputFiles {
     }
 
     @Override
+    public boolean isDenied(String directory) {
+      Path path = NodeRuntime.parsePath(directory);
+      return Files.isDirectory(path) && !Files.isReadable(path);
+    }
+
+    @Override
     public List<String> listNames(String directory, String prefix) {
       if (!isAccessible(directory) || !Files.isDirectory(NodeRuntime.parsePath(directory))) {
         return List.of();
