@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares {@code --where} in each format with the same condition in DuckDB. */
 class RowConditionTest {
@@ -120,6 +121,21 @@ class RowConditionTest {
     createParquetProbes()
         .addConditions(condition)
         .assertRefused(ErrorCode.INVALID_PARAMETER, "does not fit the type of its column");
+  }
+
+  @Test
+  @ExpectedToFail("A null list refuses the job although its row is rejected")
+  void ignoresTheNullListOfARejectedRow(@TempDir Path directory) throws Exception {
+    byte[] file =
+        DuckDb.exportParquet(
+            directory, "FROM (VALUES ([1.5, 2.5], 'ok'), (NULL, 'lost')) t(point, status)", "");
+
+    assertThat(
+            new MemoryInput(InputShape.POINTS, file)
+                .setOption("columns", "point")
+                .addConditions("status = ok")
+                .readRows())
+        .containsExactly(List.of(1.5, 2.5));
   }
 
   @Test

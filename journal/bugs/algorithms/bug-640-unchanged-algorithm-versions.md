@@ -1,10 +1,10 @@
-# Bug 660: Planners changed after release 4.0.0 without new algorithm versions
+# Bug 640: Planners changed after release 4.0.0 without new algorithm versions
 
-Found by a model developer, by reading the changes since that release. It was not reproduced.
+Found by a model tester, and by a model developer who read the changes since that release.
 
 ## Symptom
 
-A job that 4.0.0 has accepted would continue from its committed rounds under another planner. With `--maximize-pairs`, the first round
+A weighted matching that 4.0.0 had accepted failed with `INTERNAL_ERROR` after the upgrade, because it continued from its committed rounds under another planner. With `--maximize-pairs`, the first round
 now has counting tasks where it had none, and `AugmentTask` has other arguments.
 
 ## Cause
