@@ -291,6 +291,11 @@ class InputListingTest {
               }
 
               @Override
+              public boolean isDenied(String directory) {
+                return false;
+              }
+
+              @Override
               public boolean hasEntry(String parent, String name) {
                 return false;
               }
