@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +33,21 @@ class LogFormatTest {
     assertThat(input.readRows(input.inspectInput(), 7))
         .containsExactly(List.of("a\u00e9", "b", 1.5), List.of("b", "\"c\"", 20.0));
     assertThat(input.inspectInput().describeSettings()).containsEntry("format", "jsonl");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 25000", "200, 8000", "100000, 11"})
+  void refusesJsonLinesWhoseMembersExceedTheLimits(int prefixBytes, int memberCount) {
+    String members =
+        IntStream.range(0, memberCount)
+            .mapToObj("\"%d\":0"::formatted)
+            .collect(Collectors.joining(","));
+    String line =
+        "{\"source\":1,\"target\":2,\"%s\":{%s}}\n".formatted("p".repeat(prefixBytes), members);
+
+    createEdges(line.repeat(3))
+        .setOption("columns", "source,target")
+        .assertRefused(ErrorCode.INPUT_LIMIT_EXCEEDED, "8192", "1048576");
   }
 
   @Test

@@ -1,16 +1,20 @@
 package com.bilwater.winnow.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.InputTree;
 import com.bilwater.winnow.stores.source.InputStore;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import com.google.gson.JsonPrimitive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +24,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -87,6 +93,33 @@ class TableStoreTest {
       sources.add(source);
     }
     return sources.stream().sorted().toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2000", "1000, 0"})
+  void smallListingFailsBeforeItKeepsLargeMetadata(
+      int columnCount, int spaceCount, @TempDir Path directory) throws IOException {
+    Path table = copyTable("delta", directory);
+    String fields =
+        IntStream.range(0, columnCount)
+            .mapToObj("{'name':'column_with_a_name_of_40_bytes_%09d','type':'long'}"::formatted)
+            .collect(Collectors.joining(","));
+    String schema =
+        new JsonPrimitive("{'fields':[%s]}".formatted(fields).replace('\'', '"')).toString();
+    Path commit =
+        listFiles(table.resolve("_delta_log")).stream()
+            .filter(file -> file.toString().endsWith(".json"))
+            .toList()
+            .getLast();
+    Files.writeString(
+        commit,
+        "{\"metaData\":{\"schemaString\":%s}}%s\n%s"
+            .formatted(schema, " ".repeat(100 * spaceCount), Files.readString(commit)));
+    TableStore tables = new TableStore(STORE, FileSelection.ALL);
+
+    assertThatThrownBy(() -> tables.listFiles(table.toString(), InputPattern.SMALL_LISTING_BYTES))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_LIMIT_EXCEEDED);
+    assertThat(tables.listFiles(table.toString(), 1 << 20)).isNotEmpty();
   }
 
   private static List<String> listSnapshotIds() throws IOException {

@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** A growable array of varints and little-endian fixed-width values. */
 final class ByteWriter {
+  /** A larger array grows by a quarter, because both copies must fit a small heap. */
+  private static final int MAX_DOUBLED_BYTES = 256 << 10;
+
   private byte[] bytes = new byte[128];
   private int position;
 
@@ -73,7 +76,8 @@ final class ByteWriter {
 
   private void ensureCapacity(int byteCount) {
     if (byteCount > bytes.length - position) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(position, byteCount + 64), position * 2));
+      int growthBytes = Math.min(position, Math.max(MAX_DOUBLED_BYTES, position / 4));
+      bytes = Arrays.copyOf(bytes, Math.addExact(position, Math.max(byteCount + 64, growthBytes)));
     }
   }
 }

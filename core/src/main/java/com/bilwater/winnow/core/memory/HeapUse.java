@@ -14,6 +14,9 @@ public enum HeapUse {
   /** The columns of queued and running attempts, which come from any number of drivers. */
   ATTEMPTS(HeapLevel.REQUESTS, 1 / 5.0),
 
+  /** The listings that exceed the small size, in files or in the metadata of a table. */
+  LISTINGS(HeapLevel.REQUESTS, 1 / 6.0),
+
   /** The columns, blocks and row groups of the results that are being downloaded. */
   DOWNLOADS(HeapLevel.REQUESTS, 1 / 6.0),
 

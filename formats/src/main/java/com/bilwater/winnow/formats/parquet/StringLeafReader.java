@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
@@ -25,9 +26,13 @@ public final class StringLeafReader {
   private final OpenFile file;
   private final ParquetFooter footer;
 
-  public StringLeafReader(OpenFile file) {
+  private final LongConsumer sizeCheck;
+
+  /** {@code sizeCheck} gets the size of a wide footer and of each chunk, before it is decoded. */
+  public StringLeafReader(OpenFile file, LongConsumer sizeCheck) {
+    this.sizeCheck = sizeCheck;
     this.file = file;
-    try (MetadataPermit permit = new MetadataPermit()) {
+    try (MetadataPermit permit = new MetadataPermit(sizeCheck)) {
       footer = new ParquetFooter(file, permit);
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
@@ -64,6 +69,10 @@ public final class StringLeafReader {
               Math.min(MAX_WORKSPACE_BYTES, chunk.getSufficientBytes(group.rowCount())),
               Long.BYTES));
     }
+  }
+
+  public boolean hasGroup(String name) {
+    return footer.getColumns().stream().anyMatch(column -> column.name().startsWith(name + "."));
   }
 
   /**
@@ -130,6 +139,7 @@ public final class StringLeafReader {
   }
 
   private ColumnReader.SplitState createSplitState(SelectedChunk chunk) {
+    sizeCheck.accept(chunk.uncompressedBytes());
     return new ColumnReader.SplitState(
         file, Math.clamp(chunk.uncompressedBytes(), 1, MAX_VALUE_BYTES));
   }

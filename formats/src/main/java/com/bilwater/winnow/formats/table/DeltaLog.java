@@ -63,6 +63,10 @@ final class DeltaLog {
           "variantShredding-preview");
 
   private static final int MAX_READER_VERSION = 3;
+
+  /** A map entry with its boxed row and its string. */
+  private static final int PATH_ENTRY_BYTES = 96;
+
   private static final String PARTITION_VALUES = "add.partitionValues";
 
   private final TableFiles files;
@@ -272,6 +276,7 @@ final class DeltaLog {
             metadata ->
                 schema =
                     new DeltaSchema(
+                        files,
                         requireString(metadata, "schemaString"),
                         listStrings(metadata, "partitionColumns"),
                         JsonMembers.readStrings(metadata, "configuration")));
@@ -309,7 +314,7 @@ final class DeltaLog {
         files.accessFile(
             location,
             file -> {
-              StringLeafReader leaves = new StringLeafReader(file);
+              StringLeafReader leaves = new StringLeafReader(file, files::admitMetadata);
               if (collectsFiles) {
                 readFileActions(leaves);
                 return listValues(leaves, "sidecar.path");
@@ -327,6 +332,7 @@ final class DeltaLog {
                   text ->
                       schema =
                           new DeltaSchema(
+                              files,
                               text,
                               listValues(leaves, "metaData.partitionColumns"),
                               readConfiguration(leaves)));
@@ -343,7 +349,9 @@ final class DeltaLog {
 
   private static Map<String, String> readConfiguration(StringLeafReader leaves) {
     Map<String, String> configuration = new HashMap<>();
-    leaves.visitMaps("metaData.configuration", (entries, _) -> configuration.putAll(entries));
+    if (leaves.hasGroup("metaData.configuration")) {
+      leaves.visitMaps("metaData.configuration", (entries, _) -> configuration.putAll(entries));
+    }
     return configuration;
   }
 
@@ -360,7 +368,7 @@ final class DeltaLog {
         (path, row) -> {
           if (!rejectedRows.get(Math.toIntExact(row))
               && !decidedLocations.containsName(resolvePath(files.getRoot(), path))) {
-            files.chargeBytes(path.length());
+            files.chargeBytes(PATH_ENTRY_BYTES + path.length());
             pathsByRow.put(row, path);
           }
         });

@@ -8,7 +8,11 @@ import static com.bilwater.winnow.formats.table.JsonMembers.requireString;
 import com.bilwater.winnow.core.input.TableSnapshot;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
 import com.google.gson.JsonParser;
+import com.google.gson.stream.JsonReader;
+import java.io.IOException;
+import java.io.StringReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +21,10 @@ import java.util.TreeMap;
 
 /** The {@code metaData} action of a Delta table. */
 final class DeltaSchema {
+  /** The entries and strings of a leaf in the maps. */
+  private static final int COLUMN_BYTES = 192;
+
+  private final TableFiles files;
   private final TableColumns columns = new TableColumns();
   private final Map<Integer, String> namesByFieldId = new TreeMap<>();
   private final Map<String, String> namesByStoredName = new TreeMap<>();
@@ -25,49 +33,73 @@ final class DeltaSchema {
   private final boolean generatesIceberg;
 
   DeltaSchema(
-      String schemaString, List<String> partitionColumns, Map<String, String> configuration) {
+      TableFiles files,
+      String schemaString,
+      List<String> partitionColumns,
+      Map<String, String> configuration) {
+    this.files = files;
     mapsFieldIds = "id".equalsIgnoreCase(configuration.get("delta.columnMapping.mode"));
     generatesIceberg =
         configuration.getOrDefault("delta.universalFormat.enabledFormats", "").contains("iceberg");
-    addFields(JsonParser.parseString(schemaString), "", "");
+    readFields(new JsonReader(new StringReader(schemaString)));
     this.partitionColumns =
         namesByStoredName.values().stream()
             .filter(name -> partitionColumns.stream().anyMatch(name::equalsIgnoreCase))
             .toList();
   }
 
-  private void addFields(JsonElement struct, String prefix, String storedPrefix) {
-    for (JsonElement field : listElements(struct, "fields")) {
-      String name = requireString(field, "name");
-      JsonElement metadata = findMember(field, "metadata").orElseGet(JsonObject::new);
-      String storedName =
-          findMember(metadata, "delta.columnMapping.physicalName")
-              .map(JsonElement::getAsString)
-              .orElse(name);
-      if (mapsFieldIds) {
-        namesByFieldId.put(
-            requireMember(metadata, "delta.columnMapping.id").getAsInt(), prefix + name);
-        findMember(metadata, "delta.columnMapping.nested.ids")
-            .map(ids -> ids.getAsJsonObject().asMap())
-            .orElse(Map.of())
-            .forEach(
-                (path, id) -> {
-                  if (path.endsWith(".element")) {
-                    namesByFieldId.put(id.getAsInt(), prefix + name);
-                  }
-                });
+  /** Parses one field at a time, because the tree of a wide schema takes ten times its text. */
+  private void readFields(JsonReader json) {
+    try {
+      for (json.beginObject(); json.hasNext(); ) {
+        if (json.nextName().equals("fields")) {
+          for (json.beginArray(); json.hasNext(); ) {
+            addField(JsonParser.parseReader(json), "", "");
+          }
+          json.endArray();
+        } else {
+          json.skipValue();
+        }
       }
-      addType(requireMember(field, "type"), prefix + name, storedPrefix + storedName);
+      json.endObject();
+    } catch (IOException e) {
+      throw new JsonParseException(e);
     }
+  }
+
+  private void addField(JsonElement field, String prefix, String storedPrefix) {
+    String name = requireString(field, "name");
+    JsonElement metadata = findMember(field, "metadata").orElseGet(JsonObject::new);
+    String storedName =
+        findMember(metadata, "delta.columnMapping.physicalName")
+            .map(JsonElement::getAsString)
+            .orElse(name);
+    if (mapsFieldIds) {
+      namesByFieldId.put(
+          requireMember(metadata, "delta.columnMapping.id").getAsInt(), prefix + name);
+      findMember(metadata, "delta.columnMapping.nested.ids")
+          .map(ids -> ids.getAsJsonObject().asMap())
+          .orElse(Map.of())
+          .forEach(
+              (path, id) -> {
+                if (path.endsWith(".element")) {
+                  namesByFieldId.put(id.getAsInt(), prefix + name);
+                }
+              });
+    }
+    addType(requireMember(field, "type"), prefix + name, storedPrefix + storedName);
   }
 
   private void addType(JsonElement type, String name, String storedName) {
     String typeName = type.isJsonObject() ? requireString(type, "type") : type.getAsString();
     switch (typeName) {
-      case "struct" -> addFields(type, name + ".", storedName + ".");
+      case "struct" ->
+          listElements(type, "fields")
+              .forEach(field -> addField(field, name + ".", storedName + "."));
       case "array" -> addType(requireMember(type, "elementType"), name, storedName);
       case "udt" -> addType(requireMember(type, "sqlType"), name, storedName);
       default -> {
+        files.chargeBytes(COLUMN_BYTES + name.length() + storedName.length());
         namesByStoredName.put(storedName.toLowerCase(Locale.ROOT), name);
         columns.addColumn(name, typeName);
       }

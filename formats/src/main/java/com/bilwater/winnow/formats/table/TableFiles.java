@@ -29,9 +29,13 @@ import java.util.zip.GZIPInputStream;
  */
 final class TableFiles {
   private static final int BUFFER_BYTES = 32 << 10;
+  private static final int GZIP_RATIO = 16;
 
   /** The heap that names of removed files may take, as the links of a directory scan may. */
   private static final int SCAN_BYTES_PER_LISTING_BYTE = 4;
+
+  /** A small listing has no reservation, so it decodes at most this much metadata at once. */
+  private static final long MAX_SMALL_METADATA_BYTES = 128 << 10;
 
   private static final Pattern S3_SCHEME = Pattern.compile("^s3[an]?://");
   private static final Pattern FILE_SCHEME = Pattern.compile("^file:/+");
@@ -120,11 +124,12 @@ final class TableFiles {
     return accessFile(
         fileLocation,
         file -> {
+          boolean compressed =
+              fileLocation.endsWith(".gz") || fileLocation.endsWith(".gz.metadata.json");
+          admitMetadata(file.getSizeBytes() * (compressed ? GZIP_RATIO : 1));
           file.source().announceRanges(List.of(new ByteRange(0, file.getSizeBytes())));
           InputStream input =
               new BufferedInputStream(file.openRange(0, file.getSizeBytes()), BUFFER_BYTES);
-          boolean compressed =
-              fileLocation.endsWith(".gz") || fileLocation.endsWith(".gz.metadata.json");
           try (InputStream content = compressed ? new GZIPInputStream(input) : input) {
             return parser.parseStream(content);
           } catch (IOException e) {
@@ -156,6 +161,17 @@ final class TableFiles {
     requireLimits();
   }
 
+  /** Fails a small listing, which its caller then repeats with a reservation of heap. */
+  void admitMetadata(long byteCount) {
+    if (maxListingBytes <= InputPattern.SMALL_LISTING_BYTES
+        && byteCount > MAX_SMALL_METADATA_BYTES) {
+      throw InputErrors.createLimitExceeded(
+          location,
+          "%d bytes of metadata exceed the limit of a listing of %d bytes"
+              .formatted(byteCount, maxListingBytes));
+    }
+  }
+
   /** Counts the heap of a name that is kept while the metadata is read. */
   void chargeBytes(long byteCount) {
     scanBytes += byteCount;
@@ -168,7 +184,7 @@ final class TableFiles {
         || scanBytes > SCAN_BYTES_PER_LISTING_BYTE * maxListingBytes) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "Table %s exceeds the limit of %d files with %d bytes of names; select partitions with --where, compact the table, write a checkpoint of a Delta log, or raise the workers' --memory"
+          "Table %s exceeds the limit of %d files with %d bytes of names; select partitions with --where, compact the table, export fewer columns, write a checkpoint of a Delta log, or raise the workers' --memory"
               .formatted(location, InputPattern.MAX_FILE_COUNT, maxListingBytes));
     }
   }

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses a line of JSON Lines. A field is a member of the line's object, or of a nested object
@@ -35,7 +36,36 @@ public final class JsonLines {
   private static final int MAX_DEPTH = 32;
   private static final Pattern FILE_NAME = Pattern.compile("(?is).*\\.(jsonl|ndjson)(\\.\\w+)?");
 
+  /**
+   * The distinct paths of a sample. Each repeats its prefix, so they can far exceed their lines.
+   */
+  private static final class PathTable {
+    /** Paths that differ only in their letter case may be one field. */
+    private static final int MAX_PATH_COUNT = 2 * InputLimits.MAX_FIELD_COUNT;
+
+    final Map<String, String> pathsByValue = new LinkedHashMap<>();
+    private long byteCount;
+
+    /** Returns the table's instance of {@code path}, or null if that exceeds the limits. */
+    @Nullable String addPath(String path) {
+      if (!pathsByValue.containsKey(path)) {
+        byteCount += InputLimits.countNameBytes(path);
+        if (byteCount <= InputLimits.MAX_SCHEMA_BYTES && pathsByValue.size() < MAX_PATH_COUNT) {
+          pathsByValue.put(path, path);
+        }
+      }
+      return pathsByValue.get(path);
+    }
+  }
+
   private JsonLines() {}
+
+  private static WinnowException createLimitExceeded(TextFile text) {
+    return InputErrors.createLimitExceeded(
+        text.file().getLocation(),
+        "the first objects have more fields than the limit of %d, or more than %d bytes of dotted names; export only the required members"
+            .formatted(InputLimits.MAX_FIELD_COUNT, InputLimits.MAX_SCHEMA_BYTES));
+  }
 
   /**
    * Passes the path and the text of each field that {@code filter} accepts. A null is the empty
@@ -100,15 +130,18 @@ public final class JsonLines {
         || !sample.lines().getFirst().getText().stripLeading().startsWith("{")) {
       return false;
     }
-    List<String> names = new ArrayList<>();
+    PathTable paths = new PathTable();
     try {
       visitFields(
-          sample.lines().getFirst().getText(), _ -> true, (name, _) -> names.add(name), _ -> {});
+          sample.lines().getFirst().getText(),
+          _ -> true,
+          (path, _) -> paths.addPath(path),
+          _ -> {});
     } catch (LineException _) {
       return FILE_NAME.matcher(location).matches();
     }
     return sample.lines().size() > 1
-        || request.isRecognizedHeader(names)
+        || request.isRecognizedHeader(List.copyOf(paths.pathsByValue.keySet()))
         || FILE_NAME.matcher(location).matches();
   }
 
@@ -121,13 +154,20 @@ public final class JsonLines {
   public static HeaderDetector.Table readTable(
       TextFile text, TextSample sample, InputRequest request) {
     List<Map<String, String>> objects = new ArrayList<>();
+    PathTable paths = new PathTable();
     for (TextSample.Line line : sample.lines()) {
       Map<String, String> values = new LinkedHashMap<>();
       try {
         visitFields(
             line.getText(),
             _ -> true,
-            (path, value) -> values.put(path, value.replace(ARRAY, "[...]")),
+            (path, value) -> {
+              String sharedPath = paths.addPath(path);
+              if (sharedPath == null) {
+                throw createLimitExceeded(text);
+              }
+              values.put(sharedPath, value.replace(ARRAY, "[...]"));
+            },
             _ -> {});
       } catch (LineException e) {
         throw new WinnowException(
@@ -171,9 +211,7 @@ public final class JsonLines {
       }
     }
     if (names.size() > InputLimits.MAX_FIELD_COUNT) {
-      throw InputErrors.createLimitExceeded(
-          text.file().getLocation(),
-          "the first objects have more fields than the limit of " + InputLimits.MAX_FIELD_COUNT);
+      throw createLimitExceeded(text);
     }
     List<TextSample.Row> rows = new ArrayList<>();
     for (Map<String, String> values : objects) {

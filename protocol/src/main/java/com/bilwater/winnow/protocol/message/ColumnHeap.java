@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.input.TableSnapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ public final class ColumnHeap {
   public static long estimateBytes(TaskWork work) {
     return switch (work) {
       case TaskWork.InspectInput inspect ->
-          estimateBytes(inspect.mainInspection()) + inspect.maxColumnBytes();
+          estimateBytes(inspect.mainInspection())
+              + Math.max(inspect.maxColumnBytes(), estimateTableBytes(inspect.table()));
       case TaskWork.CountRecords count -> estimateBytes(count.inspection());
       case TaskWork.SampleFile sample -> estimateBytes(sample.inspection());
       case TaskWork.LoadInput load -> estimateBytes(load.inspection());
@@ -42,6 +44,16 @@ public final class ColumnHeap {
                     .mapToLong(name -> STRING_BYTES + name.length())
                     .sum()
                 + inspection.layout().length);
+  }
+
+  /** A snapshot has all columns of its table, however few a job selects. */
+  public static long estimateTableBytes(@Nullable TableSnapshot table) {
+    return table == null
+        ? 0
+        : computeCharge(
+            table.columnNames().stream()
+                .mapToLong(name -> COLUMN_BYTES + 2L * name.length())
+                .sum());
   }
 
   private static long countBytes(List<Column> columns) {

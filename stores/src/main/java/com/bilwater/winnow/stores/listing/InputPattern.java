@@ -244,11 +244,6 @@ public final class InputPattern {
         heapBytes / HEAP_BYTES_PER_LISTING_BYTE, MIN_LISTING_BYTES, MAX_LISTING_BYTES);
   }
 
-  /** Returns how many listings of the maximum size {@code heapBytes} can build at once. */
-  public static int getMaxConcurrentListings(long heapBytes) {
-    return (int) Math.max(1, heapBytes / HEAP_BYTES_PER_LISTING_BYTE / MAX_LISTING_BYTES);
-  }
-
   /**
    * Records a selected file, and refuses an input whose file count or listing exceeds its limit.
    */

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,17 @@ public final class MetadataPermit implements AutoCloseable {
 
   private HeapAccount.@Nullable Reservation analysisHeap;
   private HeapAccount.@Nullable Reservation footerHeap;
+
+  private final @Nullable LongConsumer footerCheck;
+
+  public MetadataPermit() {
+    footerCheck = null;
+  }
+
+  /** Passes the heap of a wide footer to {@code footerCheck}, for a caller that has reserved it. */
+  public MetadataPermit(LongConsumer footerCheck) {
+    this.footerCheck = footerCheck;
+  }
 
   /** Returns a view of {@code file} that releases a held permit for the duration of each read. */
   public OpenFile wrapFile(OpenFile file) {
@@ -46,7 +58,9 @@ public final class MetadataPermit implements AutoCloseable {
    * Later calls have no effect. The first must precede {@link #ensureAcquired}.
    */
   public void reserveFooter(long byteCount) {
-    if (footerHeap == null) {
+    if (footerCheck != null) {
+      footerCheck.accept(byteCount);
+    } else if (footerHeap == null) {
       footerHeap = reserveHeap(HeapUse.FOOTERS, byteCount);
     }
   }

@@ -16,9 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.function.CheckedConsumer;
 
@@ -55,7 +57,7 @@ final class SnapshotFile {
       DurableFiles.syncChannel(channel, true, DurableFiles.Purpose.OTHER);
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+    saveMd5(file);
     syncPath(file.resolveSibling("."));
   }
 
@@ -95,14 +97,26 @@ final class SnapshotFile {
     if (hasMagic(file)) {
       verifyFile(file);
       // A crash may have separated the two steps of writeFile.
-      MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+      saveMd5(file);
       return;
     }
     // The MD5 file is absent only if the process ended just after writing the snapshot.
     if (MD5FileUtil.getDigestFileForFile(file.toFile()).exists()) {
-      MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+      MD5FileUtil.verifySavedMD5(file.toFile(), computeMd5(file));
     }
     writeFile(file, output -> Files.copy(file, output));
+  }
+
+  private static void saveMd5(Path file) throws IOException {
+    MD5FileUtil.saveMD5File(file.toFile(), computeMd5(file));
+  }
+
+  /** Ratis would map the whole file, which stays resident until a collection. */
+  private static MD5Hash computeMd5(Path file) throws IOException {
+    try (var input = new DigestInputStream(Files.newInputStream(file), MD5FileUtil.newMD5())) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return MD5Hash.newInstance(input.getMessageDigest().digest());
+    }
   }
 
   private static boolean hasMagic(Path file) throws IOException {

@@ -15,6 +15,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.SketchOptions;
+import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -185,7 +186,7 @@ public final class SourceLoader {
 
   /** Returns the heap that a driver takes for this input's columns; 0 before the inspection. */
   public long getColumnBytes() {
-    return columnBytes;
+    return Math.max(columnBytes, ColumnHeap.estimateTableBytes(locator.getTable()));
   }
 
   TaskWork.Inspection getInspection() {

@@ -7,6 +7,8 @@ import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
@@ -22,7 +24,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,17 +38,20 @@ import java.util.function.Supplier;
 final class InputLister {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
+  /** The decoded files, their sorted copy and their encoding. */
+  private static final int HEAP_BYTES_PER_LISTING_BYTE = 4;
+
   private static final int MAX_LINK_TARGET_COUNT = 16;
 
   private final InputStore store;
   private final InputCallExecutor calls;
   private final DiskInspector disks;
   private final Duration stallTimeout;
-  private final Semaphore permits;
+  private final HeapAccount heap;
   private final long maxDigestedBytes;
 
   InputLister(InputStore store, InputCallExecutor calls, DiskInspector disks, long heapBytes) {
-    this(store, calls, disks, heapBytes, STALL_TIMEOUT);
+    this(store, calls, disks, heapBytes, HeapAccount.getInstance(), STALL_TIMEOUT);
   }
 
   /** Creates a lister for which a listing hangs once it uses no CPU for {@code stallTimeout}. */
@@ -56,13 +60,14 @@ final class InputLister {
       InputCallExecutor calls,
       DiskInspector disks,
       long heapBytes,
+      HeapAccount heap,
       Duration stallTimeout) {
     this.disks = disks;
     this.calls = calls;
     this.stallTimeout = stallTimeout;
     this.store = store;
     maxDigestedBytes = InputPattern.getMaxListingBytes(heapBytes);
-    permits = new Semaphore(InputPattern.getMaxConcurrentListings(heapBytes), true);
+    this.heap = heap;
   }
 
   /**
@@ -105,14 +110,15 @@ final class InputLister {
         throw failure;
       }
     }
+    HeapAccount.Reservation permit;
     try {
-      permits.acquire();
+      permit = heap.reserveBytes(HeapUse.LISTINGS, HEAP_BYTES_PER_LISTING_BYTE * maxDigestedBytes);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new WinnowException(AttemptContext.CANCELLATION);
     }
     CompletableFuture<Boolean> release = new CompletableFuture<>();
-    var _ = release.thenRun(permits::release);
+    var _ = release.thenRun(permit::close);
     try {
       return calls.runCall(
           location, urgent, () -> runLargeListing(() -> listing.apply(maxListingBytes), release));

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.FileLookup;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.stores.InputStores;
@@ -50,7 +51,13 @@ class InputListerTest {
   @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1, 0);
   private final DiskInspector disks = new DiskInspector(Path.of("/"), List.of(), List::of, _ -> {});
   private InputLister lister =
-      new InputLister(new BlockingStore(), calls, disks, HEAP_BYTES, Duration.ofHours(1));
+      new InputLister(
+          new BlockingStore(),
+          calls,
+          disks,
+          HEAP_BYTES,
+          new HeapAccount(HEAP_BYTES),
+          Duration.ofHours(1));
 
   private record RunningListing(Thread thread, Future<String> location) {}
 
@@ -88,7 +95,14 @@ class InputListerTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void startsTheNextLargeListingWhileOneHangs() throws Exception {
-    lister = new InputLister(new BlockingStore(), calls, disks, HEAP_BYTES, Duration.ofMillis(20));
+    lister =
+        new InputLister(
+            new BlockingStore(),
+            calls,
+            disks,
+            HEAP_BYTES,
+            new HeapAccount(HEAP_BYTES),
+            Duration.ofMillis(20));
     RunningListing hung = startListing("large-hung");
     RunningListing next = startListing("large-next");
 
