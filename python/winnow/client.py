@@ -256,13 +256,14 @@ class Client:
         except WinnowError as error:
             # An input may only be gone, or a job that starts from its own result may have overwritten it.
             job = self._find_job(str(request["request_id"])) if error.code == "INPUT_CHANGED" and "replaced_job_id" not in request else None
-            evidence = self._describe_overwritten_inputs(job) | _describe_absent_inputs(request, local_input) if job and job.state != "LOADING" else {}
+            evidence = self._describe_overwritten_inputs(job, local_input) | _describe_absent_inputs(request, local_input) if job and job.state != "LOADING" else {}
             if not evidence:
                 raise
         return self._request_job("POST", "/v1/jobs", request | evidence)
 
-    def _describe_overwritten_inputs(self, job: Job) -> dict[str, object]:
-        names = [name for name, location in job.side_inputs.items() if self._is_own_result(job, Path(location))]
+    def _describe_overwritten_inputs(self, job: Job, local_input: LocalInput) -> dict[str, object]:
+        files = {name: Path(location).resolve() for name, location in local_input.side_locations.items()}
+        names = [name for name, location in job.side_inputs.items() if files.get(name) == Path(location).resolve() and self._is_own_result(job, Path(location))]
         return {"side_input_result_job_id": job.id, "overwritten_side_inputs": names} if names else {}
 
     def _is_own_result(self, job: Job, side_file: Path) -> bool:
@@ -282,7 +283,7 @@ class Client:
         if request_id in self._run_ids_by_request_id:
             request["batch_run_id"] = self._run_ids_by_request_id[request_id]
         if replaced_job:
-            request.update(self._describe_overwritten_inputs(replaced_job), replaced_job_id=replaced_job.id)
+            request.update(self._describe_overwritten_inputs(replaced_job, local_input), replaced_job_id=replaced_job.id)
         try:
             upload = local_input.find_upload()
             offer = upload.offer if upload else None

@@ -60,7 +60,7 @@ final class JobSubmission {
                 .withReplacedJob(replacedJob.id())
                 .withEvidence(
                     replacedJob.id(),
-                    SubmissionEvidence.listOverwrittenSideInputs(client, replacedJob),
+                    SubmissionEvidence.listOverwrittenSideInputs(client, replacedJob, spec),
                     List.of());
   }
 
@@ -98,7 +98,8 @@ final class JobSubmission {
     if (job == null || job.state() == JobState.LOADING) {
       throw refusal;
     }
-    List<String> overwrittenNames = SubmissionEvidence.listOverwrittenSideInputs(client, job);
+    List<String> overwrittenNames =
+        SubmissionEvidence.listOverwrittenSideInputs(client, job, request.job());
     List<String> absentNames = SubmissionEvidence.listAbsentInputs(request);
     if (overwrittenNames.isEmpty() && absentNames.isEmpty()) {
       throw refusal;

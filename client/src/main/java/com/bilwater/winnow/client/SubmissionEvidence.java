@@ -81,26 +81,32 @@ final class SubmissionEvidence {
   }
 
   /**
-   * Returns the names of the side inputs of {@code job} that are now files with the bytes of its
-   * result.
+   * Returns the names of the side inputs of {@code spec} that are files of {@code job}, under any
+   * path, and now have the bytes of its result.
    */
-  static List<String> listOverwrittenSideInputs(WinnowClient client, JobStatus job)
+  static List<String> listOverwrittenSideInputs(WinnowClient client, JobStatus job, JobSpec spec)
       throws InterruptedException {
     List<String> names = new ArrayList<>();
-    for (Map.Entry<String, String> side : job.sideInputLocations().entrySet()) {
-      if (isOwnResult(client, job, side.getValue())) {
+    for (Map.Entry<String, String> side : spec.getSideInputs().entrySet()) {
+      String location = job.sideInputLocations().get(side.getKey());
+      if (location != null && isOwnResult(client, job, location, Path.of(side.getValue()))) {
         names.add(side.getKey());
       }
     }
     return names;
   }
 
-  private static boolean isOwnResult(WinnowClient client, JobStatus job, String location)
+  private static boolean isOwnResult(WinnowClient client, JobStatus job, String location, Path file)
       throws InterruptedException {
-    if (job.state() != JobState.SUCCEEDED || !Files.isRegularFile(Path.of(location))) {
+    if (job.state() != JobState.SUCCEEDED
+        || !Files.isRegularFile(Path.of(location))
+        || !Files.isRegularFile(file)) {
       return false;
     }
     try {
+      if (!Files.isSameFile(Path.of(location), file)) {
+        return false;
+      }
       Path directory = Files.createTempDirectory("winnow-");
       // The name selects the format.
       Path resultFile = directory.resolve(Path.of(location).toRealPath().getFileName());

@@ -139,6 +139,14 @@ final class SimulatedAttempt {
       worker.scheduleAction(worker.health.storeTimeoutMillis, () -> runStep(failure));
       return;
     }
+    if (attempt.work() instanceof TaskWork.WriteObject && worker.health.outputDenied) {
+      Runnable failure =
+          () -> {
+            throw new WinnowException(ErrorCode.OUTPUT_NOT_ALLOWED, "AccessDenied");
+          };
+      worker.scheduleAction(1, () -> runStep(failure));
+      return;
+    }
     long bytesPerMilli =
         switch (attempt.work()) {
           case TaskWork.DigestTable _ -> DIGEST_BYTES_PER_MILLI;

@@ -33,6 +33,9 @@ final class SimulatedHealth implements PeerProber.Environment {
   /** If positive, loads and object operations fail after this time. */
   long storeTimeoutMillis;
 
+  /** Whether the object store rejects the credentials of each write. */
+  boolean outputDenied;
+
   long diskBytesPerSecond;
   boolean diskFailing;
   double inboundLossShare;

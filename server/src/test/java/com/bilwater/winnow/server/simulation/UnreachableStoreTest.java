@@ -30,6 +30,16 @@ class UnreachableStoreTest extends ScriptedScenario {
   }
 
   @Test
+  void exportFindsTheWorkerWithValidCredentials() {
+    startCluster(new SimulatedCluster.Topology(6, 1, 3, 1, LARGE_DISK_BYTES));
+    cluster.getWorkers().stream().skip(1).forEach(worker -> worker.health.outputDenied = true);
+    submitJob(new JobShape(1, 4, 4, 10, false, 8), 300_000, 1);
+    job.spec = job.spec.toBuilder().output("s3://bucket/result.csv").build();
+
+    assertJobSucceeds();
+  }
+
+  @Test
   void loadWaitsForTheBusyWorkersOfTheOtherRack() {
     startCluster(new SimulatedCluster.Topology(60, 1, 2, 1, LARGE_DISK_BYTES));
     cluster.driverSettings = DriverSettings.DEFAULTS;

@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats requests on a real cluster after their input or the cluster has changed. */
 class ResubmissionIT {
@@ -214,6 +216,21 @@ class ResubmissionIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A job records no digest of its input's content",
+      withExceptions = AssertionError.class)
+  void attachesAfterAChangeOfPermissions() throws Exception {
+    writePart(0, "1,2,5");
+    String jobId = getJobId(submitOverHttp(getLocation(""), "first"));
+    client.waitForJob(jobId, null, _ -> {});
+
+    Files.setPosixFilePermissions(
+        directory.resolve(name).resolve("0.csv"), PosixFilePermissions.fromString("r--------"));
+
+    assertThat(getJobId(submitOverHttp(getLocation(""), "second"))).isEqualTo(jobId);
+  }
+
+  @Test
   void retryStartsFromNoResultThatItDiscards() throws Exception {
     writePart(0, "1,2,5");
     Path result = Files.writeString(directory.resolve(name + ".csv"), HEADER + "1,3,5\n");
@@ -223,6 +240,8 @@ class ResubmissionIT {
     runJob(run);
     writePart(0, "1,3,5");
     assertThat(runOnCluster(1, run).readStdout()).contains("has overwritten its side input");
+    assertThat(runOnCluster(1, run.replace("--previous ", "--previous cluster/../")).readStdout())
+        .contains("has overwritten its side input");
 
     Files.writeString(result, HEADER + "1,3,5\n");
     runJob(run);

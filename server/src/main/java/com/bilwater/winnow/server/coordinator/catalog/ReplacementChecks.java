@@ -34,11 +34,12 @@ final class ReplacementChecks {
   /** Returns the refusal of {@code request} that is certain before any input is listed, or null. */
   static @Nullable Reason checkSubmission(JobEntry replaced, SubmitRequest request) {
     UploadOffer offer = Objects.requireNonNullElse(request.upload(), UploadOffer.EMPTY);
-    for (String name : listSharedSideInputs(replaced, request.job())) {
+    List<String> sharedNames = listSharedSideInputs(replaced, request.job());
+    for (String name : replaced.submission().spec().getSideInputs().keySet()) {
       UploadOffer.SideOffer side = offer.getSideOffer(name);
       boolean overwritten =
           isOutput(replaced, name)
-              ? replaced.getState() == JobState.SUCCEEDED
+              ? sharedNames.contains(name) && replaced.getState() == JobState.SUCCEEDED
               : request.hasOverwritten(replaced.id(), name);
       if (overwritten
           && startsFromOtherResult(
@@ -107,9 +108,10 @@ final class ReplacementChecks {
     SourceIdentity recorded = replaced.submission().origin().sideSources().get(name);
     return result != null
         && (recorded == null || !recorded.listings().getFirst().digest().matchesFiles(files))
-        && result.summary().tables().stream()
-            .noneMatch(
-                table -> table.name().equals(CHANGES_TABLE_NAME) && table.recordCount() == 0);
+        && !(name.equals(JobSpec.PREVIOUS_SIDE_INPUT)
+            && result.summary().tables().stream()
+                .anyMatch(
+                    table -> table.name().equals(CHANGES_TABLE_NAME) && table.recordCount() == 0));
   }
 
   private static Reason describeOverwrite(JobEntry replaced, String name) {

@@ -11,13 +11,16 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.output.BlockRange;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.server.policy.WorkerEligibility;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Applies one operation to an object, on any worker. */
 public final class ObjectTask extends Task {
   /** Another worker may have newer credentials. */
-  private static final int MAX_REJECTION_COUNT = 3;
+  private static final int MAX_REJECTION_COUNT = 8;
 
   private static final long MAX_BUFFERED_RECORDS = 1 << 18;
 
@@ -35,6 +38,7 @@ public final class ObjectTask extends Task {
   private final String location;
   private final List<BlockRange> rows;
   private final OperationFactory factory;
+  private final Set<String> rejectedWorkerIds = new HashSet<>();
 
   /** Creates a task and adds it to {@code stage}. */
   ObjectTask(
@@ -101,7 +105,24 @@ public final class ObjectTask extends Task {
 
   @Override
   protected boolean tryOtherWorker(WorkerState worker, ErrorCode code) {
-    return code == ErrorCode.OUTPUT_NOT_ALLOWED && getFailedWorkers().size() < MAX_REJECTION_COUNT;
+    if (code != ErrorCode.OUTPUT_NOT_ALLOWED) {
+      return false;
+    }
+    rejectedWorkerIds.add(worker.getInfo().id());
+    return rejectedWorkerIds.size() < MAX_REJECTION_COUNT && hasUntriedWorker();
+  }
+
+  /** A worker that S3 rejects has no other tasks, so it is often the only one with a free core. */
+  @Override
+  protected boolean isExcluded(WorkerState worker) {
+    return rejectedWorkerIds.contains(worker.getInfo().id()) && hasUntriedWorker();
+  }
+
+  private boolean hasUntriedWorker() {
+    return context.environment.getClusterView().workers().values().stream()
+        .anyMatch(
+            worker ->
+                WorkerEligibility.isInService(worker) && !rejectedWorkerIds.contains(worker.id()));
   }
 
   @Override
