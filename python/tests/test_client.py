@@ -243,6 +243,13 @@ class ClientTest(unittest.TestCase):
         offer = json.loads(self.request_bodies[0])["upload"]
         self.assertEqual((offer["files"], offer["change_time_sum"]), ([], input_file.stat().st_ctime_ns % 2**53))
 
+    def test_offers_no_files_that_exceed_a_request_or_a_log_entry(self) -> None:
+        input_file = self.directory / "input.csv"
+        input_file.write_bytes(RESULT)
+        for limit_name in ("MAX_OFFER_BYTES", "MAX_COMPRESSED_OFFER_BYTES"):
+            with mock.patch(f"winnow.upload.{limit_name}", 10):
+                self.assertEqual(Upload([input_file], {}).offer["files"], [])
+
     def test_uploads_no_chunk_of_another_version(self) -> None:
         input_file = self.directory / "input.csv"
         input_file.write_bytes(RESULT)

@@ -7,9 +7,9 @@ import io
 import json
 import socket
 import ssl
-import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import lru_cache
 from pathlib import Path
@@ -67,6 +67,11 @@ class RetrySchedule:
         """Raises UNAUTHENTICATED if the last node that replied rejected the token."""
         if isinstance(self._last_reply, TokenRejectedError):
             raise WinnowError("UNAUTHENTICATED", str(self._last_reply))
+
+    def extend_deadline(self, transfer_seconds: float) -> None:
+        """The time in which a response was arriving is no time of failure."""
+        if self._deadline is not None:
+            self._deadline += max(0.0, transfer_seconds)
 
     def await_retry(self, error: TransientError) -> None:
         if not isinstance(error.__cause__, NETWORK_ERRORS):
@@ -150,7 +155,8 @@ class Transport:
         self._url_index = 0
         self._token_file = CredentialFile(credentials_directory / "client.token", single_line=True)
         self._token_accepted = False
-        self._upload_permits = threading.Semaphore(MAX_CONCURRENT_UPLOADS)
+        # Its queue serves the jobs in turn, whereas a thread can take a semaphore again before any waiter.
+        self._upload_executor = ThreadPoolExecutor(MAX_CONCURRENT_UPLOADS)
         self._min_upload_timeout = 0.0
         self._authority_file: CredentialFile | None = None
         if urlsplit(urls[0]).scheme == "https":
@@ -168,10 +174,20 @@ class Transport:
         schedule = RetrySchedule(self.retry_timeout)
         index = self._url_index
         attempt_count = 0
+
+        def read_response(response: http.client.HTTPResponse) -> T:
+            start = time.monotonic()
+            try:
+                return reader(response)
+            except TransientError:
+                # Data arrived until one timeout before the failure, or later.
+                schedule.extend_deadline(time.monotonic() - start - schedule.timeout - wait_seconds)
+                raise
+
         while True:
             attempt_count += 1
             try:
-                return self.send_request(method, self._urls[index] + path, body, reader, schedule.timeout + wait_seconds)
+                return self.send_request(method, self._urls[index] + path, body, read_response, schedule.timeout + wait_seconds)
             except TransientError as error:
                 schedule.await_retry(error)
                 if not self._token_accepted and attempt_count >= len(self._urls):
@@ -179,18 +195,20 @@ class Transport:
                 self._url_index = index = (index + 1) % len(self._urls)
 
     def upload_chunk(self, url: str, body: RequestBody, timeout: float) -> None:
+        self._upload_executor.submit(self._send_chunk, url, body, timeout).result()
+
+    def _send_chunk(self, url: str, body: RequestBody, timeout: float) -> None:
         """Allows twice the duration of the last upload, for most of which a slow link may show no progress."""
-        with self._upload_permits:
-            start = time.monotonic()
-            try:
-                self.send_request("PUT", url, body, read_body, max(timeout, self._min_upload_timeout))
-            except LocalInputError:
-                raise
-            except WinnowError as error:
-                # A new driver has replaced the chunk's URL; the next listing has the current one.
-                raise TransientError(str(error)) from error
-            finally:
-                self._min_upload_timeout = min(2 * (time.monotonic() - start), MAX_TIMEOUT_SECONDS)
+        start = time.monotonic()
+        try:
+            self.send_request("PUT", url, body, read_body, max(timeout, self._min_upload_timeout))
+        except LocalInputError:
+            raise
+        except WinnowError as error:
+            # A new driver has replaced the chunk's URL; the next listing has the current one.
+            raise TransientError(str(error)) from error
+        finally:
+            self._min_upload_timeout = min(2 * (time.monotonic() - start), MAX_TIMEOUT_SECONDS)
 
     def send_request(
         self,

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import json
 import os
 import string
+import zlib
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -19,7 +21,17 @@ from .transport import SEND_BLOCK_BYTES, LocalInputError, RequestBody, Transient
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
 MAX_OFFERED_FILES = 50_000
+# The limits of a request and of a log entry, less room for the job's options.
+MAX_OFFER_BYTES = 8_000_000
+MAX_COMPRESSED_OFFER_BYTES = 1_000_000
 MAX_CONCURRENT_CHUNKS = 4
+
+
+def _fits_request(files: list[dict[str, object]]) -> bool:
+    if len(files) > MAX_OFFERED_FILES:
+        return False
+    text = json.dumps(files).encode()
+    return len(text) <= MAX_OFFER_BYTES and len(zlib.compress(text)) <= MAX_COMPRESSED_OFFER_BYTES
 
 
 class Upload:
@@ -34,7 +46,7 @@ class Upload:
         self._paths, self._side_paths, self._marker = paths, side_paths, marker
         self.offer: dict[str, object] = {
             # Only the workers can read more files, and the sum shows whether they see these.
-            "files": [self._files[str(path)] for path in paths] if len(paths + all_side_paths) <= MAX_OFFERED_FILES else [],
+            "files": [self._files[str(path)] for path in paths] if _fits_request([self._files[str(path)] for path in paths + all_side_paths]) else [],
             "side_files": [self._files[str(path)] for path in all_side_paths],
             "forced": False,
             "change_time_sum": self._sum_change_times(paths),

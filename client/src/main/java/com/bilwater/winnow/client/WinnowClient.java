@@ -346,6 +346,7 @@ public final class WinnowClient {
   public void downloadBackup(Path outputFile, FileVerifier verifier)
       throws IOException, InterruptedException {
     try (AtomicFile file = new AtomicFile(outputFile)) {
+      file.restrictToOwner();
       coordinators.sendRequest(
           new Request("GET", "/v1/cluster/backup"),
           body -> {

@@ -110,12 +110,25 @@ public final class CredentialsCommand {
               converter = Units.DurationConverter.class,
               description = "How long to wait. Default: 20s.")
           Duration timeout,
+      @Option(
+              names = "--without",
+              paramLabel = "NODE",
+              split = ",",
+              description = "A node that is down and cannot serve the old credentials. Repeatable.")
+          @Nullable List<String> stoppedNodeIds,
       @Mixin ConnectionOptions connection)
       throws IOException, InterruptedException {
-    String expectedId = ClusterCredentials.load(directory).getCredentialsId();
+    ClusterCredentials credentials = ClusterCredentials.load(directory);
+    String expectedId = credentials.getCredentialsId();
     Predicate<ClusterStatus.Node> down = node -> node.state().equals("DOWN");
+    // A node that only the coordinators cannot reach still accepts revoked credentials.
+    Predicate<ClusterStatus.Node> exempt =
+        down.and(
+            node ->
+                credentials.isRotating()
+                    || (stoppedNodeIds != null && stoppedNodeIds.contains(node.id())));
     Predicate<ClusterStatus.Node> outdated =
-        down.negate().and(node -> !node.credentialsId().equals(expectedId));
+        exempt.negate().and(node -> !node.credentialsId().equals(expectedId));
     WinnowClient client = connection.createClient();
     long startNanos = System.nanoTime();
     List<ClusterStatus.Node> nodes = client.getClusterStatus().nodes();
@@ -125,7 +138,11 @@ public final class CredentialsCommand {
       nodes = client.getClusterStatus().nodes();
     }
     for (ClusterStatus.Node node : nodes) {
-      if (down.test(node)) {
+      if (down.and(outdated).test(node)) {
+        System.out.printf(
+            "%s is down or cut off, and may accept the old credentials; give it the files or stop it, and pass --without %1$s%n",
+            node.id());
+      } else if (down.test(node)) {
         System.out.println(node.id() + " is down; it needs the files before it can return");
       } else if (outdated.test(node)) {
         System.out.println(

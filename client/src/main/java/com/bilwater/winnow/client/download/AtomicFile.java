@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
@@ -105,6 +107,15 @@ public final class AtomicFile implements AutoCloseable {
       throws IOException {
     for (ByteBuffer remainder = bytes.slice(); remainder.hasRemaining(); ) {
       channel.write(remainder, offset + remainder.position());
+    }
+  }
+
+  /** Makes the file readable by its owner only, where the file system has POSIX permissions. */
+  public void restrictToOwner() throws IOException {
+    PosixFileAttributeView view =
+        Files.getFileAttributeView(temporaryFile, PosixFileAttributeView.class);
+    if (view != null) {
+      view.setPermissions(PosixFilePermissions.fromString("rw-------"));
     }
   }
 

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.stores.listing.ExportLister;
 import com.bilwater.winnow.stores.listing.ExportStore;
@@ -14,8 +15,12 @@ import com.bilwater.winnow.stores.listing.LocalInputFiles;
 import com.bilwater.winnow.stores.listing.MarkerFile;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import com.bilwater.winnow.stores.listing.TableInputException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +29,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.DeflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the local files that a job's client offers to upload. */
@@ -47,6 +54,10 @@ public final class OfferLister {
   }
 
   private static final ExportLister.Export NO_EXPORT = new ExportLister.Export(List.of(), null);
+
+  // The limits of a request and of a log entry, less room for the job's options.
+  private static final int MAX_JSON_BYTES = 8_000_000;
+  private static final int MAX_COMPRESSED_BYTES = 1_000_000;
 
   private final JobSpec spec;
   private final boolean forced;
@@ -80,7 +91,7 @@ public final class OfferLister {
                 sideFiles.addAll(listed);
               });
       // Only the workers can read more files, and changeTimeSum shows whether they see these.
-      boolean offered = forced || files.size() + sideFiles.size() <= UploadOffer.MAX_FILE_COUNT;
+      boolean offered = forced || fitsRequest(Stream.concat(files.stream(), sideFiles.stream()).toList());
       return files.isEmpty()
               && sideFiles.isEmpty()
               && !(forced && isLocal(spec.input()))
@@ -98,6 +109,21 @@ public final class OfferLister {
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());
+    }
+  }
+
+  private static boolean fitsRequest(List<InputFile> files) {
+    if (files.size() > UploadOffer.MAX_FILE_COUNT) {
+      return false;
+    }
+    byte[] json = ApiJson.GSON.toJson(files).getBytes(StandardCharsets.UTF_8);
+    if (json.length <= MAX_COMPRESSED_BYTES || json.length > MAX_JSON_BYTES) {
+      return json.length <= MAX_JSON_BYTES;
+    }
+    try (InputStream compressed = new DeflaterInputStream(new ByteArrayInputStream(json))) {
+      return compressed.transferTo(OutputStream.nullOutputStream()) <= MAX_COMPRESSED_BYTES;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

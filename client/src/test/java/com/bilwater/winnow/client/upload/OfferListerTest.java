@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,26 @@ class OfferListerTest {
     assertThat(offer.files().size()).isZero();
     assertThat(offer.sideFiles()).hasSize(1);
     assertThat(offer.changeTimeSum()).isNotZero().isEqualTo(fullOffer.changeTimeSum());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void offersOnlyTheChangeTimesOfNamesThatExceedARequestOrALogEntry(boolean longPaths)
+      throws IOException {
+    Path parent =
+        Files.createDirectories(
+            directory.resolve(longPaths ? ("d".repeat(200) + "/").repeat(4) : ""));
+    Random random = new Random(1);
+    byte[] name = new byte[longPaths ? 4 : 110];
+    for (int index = 0; index < 10_000; index++) {
+      random.nextBytes(name);
+      Files.createFile(parent.resolve(index + HexFormat.of().formatHex(name) + ".csv"));
+    }
+
+    UploadOffer offer = findOffer(JobSpec.builder("kmeans", parent.toString()), false);
+
+    assertThat(offer.files().size()).isZero();
+    assertThat(offer.changeTimeSum()).isNotZero();
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.bilwater.winnow.protocol.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -26,12 +27,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterCredentials {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCredentials.class);
+  private static final String PROMOTION_FILE_NAME = "promoted-credentials";
 
   private final @Nullable Path directory;
   private final String clusterId;
   private volatile Generations generations;
   private volatile String filesId;
   private volatile boolean filesValid = true;
+  private volatile @Nullable Path promotionDirectory;
   private @Nullable NodeKeyManager keyManager;
   private @Nullable SSLContext sslContext;
 
@@ -134,10 +137,30 @@ public final class ClusterCredentials {
    *
    * @param coordinatorId the {@link #getAcceptedId} or {@link #getCredentialsId} of a coordinator
    */
-  public synchronized void followPromotion(String coordinatorId) {
+  public void followPromotion(String coordinatorId) {
+    Path recordDirectory = promotionDirectory;
+    if (applyPromotion(coordinatorId) && recordDirectory != null) {
+      try {
+        DurableFiles.writePrivateFile(recordDirectory, PROMOTION_FILE_NAME, generations.id());
+      } catch (IOException e) {
+        LOG.warn("Cannot record the promoted credentials in {}: {}", recordDirectory, e.toString());
+      }
+    }
+  }
+
+  /** Follows the promotion that {@code dataDirectory} has recorded, and records later ones there. */
+  public void restorePromotion(Path dataDirectory) throws IOException {
+    Path file = dataDirectory.resolve(PROMOTION_FILE_NAME);
+    if (Files.exists(file)) {
+      var _ = applyPromotion(Files.readString(file));
+    }
+    promotionDirectory = dataDirectory;
+  }
+
+  private synchronized boolean applyPromotion(String coordinatorId) {
     CredentialSet next = generations.sets().getLast();
     if (!isRotating() || !coordinatorId.startsWith(next.computeId())) {
-      return;
+      return false;
     }
     try {
       applySets(List.of(next));
@@ -148,6 +171,7 @@ public final class ClusterCredentials {
         "The coordinators have promoted the credentials {}, so only those are accepted; update {}",
         generations.id(),
         directory);
+    return true;
   }
 
   /**

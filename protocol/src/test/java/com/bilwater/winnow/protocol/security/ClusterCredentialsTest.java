@@ -50,6 +50,20 @@ class ClusterCredentialsTest {
   }
 
   @Test
+  void refusesARevokedTokenAfterARestartWithOutdatedFiles(@TempDir Path dataDirectory)
+      throws IOException {
+    ClusterCredentials running = ClusterCredentials.load(directory);
+    running.restorePromotion(dataDirectory);
+    assertThat(running.isClientToken(current.clientToken())).isTrue();
+    running.followPromotion(next.computeId());
+
+    ClusterCredentials restarted = ClusterCredentials.load(directory);
+    restarted.restorePromotion(dataDirectory);
+
+    assertThat(restarted.listClientTokens()).containsExactly(next.clientToken());
+  }
+
+  @Test
   void keepsTheHostNamesAndEndsWithOneAuthority() throws Exception {
     assertThat(next.certificate().listHostNames()).isEqualTo(current.certificate().listHostNames());
     assertThat(TlsSettings.parseCertificates(next.certificate().authoritiesPem())).hasSize(2);

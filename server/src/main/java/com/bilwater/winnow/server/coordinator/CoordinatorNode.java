@@ -98,6 +98,7 @@ public final class CoordinatorNode implements AutoCloseable {
             configuration.dataDirectory(),
             credentials.getClusterId(),
             CoordinatorConfiguration.getNodeId(index)));
+    credentials.restorePromotion(configuration.dataDirectory());
 
     fileStore = Files.getFileStore(configuration.dataDirectory());
     TransportOptions options = TransportOptions.createDefault(configuration.tlsEnabled());

@@ -10,8 +10,12 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +28,14 @@ public final class DataDirectory implements AutoCloseable {
   private static final int MAX_WRITE_ATTEMPTS = 60;
   private static final Duration WRITE_RETRY_INTERVAL = Duration.ofSeconds(1);
   static final String IDENTITY_FILE_NAME = "identity";
-  private static final String FORMAT_LINE = "format version 3";
+  private static final String FORMAT_LINE = "format version 4";
   private static final String DIRECTORY_ID_PREFIX = "directory ";
 
   /** Converted on opening, so that earlier releases refuse data that they would misread. */
   private static final List<String> PREVIOUS_FORMAT_LINES =
-      List.of("format version 1", "format version 2");
+      List.of("format version 1", "format version 2", "format version 3");
+
+  private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
   private final FileChannel lockFile;
 
@@ -54,6 +60,7 @@ public final class DataDirectory implements AutoCloseable {
             "Data directory " + directory + " is in use; stop its node or choose another");
       }
       checkIdentity(directory, List.of(FORMAT_LINE, "cluster " + clusterId, "node " + nodeId));
+      restrictAccess(directory);
       syncEntries(directory);
       return new DataDirectory(lockFile);
     } catch (IOException | RuntimeException e) {
@@ -89,6 +96,19 @@ public final class DataDirectory implements AutoCloseable {
         && Files.getAttribute(parent, "unix:dev")
             .equals(Files.getAttribute(directory, "unix:dev"))) {
       DurableFiles.syncPath(parent);
+    }
+  }
+
+  /** Blocks and logs have the ids of inputs, which other local users may not be allowed to read. */
+  private static void restrictAccess(Path directory) {
+    PosixFileAttributeView view =
+        Files.getFileAttributeView(directory, PosixFileAttributeView.class);
+    try {
+      if (view != null && !OWNER_ONLY.containsAll(view.readAttributes().permissions())) {
+        view.setPermissions(OWNER_ONLY);
+      }
+    } catch (IOException e) {
+      LOG.warn("Other users may read data directory {}; set its mode to 0700: {}", directory, e.toString());
     }
   }
 
@@ -136,8 +156,11 @@ public final class DataDirectory implements AutoCloseable {
     boolean previousFormat = !lines.isEmpty() && PREVIOUS_FORMAT_LINES.contains(lines.getFirst());
     if (previousFormat
         && lines.subList(1, lines.size()).equals(expectedLines.subList(1, expectedLines.size()))) {
-      // Release 3.0.0 has registered this time as the directory's id.
-      long directoryId = Files.getLastModifiedTime(path).toMillis();
+      // Release 3.0.0 has stored no id, and has registered this time instead.
+      long directoryId =
+          Files.readAllLines(path).size() > lines.size()
+              ? readDirectoryId(directory)
+              : Files.getLastModifiedTime(path).toMillis();
       writeIdentity(directory, formatIdentity(expectedLines, directoryId));
     } else if (!lines.equals(expectedLines)) {
       throw new ConfigurationRejectedException(

@@ -114,6 +114,7 @@ public final class WorkerNode implements AutoCloseable {
     ClusterCredentials credentials = ClusterCredentials.load(configuration.credentialsDirectory());
     Path directory = configuration.dataDirectory();
     resources.add(DataDirectory.open(directory, credentials.getClusterId(), configuration.id()));
+    credentials.restorePromotion(directory);
     var guard = new DirectoryGuard(directory);
     catalogPosition = resources.add(new CatalogPositionFile(directory));
 

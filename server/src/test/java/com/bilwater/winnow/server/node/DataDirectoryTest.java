@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,14 +52,35 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> DataDirectory.open(directory, "c2", "w"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_PARAMETER);
     DataDirectory.open(directory, "c1", "w").close();
-    assertThat(identity).hasContent("format version 3\ncluster c1\nnode w\ndirectory 5000\n");
+    assertThat(identity).hasContent("format version 4\ncluster c1\nnode w\ndirectory 5000\n");
     DataDirectory.open(directory, "c1", "w").close();
     assertThat(DataDirectory.readDirectoryId(directory)).isEqualTo(5_000);
   }
 
   @Test
+  void keepsTheDirectoryIdOfFormatVersion3() throws IOException {
+    Path identity =
+        Files.writeString(
+            directory.resolve("identity"), "format version 3\ncluster c1\nnode w\ndirectory 77\n");
+
+    DataDirectory.open(directory, "c1", "w").close();
+
+    assertThat(identity).hasContent("format version 4\ncluster c1\nnode w\ndirectory 77\n");
+  }
+
+  @Test
+  void deniesOtherUsersAccess() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    DataDirectory.open(directory, "c1", "w").close();
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
+        .isEqualTo("rwx------");
+  }
+
+  @Test
   void rejectsOtherFormatVersion() throws IOException {
-    Files.writeString(directory.resolve("identity"), "format version 4\ncluster c1\nnode w\n");
+    Files.writeString(directory.resolve("identity"), "format version 5\ncluster c1\nnode w\n");
     assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "w"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE_VERSION);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +25,8 @@ class BackupIT {
       runner.runWinnow(
           0, "cluster configure --retention 90d --max-input-fraction 1 --cluster cluster");
       runner.runWinnow(0, "cluster backup catalog.backup --cluster cluster");
+      assertThat(Files.getPosixFilePermissions(directory.resolve("catalog.backup")))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
       JobStatus lost = runForest(runner, 2);
       runner.runWinnow(0, "cluster configure --max-input-fraction 0.9 --cluster cluster");
       runner.runWinnow(0, "cluster down cluster");

@@ -1,0 +1,56 @@
+"""The order of uploads and the deadline of retries, without sockets."""
+
+import tempfile
+import threading
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from winnow.transport import RequestBody, TransientError, Transport
+
+
+class TransportTest(unittest.TestCase):
+    def create_transport(self) -> Transport:
+        with tempfile.TemporaryDirectory() as directory:
+            Path(directory, "client.token").write_text("token\n")
+            return Transport(["http://127.0.0.1:1"], Path(directory), retry_timeout=120)
+
+    def test_serves_a_waiting_upload_before_the_next_chunk_of_a_running_one(self) -> None:
+        with mock.patch("winnow.transport.MAX_CONCURRENT_UPLOADS", 1):
+            transport = self.create_transport()
+        body = RequestBody(0, list)
+        urls: list[str] = []
+        waiter = threading.Thread(target=transport.upload_chunk, args=("waiting", body, 1))
+
+        def send_request(_method: str, url: str, *_: object) -> None:
+            urls.append(url)
+            if url == "first":
+                waiter.start()
+                while transport._upload_executor._work_queue.empty():
+                    waiter.join(0.001)
+
+        with mock.patch.object(transport, "send_request", send_request):
+            transport.upload_chunk("first", body, 1)
+            transport.upload_chunk("second", body, 1)
+            waiter.join()
+        self.assertEqual(urls, ["first", "waiting", "second"])
+
+    def test_does_not_count_the_transfer_of_a_response_as_time_of_failure(self) -> None:
+        transport = self.create_transport()
+        transfer_count = 0
+
+        def read_slowly(_: object) -> str:
+            nonlocal transfer_count
+            transfer_count += 1
+            if transfer_count < 3:
+                raise TransientError("The connection was reset")
+            return "complete"
+
+        def send_request(_method: str, _url: str, _body: object, reader: Callable[[Any], str], _timeout: float) -> str:
+            return reader(None)
+
+        with mock.patch.object(transport, "send_request", send_request), mock.patch("winnow.transport.time") as clock:
+            clock.monotonic = lambda: 500.0 * transfer_count
+            self.assertEqual(transport.call_coordinator("GET", "/", None, read_slowly), "complete")
