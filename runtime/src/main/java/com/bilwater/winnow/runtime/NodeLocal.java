@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 public final class NodeLocal<T> {
   private final Supplier<T> factory;
 
-  /** Creates a variable. {@code factory} must not block or read another {@code NodeLocal}. */
+  /** Creates a variable. {@code factory} must not block, but may read another variable. */
   public NodeLocal(Supplier<T> factory) {
     this.factory = factory;
   }
@@ -21,6 +21,16 @@ public final class NodeLocal<T> {
   public T getValue() {
     var values = NodeRuntime.getCurrent().getLocalValues();
     Object value = values.get(this);
-    return (T) (value != null ? value : values.computeIfAbsent(this, _ -> factory.get()));
+    if (value == null) {
+      // A nested computeIfAbsent would throw whenever both variables share a bucket.
+      synchronized (values) {
+        value = values.get(this);
+        if (value == null) {
+          value = factory.get();
+          values.put(this, value);
+        }
+      }
+    }
+    return (T) value;
   }
 }
