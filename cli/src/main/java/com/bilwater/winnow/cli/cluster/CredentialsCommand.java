@@ -140,7 +140,8 @@ public final class CredentialsCommand {
     for (ClusterStatus.Node node : nodes) {
       if (down.and(outdated).test(node)) {
         System.out.printf(
-            "%s is down or cut off, and may accept the old credentials; give it the files or stop it, and pass --without %1$s%n",
+            "%s is down or cut off, and may accept the old credentials; give it the files or stop"
+                + " it, and pass --without %1$s%n",
             node.id());
       } else if (down.test(node)) {
         System.out.println(node.id() + " is down; it needs the files before it can return");

@@ -91,7 +91,8 @@ public final class OfferLister {
                 sideFiles.addAll(listed);
               });
       // Only the workers can read more files, and changeTimeSum shows whether they see these.
-      boolean offered = forced || fitsRequest(Stream.concat(files.stream(), sideFiles.stream()).toList());
+      boolean offered =
+          forced || fitsRequest(Stream.concat(files.stream(), sideFiles.stream()).toList());
       return files.isEmpty()
               && sideFiles.isEmpty()
               && !(forced && isLocal(spec.input()))

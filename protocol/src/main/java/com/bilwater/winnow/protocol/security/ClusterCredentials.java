@@ -148,7 +148,9 @@ public final class ClusterCredentials {
     }
   }
 
-  /** Follows the promotion that {@code dataDirectory} has recorded, and records later ones there. */
+  /**
+   * Follows the promotion that {@code dataDirectory} has recorded, and records later ones there.
+   */
   public void restorePromotion(Path dataDirectory) throws IOException {
     Path file = dataDirectory.resolve(PROMOTION_FILE_NAME);
     if (Files.exists(file)) {

@@ -35,7 +35,8 @@ public final class DataDirectory implements AutoCloseable {
   private static final List<String> PREVIOUS_FORMAT_LINES =
       List.of("format version 1", "format version 2", "format version 3");
 
-  private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
 
   private final FileChannel lockFile;
 
@@ -108,7 +109,10 @@ public final class DataDirectory implements AutoCloseable {
         view.setPermissions(OWNER_ONLY);
       }
     } catch (IOException e) {
-      LOG.warn("Other users may read data directory {}; set its mode to 0700: {}", directory, e.toString());
+      LOG.warn(
+          "Other users may read data directory {}; set its mode to 0700: {}",
+          directory,
+          e.toString());
     }
   }
 
