@@ -68,7 +68,8 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
   @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     if (!hasNames(statistics)) {
-      return graphAlgorithm.planJob(spec, getGraphStatistics(statistics, false), limits);
+      return addSideNames(
+          graphAlgorithm.planJob(spec, getGraphStatistics(statistics, false), limits), statistics);
     }
     if (needsRecount(statistics)) {
       // The job was accepted without this round, so it does not count against max_rounds.
@@ -136,11 +137,24 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
       resultNameBytes +=
           links.columns().stream().mapToLong(SideTable.ColumnSummary::textBytes).sum();
     }
+    return addSideNames(
+        new JobPlan(
+            rounds,
+            storedRecords,
+            graphPlan.diskBytes() + storedNames * nameBytes + 3 * resultNameBytes,
+            graphPlan.resultBytes() + resultNameBytes),
+        statistics);
+  }
+
+  /**
+   * Adds two replicas of the text in the side inputs, whose ids the wrapped plan sees as integers.
+   */
+  private static JobPlan addSideNames(JobPlan plan, InputStatistics statistics) {
     return new JobPlan(
-        rounds,
-        storedRecords,
-        graphPlan.diskBytes() + storedNames * nameBytes + 3 * resultNameBytes,
-        graphPlan.resultBytes() + resultNameBytes);
+        plan.rounds(),
+        plan.storedRecords(),
+        plan.diskBytes() + 2 * SideNames.countNameBytes(statistics),
+        plan.resultBytes());
   }
 
   /** A forest can repeat a name in every edge, but a matching has it once. */

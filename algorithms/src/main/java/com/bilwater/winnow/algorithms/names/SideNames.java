@@ -50,6 +50,17 @@ record SideNames(int partition, List<ColumnType> storedTypes, List<Integer> vert
     return tables;
   }
 
+  /** Returns the total length of the vertex ids that the side inputs store as text. */
+  static long countNameBytes(InputStatistics statistics) {
+    long byteCount = 0;
+    for (SideTable table : statistics.sideTables().values()) {
+      for (int column : listNameColumns(table.schema())) {
+        byteCount += table.columns().get(column).textBytes();
+      }
+    }
+    return byteCount;
+  }
+
   private static boolean hasNames(SideTable.ColumnSummary column) {
     return column.minInteger() == Ipv4Addresses.NO_ADDRESS;
   }

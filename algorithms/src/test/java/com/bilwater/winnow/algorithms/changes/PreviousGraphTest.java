@@ -364,4 +364,23 @@ class PreviousGraphTest {
             () -> Admission.admitJob(instance.getAlgorithm(), spec, statistics, LARGE));
     assertEquals(code, refusal.getCode());
   }
+
+  @Test
+  void diskPlanCoversPreviousNamesInTheInputAndInTheChanges() {
+    Instance instance = Instance.create(IdKind.NAME, "msf", 500);
+    JobSpec spec = instance.createSpec(Map.of());
+    String[] names =
+        IntStream.range(0, 20_000).mapToObj("%01000d"::formatted).toArray(String[]::new);
+    InputStatistics statistics =
+        instance
+            .loadInput(spec, true)
+            .withSideTable(
+                instance.getAlgorithm().listSideDeclarations(spec).getFirst(),
+                RecordTable.fromColumns(List.of(names, names)))
+            .statistics();
+
+    long diskBytes =
+        Admission.admitJob(instance.getAlgorithm(), spec, statistics, LARGE).diskBytes();
+    assertTrue(diskBytes >= (2 + 3) * 2 * 20_000 * 1000L, "diskBytes=" + diskBytes);
+  }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param submittedAtMillis the leader's wall-clock time at submission
  * @param acceptedSize what the catalog has logged at acceptance, or null before it
  * @param shareGroupId equal for the jobs of one batch, which get one share of a worker together
+ * @param startMillis the cluster time of the submission, or at which the wait for input ended
  */
 public record JobAssignment(
     JobLease lease,
@@ -35,7 +36,8 @@ public record JobAssignment(
     long submittedAtMillis,
     InputPolicy inputPolicy,
     @Nullable InputSize acceptedSize,
-    long shareGroupId) {
+    long shareGroupId,
+    long startMillis) {
 
   /** The bytes and the rows of a job's source files. */
   public record InputSize(long byteCount, long rowCount) {}
@@ -67,7 +69,8 @@ public record JobAssignment(
         submittedAtMillis,
         InputPolicy.DEFAULT,
         null,
-        lease.jobId());
+        lease.jobId(),
+        0);
   }
 
   /** Returns a copy that a driver can keep for the whole job without retaining the listing. */
@@ -86,6 +89,7 @@ public record JobAssignment(
         submittedAtMillis,
         inputPolicy,
         acceptedSize,
-        shareGroupId);
+        shareGroupId,
+        startMillis);
   }
 }

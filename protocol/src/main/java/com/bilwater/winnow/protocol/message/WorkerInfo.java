@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskChanges those since the last {@code cluster confirm-workers}, oldest first
  * @param zone a failure domain above racks; empty if not configured
  * @param mountVersion counts the changes of the mounts that this process has registered
+ * @param drainMillis the cluster time at which the drain of {@code drainJobId} began
  */
 public record WorkerInfo(
     String id,
@@ -40,7 +41,8 @@ public record WorkerInfo(
     @Nullable Long drainJobId,
     List<DiskChange> diskChanges,
     String zone,
-    int mountVersion) {
+    int mountVersion,
+    long drainMillis) {
   /** The order of the ring along which further replicas are placed, which defines the copysets. */
   public static final Comparator<WorkerInfo> RING_ORDER =
       Comparator.comparingLong(worker -> Hashing.mixBits(worker.id().hashCode()));
@@ -76,6 +78,7 @@ public record WorkerInfo(
         null,
         List.of(),
         "",
+        0,
         0);
   }
 
@@ -126,30 +129,30 @@ public record WorkerInfo(
 
   /** Returns this worker in another state, and without a drain. */
   public WorkerInfo withState(State newState) {
-    return withState(newState, null);
-  }
-
-  public WorkerInfo withState(State newState, @Nullable Long newDrainJobId) {
-    return withCatalogState(newState, newDrainJobId, diskChanges);
+    return withCatalogState(newState, null, 0, diskChanges);
   }
 
   /** Returns this worker with the components that the catalog maintains. */
   public WorkerInfo withCatalogState(
-      State newState, @Nullable Long newDrainJobId, List<DiskChange> newDiskChanges) {
-    return createCopy(newState, newDrainJobId, newDiskChanges, zone, mountVersion);
+      State newState,
+      @Nullable Long newDrainJobId,
+      long newDrainMillis,
+      List<DiskChange> newDiskChanges) {
+    return createCopy(newState, newDrainJobId, newDrainMillis, newDiskChanges, zone, mountVersion);
   }
 
   public WorkerInfo withZone(String newZone) {
-    return createCopy(state, drainJobId, diskChanges, newZone, mountVersion);
+    return createCopy(state, drainJobId, drainMillis, diskChanges, newZone, mountVersion);
   }
 
   public WorkerInfo withMountVersion(int newMountVersion) {
-    return createCopy(state, drainJobId, diskChanges, zone, newMountVersion);
+    return createCopy(state, drainJobId, drainMillis, diskChanges, zone, newMountVersion);
   }
 
   private WorkerInfo createCopy(
       State newState,
       @Nullable Long newDrainJobId,
+      long newDrainMillis,
       List<DiskChange> newDiskChanges,
       String newZone,
       int newMountVersion) {
@@ -167,7 +170,8 @@ public record WorkerInfo(
         newDrainJobId,
         newDiskChanges,
         newZone,
-        newMountVersion);
+        newMountVersion,
+        newDrainMillis);
   }
 
   /** A draining worker serves its blocks but gets new work only from jobs that need it. */

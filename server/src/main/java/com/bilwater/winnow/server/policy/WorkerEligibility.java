@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.policy;
 
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 
 /**
@@ -33,6 +35,24 @@ public final class WorkerEligibility {
     return isInService(worker)
         && !view.degradedWorkerIds().contains(worker.id())
         && !view.suspectWorkerIds().contains(worker.id());
+  }
+
+  /**
+   * Returns whether {@code worker} has a drain that waits for a job, whatever that job stores
+   * there. The plan of an earlier job may count the worker, and its input may have parts there. A
+   * job that still waited for a shared input when the drain began has neither.
+   *
+   * @param startMillis the cluster time at which the job's wait for input ended, if it has
+   */
+  public static boolean isDrainWaitingFor(
+      WorkerInfo worker, long jobId, JobSpec spec, long startMillis) {
+    Long drainJobId = worker.drainJobId();
+    return drainJobId != null
+        && jobId <= drainJobId
+        && (spec.waitForInputSeconds() == null
+            || startMillis <= worker.drainMillis()
+            || spec.listInputLocations().stream()
+                .anyMatch(location -> location.startsWith(WorkerPartMode.SCHEME)));
   }
 
   /** Returns whether replicas on {@code worker} can count. A degraded worker's can. */

@@ -207,7 +207,8 @@ class ForeignFileTest extends ScriptedScenario {
             original.submittedAtMillis(),
             original.inputPolicy(),
             original.acceptedSize(),
-            0),
+            0,
+            original.startMillis()),
         start.workerIncarnation(),
         start.catalogId());
   }

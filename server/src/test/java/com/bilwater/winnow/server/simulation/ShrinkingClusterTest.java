@@ -49,6 +49,16 @@ class ShrinkingClusterTest extends ScriptedScenario {
     }
   }
 
+  @Test
+  void drainWaitsForALoadingJobThatNeedsItsWorkers() {
+    submitJob(SHAPE, ROW_COUNT, FRACTION);
+    waitUntil("the job is logged", () -> cluster.catalog.getLastJobId() == 1);
+    firstHalf.forEach(worker -> faults.setWorkerMode(worker, WorkerEntry.Mode.DRAINING));
+
+    waitUntil("the job ends", () -> getEntry().isFinished() || hasDrainedWorker());
+    assertThat(getEntry().getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
   private boolean hasDrainedWorker() {
     return cluster.coordinator.leader.getFleet().listWorkers().stream()
         .map(ClusterStatus.Node::state)

@@ -114,7 +114,8 @@ public final class Catalog {
         }
       }
       case CatalogRecord.SetWorkerMode(List<String> workerIds, WorkerEntry.Mode mode) -> {
-        workerIds.forEach(workerId -> workers.setMode(workerId, mode, lastJobId));
+        workerIds.forEach(
+            workerId -> workers.setMode(workerId, mode, lastJobId, time.clusterMillis()));
         requestRepairs(workerIds, mode == WorkerEntry.Mode.ACTIVE);
       }
       case CatalogRecord.SubmitJob submit -> submitJob(submit, time);

@@ -251,7 +251,8 @@ public record JobEntry(
             ? null
             : new JobAssignment.InputSize(
                 acceptance.input().byteCount(), acceptance.input().recordCount()),
-        getShareGroupId());
+        getShareGroupId(),
+        submission.getStartTime().clusterMillis());
   }
 
   /** Returns the committed steps, and then the time until the current driver was assigned. */

@@ -11,6 +11,7 @@ import java.util.List;
  * @param drainJobId the last job submitted before the drain began; later jobs never use the worker
  * @param membershipVersion the version of the entry's latest change
  * @param diskChanges those since the last {@link CatalogRecord.ConfirmWorkers}, oldest first
+ * @param drainMillis the cluster time at which the drain began; 0 before release 5.0.0
  */
 public record WorkerEntry(
     MembershipMessage.RegisterWorker registration,
@@ -18,7 +19,8 @@ public record WorkerEntry(
     Mode mode,
     long drainJobId,
     long membershipVersion,
-    List<DiskChange> diskChanges) {
+    List<DiskChange> diskChanges,
+    long drainMillis) {
   /**
    * What the operator has requested. A removed worker stays as a tombstone, so views learn of it.
    */
@@ -56,6 +58,7 @@ public record WorkerEntry(
     WorkerInfo info = registration.worker();
     return info.state() == getState() && diskChanges.isEmpty()
         ? info
-        : info.withCatalogState(getState(), mode == Mode.DRAINING ? drainJobId : null, diskChanges);
+        : info.withCatalogState(
+            getState(), mode == Mode.DRAINING ? drainJobId : null, drainMillis, diskChanges);
   }
 }

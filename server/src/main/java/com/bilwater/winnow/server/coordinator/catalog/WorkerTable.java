@@ -96,11 +96,12 @@ public final class WorkerTable {
               previous.mode(),
               previous.drainJobId(),
               getVersion() + 1,
-              changes));
+              changes,
+              previous.drainMillis()));
     } else {
       putEntry(
           new WorkerEntry(
-              registration, false, WorkerEntry.Mode.ACTIVE, 0, getVersion() + 1, changes));
+              registration, false, WorkerEntry.Mode.ACTIVE, 0, getVersion() + 1, changes, 0));
     }
     return true;
   }
@@ -116,12 +117,13 @@ public final class WorkerTable {
               entry.mode(),
               entry.drainJobId(),
               getVersion() + 1,
-              entry.diskChanges()));
+              entry.diskChanges(),
+              entry.drainMillis()));
     }
     return entry != null;
   }
 
-  void setMode(String workerId, WorkerEntry.Mode mode, long lastJobId) {
+  void setMode(String workerId, WorkerEntry.Mode mode, long lastJobId, long clusterMillis) {
     WorkerEntry entry = entriesById.get(workerId);
     if (entry != null && entry.mode() != mode && entry.mode() != WorkerEntry.Mode.REMOVED) {
       putEntry(
@@ -131,7 +133,8 @@ public final class WorkerTable {
               mode,
               lastJobId,
               getVersion() + 1,
-              entry.diskChanges()));
+              entry.diskChanges(),
+              clusterMillis));
     }
   }
 
@@ -145,7 +148,8 @@ public final class WorkerTable {
                 entry.mode(),
                 entry.drainJobId(),
                 getVersion() + 1,
-                List.of()));
+                List.of(),
+                entry.drainMillis()));
       }
     }
   }

@@ -73,10 +73,16 @@ public final class FleetView {
     MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
     MembershipMessage.WorkerUsage usage = heartbeat == null ? UNKNOWN_USAGE : heartbeat.usage();
     WorkerInfo info = worker.getInfo();
-    boolean drained =
-        info.state() == WorkerInfo.State.DRAINING
-            && heartbeat != null
-            && isUnused(worker, heartbeat);
+    JobEntry dependentJob = null;
+    boolean drained = false;
+    if (info.state() == WorkerInfo.State.DRAINING && heartbeat != null) {
+      dependentJob = findDependentJob(worker, heartbeat);
+      drained = dependentJob == null && usage.runningTaskCount() + usage.queuedTaskCount() == 0;
+    }
+    String reason = worker.down() ? null : findReason(info);
+    if (reason == null && dependentJob != null) {
+      reason = "job " + dependentJob.id() + " depends on it";
+    }
     boolean degraded = info.state() == WorkerInfo.State.UP && detector.getHealth().isDegraded(info);
     return new ClusterStatus.Node(
         info.id(),
@@ -94,7 +100,7 @@ public final class FleetView {
         usage.storedBytes(),
         usage.freeDiskBytes(),
         worker.down() ? -1 : detector.getSilenceMillis(worker) / 1e3,
-        worker.down() ? null : findReason(info),
+        reason,
         usage.credentialsId(),
         info.zone());
   }
@@ -108,14 +114,14 @@ public final class FleetView {
   }
 
   /**
-   * Returns whether no task, driver, published result or unfinished job depends on {@code worker}.
-   * The plan of an earlier job may count the worker before it stores anything there. A job that
-   * waits for its input may start after the drain, so it depends only on workers that store its
-   * blocks. One that was submitted after the drain can have blocks there, if its driver learned of
-   * the drain late.
+   * Returns a job whose driver, result, plan or input depends on the draining {@code worker}. One
+   * that was submitted after the drain can have blocks there, if its driver learned of the drain
+   * late.
    */
-  private boolean isUnused(WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
-    MembershipMessage.WorkerUsage usage = heartbeat.usage();
+  private @Nullable JobEntry findDependentJob(
+      WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
+    boolean storing = heartbeat.usage().storedBytes() > 0;
+    WorkerInfo info = worker.getInfo();
     Set<Long> storedJobIds =
         heartbeat.heldJobs().stream()
             .filter(heldJob -> heldJob.blockCount() > 0)
@@ -124,20 +130,19 @@ public final class FleetView {
     for (JobEntry job : catalog.getJobs()) {
       StoredResult result = job.getResult();
       boolean started = !job.isFinished() && !job.isWaitingForInput();
+      long startMillis = started ? job.submission().getStartTime().clusterMillis() : Long.MAX_VALUE;
       if (worker.getProcess().equals(job.driver().host())
           || (result != null && result.isHeldBy(worker.getId()))
-          || (result != null
-              && usage.storedBytes() > 0
-              && repairs.mayDependOn(job, worker.getProcess()))
+          || (result != null && storing && repairs.mayDependOn(job, worker.getProcess()))
           || (started && storedJobIds.contains(job.id()))
-          || (started
-              && job.id() <= worker.drainJobId()
-              && (job.submission().spec().waitForInputSeconds() == null
-                  || (usage.storedBytes() > 0 && mayLackReplicas(job))))) {
-        return false;
+          || (started && storing && job.id() <= worker.drainJobId() && mayLackReplicas(job))
+          || (!job.isFinished()
+              && WorkerEligibility.isDrainWaitingFor(
+                  info, job.id(), job.submission().spec(), startMillis))) {
+        return job;
       }
     }
-    return usage.runningTaskCount() + usage.queuedTaskCount() == 0;
+    return null;
   }
 
   /** The heartbeats of a restarted worker may omit such a job until its driver has listed it. */

@@ -314,6 +314,11 @@ public final class RepairSupervisor {
           state.nextRetryMillis = Long.MIN_VALUE;
           state.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
         }
+      } else if (result != null
+          && !drainingProcesses.isEmpty()
+          && result.holderIds().stream().anyMatch(targets::isDraining)) {
+        // The other holders suffice, because a degraded worker has ceased to count.
+        getState(job.id()).retryRequired = true;
       }
       if (result != null
           && job.driver().host() == null

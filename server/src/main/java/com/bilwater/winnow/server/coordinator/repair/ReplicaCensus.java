@@ -121,11 +121,16 @@ final class ReplicaCensus {
         counts == null ? 0 : counts.underReplicatedBlockCount, job.getLoss() == null ? 0 : 1);
   }
 
-  /** Returns whether the result is lost, or the loss of one more retaining worker could lose it. */
+  /**
+   * Returns whether the result is lost, or a block has fewer replicas than the retaining workers
+   * should hold.
+   */
   boolean isBelowMinimum(JobEntry job) {
     Counts counts = findShortage(job);
     return job.getLoss() != null
-        || (counts != null && counts.minReplicaCount < ResultRepair.MIN_REPLICA_COUNT);
+        || (counts != null
+            && counts.minReplicaCount
+                < Math.max(ResultRepair.MIN_REPLICA_COUNT, targets.getReachableReplicaCount()));
   }
 
   /** Returns the current counts, or null if no block can lack a replica or a zone. */

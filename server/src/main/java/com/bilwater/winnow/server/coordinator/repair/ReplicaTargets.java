@@ -28,6 +28,8 @@ final class ReplicaTargets {
   /** After this time, the replicas of a degraded worker are moved to others. */
   static final long DEGRADED_RETENTION_MILLIS = 60_000;
 
+  private static final int FILL_LEVEL_COUNT = 20;
+
   private final WorkerTable workers;
   private final LeaderEnvironment environment;
   private final FailureDetector detector;
@@ -103,6 +105,18 @@ final class ReplicaTargets {
             .getHealth()
             .isDegradedSince(
                 worker.getInfo(), environment.getTimeMillis() - DEGRADED_RETENTION_MILLIS);
+  }
+
+  /** Returns the used part of the worker's disk in twentieths, so that similar disks are equal. */
+  int getFillLevel(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    MembershipMessage.Heartbeat heartbeat = worker == null ? null : detector.findHeartbeat(worker);
+    if (heartbeat == null) {
+      return 0;
+    }
+    double storedBytes = (double) heartbeat.usage().storedBytes();
+    return (int)
+        (FILL_LEVEL_COUNT * storedBytes / (1 + storedBytes + heartbeat.usage().freeDiskBytes()));
   }
 
   /** Returns the replicas per block that the workers allow now. */

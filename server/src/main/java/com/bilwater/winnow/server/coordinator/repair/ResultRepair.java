@@ -2,7 +2,6 @@ package com.bilwater.winnow.server.coordinator.repair;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
-import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -29,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -79,7 +77,7 @@ final class ResultRepair {
    *     Its holders include those that cannot read it
    * @param damagedReplicaCount the replicas of the previous manifest that were absent or corrupt
    * @param drainingProcesses the draining workers that answered every request, and have no file of
-   *     an unavailable block
+   *     an unavailable block, or that a block needs and the manifest omits
    */
   record Outcome(
       List<Replicas> changedBlocks,
@@ -89,9 +87,8 @@ final class ResultRepair {
       Set<WorkerProcess> drainingProcesses) {}
 
   private final JobLease lease;
-  private final ResultManifest manifest;
   private final Mode mode;
-  private final List<StoppedWorker> stoppedWorkers;
+  private final RepairCap cap;
   private final Topology topology;
   private final LeaderEnvironment environment;
   private final ReplicaTargets targets;
@@ -135,9 +132,7 @@ final class ResultRepair {
       Executor laterSteps,
       Consumer<Outcome> onOutcome) {
     this.lease = lease;
-    this.manifest = manifest;
     this.mode = mode;
-    this.stoppedWorkers = stoppedWorkers;
     this.environment = environment;
     this.targets = targets;
     this.laterSteps = laterSteps;
@@ -145,6 +140,8 @@ final class ResultRepair {
     topology = targets.createTopology();
     blocks = manifest.blocks();
     inventory = new ReplicaInventory(manifest);
+    cap =
+        new RepairCap(manifest.maxStoredRecords(), stoppedWorkers, targets, inventory, holdersById);
     lastSequence = (long) lease.epoch() << Integer.SIZE;
   }
 
@@ -294,34 +291,6 @@ final class ResultRepair {
             : targets.isRetaining(holder.info.id()));
   }
 
-  /** Returns whether the machine of {@code worker} can take {@code block} within the job's cap. */
-  private boolean fitsCap(WorkerInfo worker, BlockInfo block) {
-    if (!block.capped() || manifest.maxStoredRecords() >= RecordCap.UNLIMITED.storedRecords()) {
-      return true;
-    }
-    long recordCount = block.recordCount();
-    for (WorkerInfo neighbor : targets.listWorkersOfMachine(worker)) {
-      Holder holder = holdersById.get(neighbor.id());
-      boolean listed = holder != null && isAnswering(holder);
-      boolean silent =
-          !listed && (isListed(neighbor) || targets.findAnsweringWorker(neighbor.id()) == null);
-      OptionalLong loggedCount = StoppedWorker.findRecordCount(stoppedWorkers, neighbor);
-      if (silent && loggedCount.isEmpty()) {
-        // It may have stopped before it collected the job's other blocks.
-        return false;
-      }
-      if (holder != null && listed) {
-        recordCount += inventory.countListedRecords(holder);
-      } else if (silent) {
-        // Earlier repairs have removed a silent worker from the manifest, but not its files.
-        recordCount += Math.max(inventory.countManifestRecords(), loggedCount.orElseThrow());
-      } else {
-        recordCount += inventory.countManifestRecords(neighbor.id());
-      }
-    }
-    return recordCount <= manifest.maxStoredRecords();
-  }
-
   /** The steps for one block, with one request at a time. */
   private final class BlockRepair {
     private final int blockIndex;
@@ -330,6 +299,7 @@ final class ResultRepair {
     private final Set<Holder> verifiedHolders = new HashSet<>();
 
     private final Set<Holder> suspectHolders = new HashSet<>();
+    private final Set<Holder> syncedHolders = new HashSet<>();
     private final List<Holder> keptHolders = new ArrayList<>();
     private final List<Holder> deletedHolders = new ArrayList<>();
     private final Set<String> triedTargetIds = new HashSet<>();
@@ -377,13 +347,19 @@ final class ResultRepair {
       return matching;
     }
 
-    /** Returns the workers that have the block, the preferred ones first. */
+    /**
+     * Returns the workers that have the block, the preferred ones first. The fullest disks lose the
+     * surplus replicas, or a worker that has returned would be emptied.
+     */
     private List<Holder> listSources() {
-      return inventory.getHolders(blockIndex).stream()
+      List<Holder> holders = inventory.getHolders(blockIndex);
+      boolean surplus = holders.size() > StoredResult.TARGET_REPLICA_COUNT;
+      return holders.stream()
           .filter(ResultRepair.this::isAnswering)
           .sorted(
               Comparator.comparing((Holder holder) -> !isRetaining(holder))
                   .thenComparing(holder -> !targets.isRetaining(holder.info.id()))
+                  .thenComparingInt(holder -> surplus ? targets.getFillLevel(holder.info.id()) : 0)
                   .thenComparing(holder -> !wasDurable(holder))
                   .thenComparingInt(holder -> holder.rank))
           .toList();
@@ -476,6 +452,17 @@ final class ResultRepair {
         advanceRepair();
         return;
       }
+      // A draining holder that was silent during an earlier repair has left the manifest.
+      for (Holder holder :
+          mode == Mode.FALLBACK || hasEnoughReplicas() ? List.<Holder>of() : sources) {
+        if (targets.isDraining(holder.info.id()) && !wasDurable(holder) && canKeep(holder.info)) {
+          if (triedTargetIds.add(holder.info.id())) {
+            storeReplica(holder, sources);
+            return;
+          }
+          holder.awaited |= !syncedHolders.contains(holder);
+        }
+      }
       for (Holder holder : sources) {
         if (mode != Mode.FALLBACK
             && hasEnoughReplicas()
@@ -553,7 +540,7 @@ final class ResultRepair {
                 && (holder == null
                     || !holder.listed
                     || (isAnswering(holder) && !holder.rejectingCopies))
-                && fitsCap(worker, block);
+                && cap.fitsCap(worker, block, ResultRepair.this::isAnswering);
           });
     }
 
@@ -608,6 +595,7 @@ final class ResultRepair {
       if (outcome.stored()) {
         inventory.addReplica(holder, blockIndex);
         verifiedHolders.add(holder);
+        syncedHolders.add(holder);
         keepReplica(holder);
       } else {
         inventory.removeReplica(holder, blockIndex);
@@ -665,7 +653,8 @@ final class ResultRepair {
       for (Holder holder : sources) {
         if (canKeep(holder.info)
             && (keptHolders.isEmpty()
-                || (wasDurable(holder) && !(sufficient && targets.isDraining(holder.info.id()))))) {
+                || ((wasDurable(holder) || syncedHolders.contains(holder))
+                    && !(sufficient && targets.isDraining(holder.info.id()))))) {
           keptHolders.add(holder);
         }
       }

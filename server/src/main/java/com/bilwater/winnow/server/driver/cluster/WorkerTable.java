@@ -186,7 +186,12 @@ public final class WorkerTable {
     Long drainJobId = worker.getInfo().drainJobId();
     return drainJobId != null
         && context.lease.jobId() <= drainJobId
-        && (context.assignment.spec().waitForInputSeconds() == null || worker.disk.hasReplicas());
+        && (worker.disk.hasReplicas() || precedesDrain(worker.getInfo()));
+  }
+
+  private boolean precedesDrain(WorkerInfo info) {
+    return WorkerEligibility.isDrainWaitingFor(
+        info, context.lease.jobId(), context.assignment.spec(), context.assignment.startMillis());
   }
 
   private WorkerInfo ignoreDrainIfRequired(WorkerInfo info) {
@@ -420,7 +425,13 @@ public final class WorkerTable {
    * machines of a zone that outnumbers all others together.
    */
   public List<ClusterLimits> listMemoryTiers(Predicate<WorkerState> filter) {
-    List<WorkerInfo> workers = ring.stream().filter(filter).map(WorkerState::getInfo).toList();
+    // A worker whose drain waits for this job counts like one that is down.
+    List<WorkerInfo> workers =
+        ring.stream()
+            .filter(filter)
+            .map(WorkerState::getInfo)
+            .map(info -> precedesDrain(info) ? info.withState(info.state()) : info)
+            .toList();
     int reservedCount =
         (sharedMachines ? 1 : 0)
             + (severalMemberZones

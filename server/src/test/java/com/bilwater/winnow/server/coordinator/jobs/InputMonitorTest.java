@@ -102,6 +102,33 @@ class InputMonitorTest {
   }
 
   @Test
+  void jobThatWaitsForWorkerPartsDelaysADrain() {
+    long jobId = submitJob("worker:///input", null);
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("c"), WorkerEntry.Mode.DRAINING));
+    harness.advanceTime(200);
+
+    assertThat(harness.getWorkerStates()).containsExactly("UP", "UP", "DRAINING");
+    assertThat(harness.leader.getFleet().listWorkers().getLast().reason()).contains("job " + jobId);
+  }
+
+  @Test
+  void jobWhoseWaitHasEndedDelaysADrain() throws IOException {
+    long jobId = submitJob("/input", null);
+    createMarker("b");
+    String workerId = harness.getDriverHost(jobId).info.id().equals("a") ? "b" : "a";
+    harness.commitRecord(
+        new CatalogRecord.SetWorkerMode(List.of(workerId), WorkerEntry.Mode.DRAINING));
+    harness.failOver();
+    harness.advanceTime(200);
+
+    assertThat(harness.getWorkerStates()).contains("DRAINING");
+    JobAssignment assignment = harness.assignments.getLast();
+    assertThat(assignment.startMillis())
+        .isPositive()
+        .isLessThanOrEqualTo(harness.catalog.getWorkers().findWorker(workerId).drainMillis());
+  }
+
+  @Test
   void probesOtherWorkersWhileAMarkerCheckHangs() {
     harness.workers.get("a").markerDelayMillis = Long.MAX_VALUE;
     submitJob("/input", null);
