@@ -39,7 +39,7 @@ final class SimulatedClient {
     }
     if (entry == null) {
       coordinator.leader.submitJob(
-          new SubmitRequest(job.spec.name(), job.spec, job.input.createUploadOffer()), _ -> {});
+          new SubmitRequest(job.spec.name(), job.spec, job.offer), _ -> {});
     } else if (job.input.location == SimulatedInput.Location.CLIENT
         && entry.driver().host() != null) {
       String driverAddress = entry.driver().host().workerId();

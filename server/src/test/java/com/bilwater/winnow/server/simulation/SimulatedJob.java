@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
+import org.jspecify.annotations.Nullable;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobPlan;
@@ -31,6 +33,11 @@ final class SimulatedJob {
   /** The reasons with which the scenario allows the job to be refused. */
   final Set<ErrorCode> allowedRefusals = new HashSet<>();
 
+  @Nullable UploadOffer offer;
+
+  /** A location that no worker finds. All others list the files of {@link #input}. */
+  @Nullable String missingLocation;
+
   long id;
   long executedAttemptCount;
   long grantRequestCount;
@@ -42,6 +49,7 @@ final class SimulatedJob {
   SimulatedJob(String name, JobShape shape, SimulatedInput input, double fraction) {
     this.shape = shape;
     this.input = input;
+    offer = input.createUploadOffer();
     spec =
         JobSpec.builder(SyntheticAlgorithm.TYPE, input.getUri())
             .name(name)

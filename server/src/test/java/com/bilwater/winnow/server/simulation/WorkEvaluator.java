@@ -42,6 +42,8 @@ final class WorkEvaluator {
   TaskResult evaluateWork(TaskWork work) {
     failures.clear();
     return switch (work) {
+      case TaskWork.ListInput listing when listing.location().equals(job.missingLocation) ->
+          throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, listing.location() + " is absent");
       case TaskWork.ListInput listing ->
           TaskResult.createSummary(
               FileListing.class,

@@ -84,6 +84,7 @@ public final class SourceLoader {
   record InspectionWork(
       ListingFingerprint listing,
       @Nullable TaskKey mainKey,
+      @Nullable SideDeclaration side,
       long columnBytes,
       long workspaceBytes) {}
 
@@ -96,6 +97,10 @@ public final class SourceLoader {
   private final InputShape shape;
   private final SourceLocator locator;
   private final @Nullable SourceLoader mainLoader;
+
+  /** That of {@link #mainLoader}, which has none while it starts again from an upload. */
+  private final TaskWork.@Nullable Inspection mainInspection;
+
   private final @Nullable SideDeclaration side;
   private Stage stage;
   private @Nullable SourceSet sources;
@@ -148,6 +153,7 @@ public final class SourceLoader {
     this.shape = shape;
     this.locator = locator;
     this.mainLoader = mainLoader;
+    mainInspection = mainLoader == null ? null : mainLoader.getInspection();
     this.side = side;
     stage = locator.getStage();
     machineCount = workers.getClusterLimits().machineCount();
@@ -293,6 +299,11 @@ public final class SourceLoader {
     return locator.canLoad(groups);
   }
 
+  /** Returns whether {@code task} is one of this input's load tasks. */
+  public boolean hasLoadTask(Task task) {
+    return loadTasks.contains(task);
+  }
+
   /** Starts again from an upload, if that can cure a failure with {@code code}. */
   public boolean switchToUpload(ErrorCode code) {
     if (getUpload() != null || !locator.canUploadAfter(code)) {
@@ -389,6 +400,7 @@ public final class SourceLoader {
             new InspectionWork(
                 ListingFingerprint.create(getSources()),
                 mainLoader == null ? null : mainLoader.inspectionKey,
+                side,
                 columnBytes,
                 inspectionWorkspaceBytes));
   }
@@ -412,7 +424,7 @@ public final class SourceLoader {
         parts.stream().map(part -> SourceSet.locateFile(part, worker, getUpload())).toList(),
         shape,
         context.assignment.spec().inputOptions(),
-        mainLoader == null ? null : mainLoader.getInspection(),
+        mainInspection,
         side,
         locator.getTable(),
         columnBytes,

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.input;
 
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -70,6 +71,10 @@ final class WorkerPartListing {
   private final MarkerRequirement requirement;
   private final ExportMarkers markers;
   private final ListingPurpose purpose;
+
+  /** False for a side input, to which no input option, seal or record count applies. */
+  private final boolean mainInput;
+
   private final WorkerPartMode mode;
   private final WorkerPartTable table;
   private final ListingRequests requests;
@@ -112,7 +117,9 @@ final class WorkerPartListing {
         Objects.requireNonNullElse(work.requirement(), new MarkerRequirement(false, null));
     this.markers = markers;
     this.purpose = purpose;
-    mode = WorkerPartMode.parseMode(context.assignment.spec().inputOptions());
+    JobSpec spec = context.assignment.spec();
+    mainInput = location.equals(spec.input());
+    mode = mainInput ? WorkerPartMode.parseMode(spec.inputOptions()) : WorkerPartMode.VERIFY;
     // A reload is compared with the digest of the accepted records instead.
     evidence =
         new ListingEvidence(
@@ -124,7 +131,7 @@ final class WorkerPartListing {
     counted =
         work.requirement() != null
             && requirement.inputVersion() == null
-            && context.assignment.spec().minRecords() > 0;
+            && spec.minRecords() > 0;
   }
 
   private void addParts(
@@ -441,6 +448,7 @@ final class WorkerPartListing {
     if (!worker.isResponsive() || worker.isDegraded()) {
       String workerId = worker.getInfo().id();
       String remedy =
+          !mainInput ? "restart or remove it, or put that side input on shared storage" :
           requirement.inputVersion() == null
               ? "restart or remove it. A job loads without it if the export is sealed, or if it has"
                   + " the exact --min-records and --worker-parts copies or distinct"

@@ -83,7 +83,7 @@ final class WorkerPartTable {
         ErrorCode.INPUT_AMBIGUOUS,
         difference
             + "; make the files equal, or pass --worker-parts distinct to read each machine's"
-            + " file");
+            + " file of a main input");
   }
 
   private SourcePart shareHolders(SourcePart part) {

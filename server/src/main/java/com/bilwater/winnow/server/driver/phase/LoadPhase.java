@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -47,6 +48,10 @@ public final class LoadPhase implements Phase {
   private long resultBytes;
 
   private SourceLoader mainLoader;
+
+  /** The loader of the input to which a failure of {@link #advanceLoad} refers. */
+  private SourceLoader activeLoader;
+
   private LoadCapacity capacity;
   private SourceIdentifier identifier;
   private final Map<String, SourceLoader> sideLoaders = new LinkedHashMap<>();
@@ -110,6 +115,7 @@ public final class LoadPhase implements Phase {
                     ListingPurpose.LOAD),
             null,
             null);
+    activeLoader = mainLoader;
     mainLoader.getLocator().addClientMarker(offer.marker());
     capacity = new LoadCapacity(job, mainLoader);
     identifier = new SourceIdentifier(offer);
@@ -287,6 +293,7 @@ public final class LoadPhase implements Phase {
 
   /** Returns the load stage once it has finished. */
   private @Nullable Stage advanceLoad() {
+    activeLoader = mainLoader;
     try {
       boolean prepared = loadStage == null && mainLoader.prepareLoad();
       boolean ready = admitLoad() && prepared && prepareSideInputs();
@@ -298,9 +305,9 @@ public final class LoadPhase implements Phase {
         balance.markOverloadedWorkers();
       }
       return loadStage != null
-              && loadStage.checkFinished()
+              && checkLoadFinished(loadStage)
               && mainLoader.getLocator().isCompared()
-              && listLoaders().stream().allMatch(SourceLoader::confirmLoad)
+              && listLoaders().stream().allMatch(loader -> activateLoader(loader).confirmLoad())
           ? loadStage
           : null;
     } catch (WinnowException failure) {
@@ -309,12 +316,29 @@ public final class LoadPhase implements Phase {
         return null;
       }
       ErrorCode code = failure.getCode();
-      if (listLoaders().reversed().stream()
-          .noneMatch(loader -> loader.switchToUpload(code) || loader.switchToComparison(code))) {
+      if (!activeLoader.switchToUpload(code) && !activeLoader.switchToComparison(code)) {
         throw failure;
       }
       discardLoadStage();
       return null;
+    }
+  }
+
+  private SourceLoader activateLoader(SourceLoader loader) {
+    activeLoader = loader;
+    return loader;
+  }
+
+  private boolean checkLoadFinished(Stage stage) {
+    try {
+      return stage.checkFinished();
+    } catch (WinnowException failure) {
+      Task failedTask =
+          stage.tasks.stream().filter(task -> task.getFailure() != null).findFirst().orElseThrow();
+      listLoaders().stream()
+          .filter(loader -> loader.hasLoadTask(failedTask))
+          .forEach(this::activateLoader);
+      throw failure;
     }
   }
 
@@ -368,7 +392,7 @@ public final class LoadPhase implements Phase {
     }
     boolean prepared = true;
     for (SourceLoader loader : sideLoaders.values()) {
-      prepared &= loader.prepareLoad();
+      prepared &= activateLoader(loader).prepareLoad();
     }
     return prepared;
   }
