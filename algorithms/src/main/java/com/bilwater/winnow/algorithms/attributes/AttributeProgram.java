@@ -1,5 +1,8 @@
 package com.bilwater.winnow.algorithms.attributes;
 
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.error.ErrorCode;
+import java.nio.charset.StandardCharsets;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.ResultTable;
@@ -59,6 +62,11 @@ final class AttributeProgram implements JobProgram {
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    if (!encoded && mapOutput.summaries().get(mapTaskCount).length > 0) {
+      throw new WinnowException(
+          ErrorCode.INPUT_AMBIGUOUS,
+          new String(mapOutput.summaries().get(mapTaskCount), StandardCharsets.UTF_8));
+    }
     Step step = program.planNextStep(selectWrappedTasks(mapOutput), reduceOutput);
     if (!encoded) {
       table = mapOutput.selectTasks(mapTaskCount, mapTaskCount + 1).runs();

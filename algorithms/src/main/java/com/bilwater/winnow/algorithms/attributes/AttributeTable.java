@@ -32,6 +32,9 @@ final class AttributeTable {
   private final int[] codeOffsets;
   private final int[] codeMasks;
 
+  /** Describes the first row that contradicts an earlier one; empty if there is none. */
+  private String conflict = "";
+
   AttributeTable(TableLayout layout, TaskMemory memory) {
     this.layout = layout;
     slots = memory.allocateBytes("vertex attributes", layout.getTableBytes());
@@ -77,9 +80,9 @@ final class AttributeTable {
     for (long firstRow = 0; reader.readBatch(batch); firstRow += batch.getRowCount()) {
       long[] ids = batch.getLongs(0);
       for (int row = 0; row < batch.getRowCount(); row++) {
-        long position = findSlot(ids[row]);
-        if (position >= 0) {
-          storeVertex(position, dictionaries, batch, row, firstRow + row);
+        // No edge has another id.
+        if (ids[row] >= layout.minId() && ids[row] <= layout.maxId()) {
+          storeVertex(findSlot(ids[row]), dictionaries, batch, row, firstRow + row);
         }
       }
     }
@@ -95,14 +98,13 @@ final class AttributeTable {
     boolean repeated = getCode(position, 0) != 0;
     for (int attribute = 0; attribute < codeOffsets.length; attribute++) {
       int code = dictionaries.get(attribute).encodeValue(batch.getStrings(1 + attribute), row);
-      if (repeated && code != getCode(position, attribute)) {
-        throw new WinnowException(
-            ErrorCode.INPUT_AMBIGUOUS,
+      if (repeated && conflict.isEmpty() && code != getCode(position, attribute)) {
+        conflict =
             "Record %d of --vertex-table repeats %s with another %s; keep one row for each id"
                 .formatted(
                     tableRow + 1,
                     layout.named() ? "an id" : "the id " + id,
-                    layout.attributes().get(attribute).name()));
+                    layout.attributes().get(attribute).name());
       }
       long offset = position + codeOffsets[attribute];
       slots.set(CODE, offset, slots.get(CODE, offset) | code);
@@ -140,17 +142,9 @@ final class AttributeTable {
     }
   }
 
-  /**
-   * Returns the position of the slot that has or would have {@code id}, or -1 for an id that no
-   * edge has.
-   */
+  /** Returns the position of the slot that has or would have {@code id}. */
   private long findSlot(long id) {
-    if (layout.dense()) {
-      return Long.compareUnsigned(id - layout.minId(), layout.slotCount()) < 0
-          ? (id - layout.minId()) * slotBytes
-          : -1;
-    }
-    return probeSlots(id, getHomeSlot(id));
+    return layout.dense() ? (id - layout.minId()) * slotBytes : probeSlots(id, getHomeSlot(id));
   }
 
   private long getHomeSlot(long id) {
@@ -195,6 +189,10 @@ final class AttributeTable {
 
   private int getCode(long position, int attribute) {
     return slots.get(CODE, position + codeOffsets[attribute]) & codeMasks[attribute];
+  }
+
+  String getConflict() {
+    return conflict;
   }
 
   TableLayout getLayout() {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.attributes;
 
+import java.nio.charset.StandardCharsets;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.OutputKind;
@@ -49,7 +50,8 @@ sealed interface AttributeTask {
 
   /**
    * Stores the {@link AttributeTable}, so that later rounds need neither the text nor the
-   * dictionaries.
+   * dictionaries. Its summary describes conflicting rows. That is no failure yet, because the round
+   * is discarded if their ids are different names with one hash.
    */
   record Encode(int broadcastRunCount, TableLayout layout) implements AttributeTask {
     @Override
@@ -57,7 +59,7 @@ sealed interface AttributeTask {
       AttributeTable table = new AttributeTable(layout, context.getMemory());
       table.readBroadcast(context, broadcastRunCount, true);
       table.writeWords(context.startRun(OutputKind.ROUND_STATE, 0));
-      return new byte[0];
+      return table.getConflict().getBytes(StandardCharsets.UTF_8);
     }
   }
 }

@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dense whether the slot of a vertex is its offset from {@code minId}; otherwise slots are
  *     hashed, and end with the id
+ * @param minId with {@code maxId}, the inclusive range of the input's ids
  * @param named whether the input has string ids, which messages cannot show
  */
 record TableLayout(
     long hashKey,
     boolean dense,
     long minId,
+    long maxId,
     long slotCount,
     List<Attribute> attributes,
     boolean named) {
@@ -53,7 +55,9 @@ record TableLayout(
     if (table.recordCount() == 0) {
       throw createMissingVertexError("the table has no rows");
     }
-    if (domain.minId() < ids.minInteger() || domain.maxId() > ids.maxInteger()) {
+    // Where any side input or the input has names, the range is that of all hashes.
+    boolean exactRange = !named || domain.minId() >= 0;
+    if (exactRange && (domain.minId() < ids.minInteger() || domain.maxId() > ids.maxInteger())) {
       throw createMissingVertexError(
           "it lacks " + (domain.minId() < ids.minInteger() ? domain.minId() : domain.maxId()));
     }
@@ -71,9 +75,9 @@ record TableLayout(
             });
     long hashKey = Hashing.deriveKey(seed, HASH_PURPOSE);
     TableLayout sparse =
-        new TableLayout(hashKey, false, 0, table.recordCount() * 4 / 3 + 1, attributes, named);
+        new TableLayout(hashKey, false, domain.minId(), domain.maxId(), table.recordCount() * 4 / 3 + 1, attributes, named);
     return domain.getIdCount() <= sparse.getTableBytes() / sparse.getCodeBytes()
-        ? new TableLayout(hashKey, true, domain.minId(), domain.getIdCount(), attributes, named)
+        ? new TableLayout(hashKey, true, domain.minId(), domain.maxId(), domain.getIdCount(), attributes, named)
         : sparse;
   }
 
