@@ -186,4 +186,20 @@ class SideTableTest {
         mainText.startsWith("source") ? createEdges(mainText) : createPoints(mainText);
     return table.readRows(table.inspectSideInput(mainInput, columns), 1 << 20);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,x,y,capacity\na,1,2,inf\nb,1,2,-Infinity\nc,1,2,NaN\n",
+        """
+        {"id":"a","x":1,"y":2,"capacity":"Infinity"}
+        {"id":"b","x":1,"y":2,"capacity":"-inf"}
+        {"id":"c","x":1,"y":2,"capacity":null}
+        """
+      })
+  void distinguishesAnInfiniteNumberFromAMissingOne(String text) {
+    assertThat(readTable(createPoints(text), POINTS, CANDIDATE_COLUMNS))
+        .extracting(row -> row.get(3))
+        .containsExactly(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, Double.NaN);
+  }
 }

@@ -84,6 +84,15 @@ final class CombinedInput implements BatchInput {
         names.getBytes(), names.getOffset(row), names.getLength(row), StandardCharsets.ISO_8859_1);
   }
 
+  /** Sums in units of 2^{@code exponent}. */
+  private static double computeMean(double[] weights, int exponent) {
+    double sum = 0;
+    for (double weight : weights) {
+      sum += Math.scalb(weight, -exponent);
+    }
+    return Math.scalb(sum / weights.length, exponent);
+  }
+
   private static double computeStatistic(String name, double... weights) {
     Arrays.sort(weights);
     int count = weights.length;
@@ -92,11 +101,9 @@ final class CombinedInput implements BatchInput {
       case "max" -> weights[count - 1];
       case "median" -> computeStatistic("mean", weights[(count - 1) / 2], weights[count / 2]);
       case "mean" -> {
-        double sum = 0;
-        for (double weight : weights) {
-          sum += Math.scalb(weight, -Long.SIZE);
-        }
-        yield Math.clamp(Math.scalb(sum / count, Long.SIZE), weights[0], weights[count - 1]) + 0.0;
+        double mean = computeMean(weights, 0);
+        mean = Double.isFinite(mean) ? mean : computeMean(weights, Long.SIZE);
+        yield Math.clamp(mean, weights[0], weights[count - 1]) + 0.0;
       }
       default ->
           throw new WinnowException(

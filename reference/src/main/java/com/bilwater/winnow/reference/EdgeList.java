@@ -10,6 +10,13 @@ final class EdgeList {
   long[] sources = new long[0];
   long[] targets = new long[0];
   double[] weights = new double[0];
+
+  /**
+   * Empty unless {@link #weights} are reduced for a previous result. Then it has the true weight of
+   * each previous edge and infinity for the others, which decides between equal weights.
+   */
+  double[] tieWeights = new double[0];
+
   int size;
 
   /** Returns {@code size} edges whose values are 0. */
@@ -41,16 +48,20 @@ final class EdgeList {
     weights = Arrays.copyOf(weights, capacity);
   }
 
+  /** Sorts stably by reduced weight and {@link #tieWeights}. */
   void sortByWeight() {
     int[] order =
         IntStream.range(0, size)
             .boxed()
-            .sorted(Comparator.comparingDouble(index -> weights[index]))
+            .sorted(
+                Comparator.<Integer>comparingDouble(index -> weights[index])
+                    .thenComparingDouble(index -> tieWeights[index]))
             .mapToInt(index -> index)
             .toArray();
     sources = Arrays.stream(order).mapToLong(index -> sources[index]).toArray();
     targets = Arrays.stream(order).mapToLong(index -> targets[index]).toArray();
     weights = Arrays.stream(order).mapToDouble(index -> weights[index]).toArray();
+    tieWeights = Arrays.stream(order).mapToDouble(index -> tieWeights[index]).toArray();
   }
 
   Edge getEdge(int index) {

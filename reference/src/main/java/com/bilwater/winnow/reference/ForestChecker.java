@@ -217,7 +217,8 @@ public final class ForestChecker implements Checker {
       int order = edges.compareEdges(index, pathMaxima, undecided);
       if (order == 0) {
         foundInInput[linkIndexes[undecided]] = true;
-      } else if (order < 0 && forest.compareWithResult(edges, index, linkIndexes[undecided]) < 0) {
+      } else if (edges.weights[index] <= pathMaxima.weights[undecided]
+          && forest.compareWithResult(edges, index, linkIndexes[undecided]) < 0) {
         throw new InvalidResultException(
             "The forest is not minimum in (weight, lower id, higher id) order: input edge %s should replace %s"
                 .formatted(

@@ -72,19 +72,18 @@ final class GraphResult {
   }
 
   /**
-   * Returns whether the ids decide between equal weights. The order of string ids depends on the
-   * job's seed, and reduced weights tie by rounding.
+   * Returns whether the ids alone decide between equal weights. The order of string ids depends on
+   * the job's seed, and {@link EdgeList#tieWeights} precede the ids.
    */
   boolean hasOrderedIds() {
     return hasIntegerIds() && previous == null;
   }
 
-  /** Gives the previous edges their reduced weights, here and in the input, and sorts by those. */
+  /** Gives the previous edges their reduced weights, here and in the input. */
   void applyPrevious(PreviousEdges previousEdges) {
     trueWeight = edges.sumWeights();
     previous = previousEdges;
     previousEdges.reduceWeights(edges, false);
-    edges.sortByWeight();
   }
 
   /** Reduces the weights of the previous ones among the input's {@code inputEdges}. */
@@ -136,7 +135,12 @@ final class GraphResult {
 
   /** Compares an edge with a result edge in the order of {@link Edge}, as far as that is known. */
   int compareWithResult(EdgeList others, int otherIndex, int resultIndex) {
-    return hasOrderedIds()
+    if (previous != null
+        && others.weights[otherIndex] == edges.weights[resultIndex]
+        && others.tieWeights[otherIndex] != edges.tieWeights[resultIndex]) {
+      return Double.compare(others.tieWeights[otherIndex], edges.tieWeights[resultIndex]);
+    }
+    return hasIntegerIds()
         ? others.compareEdges(otherIndex, edges, resultIndex)
         : Double.compare(others.weights[otherIndex], edges.weights[resultIndex]);
   }

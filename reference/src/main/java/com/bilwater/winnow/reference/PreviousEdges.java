@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.stores.source.InputStore;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  */
 final class PreviousEdges {
   private final GraphResult result;
-  private final double threshold;
+  private final BigDecimal threshold;
 
   /** By the edge with the weight 0. */
   private final Map<Edge, Weights> weightsByEdge = new HashMap<>();
@@ -29,7 +30,7 @@ final class PreviousEdges {
   /** Reads the side input of {@code job}, with the ids of {@code result}. */
   PreviousEdges(InputStore store, FileInput input, JobSpec job, GraphResult result) {
     this.result = result;
-    threshold = parseThreshold(job);
+    threshold = BigDecimal.valueOf(parseThreshold(job));
     List<SideColumn> columns =
         List.of(SideColumn.createVertex("source"), SideColumn.createVertex("target"));
     EdgeList previous = result.registerEdges(input.openSideInput(store, job, "previous", columns));
@@ -50,14 +51,20 @@ final class PreviousEdges {
   }
 
   private double reduceWeight(double weight) {
-    double reduced = weight * (1 - Math.signum(weight) * threshold);
-    return Math.max(-Double.MAX_VALUE, Math.nextDown(reduced)) + 0.0;
+    BigDecimal factor =
+        weight < 0 ? BigDecimal.ONE.add(threshold) : BigDecimal.ONE.subtract(threshold);
+    return Math.max(-Double.MAX_VALUE, BigDecimal.valueOf(weight).multiply(factor).doubleValue())
+        + 0.0;
   }
 
   /** Reduces the weights of the previous ones among {@code edges}, which may be the input's. */
   void reduceWeights(EdgeList edges, boolean fromInput) {
+    if (edges.tieWeights.length < edges.size) {
+      edges.tieWeights = new double[edges.weights.length];
+    }
     for (int index = 0; index < edges.size; index++) {
       Weights weights = weightsByEdge.get(getEndpoints(edges, index));
+      edges.tieWeights[index] = weights == null ? Double.POSITIVE_INFINITY : edges.weights[index];
       if (weights == null) {
         continue;
       }
@@ -98,7 +105,7 @@ final class PreviousEdges {
     for (int index = 0; index < pairs.size; index++) {
       boolean isPrevious = weightsByEdge.containsKey(getEndpoints(pairs, index));
       if (isPrevious || weightOrder) {
-        double weight = isPrevious ? -Double.MAX_VALUE : pairs.weights[index];
+        double weight = isPrevious ? Double.NEGATIVE_INFINITY : pairs.weights[index];
         pairWeightsByVertex.put(pairs.sources[index], weight);
         pairWeightsByVertex.put(pairs.targets[index], weight);
       }
@@ -108,7 +115,7 @@ final class PreviousEdges {
           if (Double.isFinite(weights.inInput)
               && Stream.of(edge.lowerId(), edge.higherId())
                   .map(pairWeightsByVertex::get)
-                  .noneMatch(weight -> weight != null && weight <= reduceWeight(weights.inInput))) {
+                  .noneMatch(weight -> weight != null && weight < reduceWeight(weights.inInput))) {
             throw new InvalidResultException(
                 "Previous pair %s is valid, but was replaced without a sufficient gain"
                     .formatted(describeEdge(edge, weights.inInput)));

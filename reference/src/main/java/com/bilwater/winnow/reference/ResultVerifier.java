@@ -84,6 +84,9 @@ public final class ResultVerifier {
     }
     PreviousEdges previous = new PreviousEdges(store, input, job, result);
     result.applyPrevious(previous);
+    if (isForest) {
+      result.getEdges().sortByWeight();
+    }
     Checker checker = createGraphChecker(job, input.getSchema(), result);
     return new Checker() {
       @Override

@@ -120,7 +120,7 @@ final class SiteChecker {
 
   private double getCapacity(List<Object> candidate) {
     double capacity = (Double) candidate.get(dimensionCount + 1);
-    return Double.isFinite(capacity)
+    return !Double.isNaN(capacity)
         ? capacity
         : Double.parseDouble(job.parameters().getOrDefault("max_load", "Infinity"));
   }

@@ -63,4 +63,18 @@ class CombinedInputTest {
     assertThatThrownBy(() -> verifyResult(type, parameters, minimumRows))
         .isInstanceOf(InvalidResultException.class);
   }
+
+  @ParameterizedTest
+  @CsvSource({"0x1p-1000, 0x3p-1000, 0x2p-1000", "0x1p1023, 0x1.8p1023, 0x1.4p1023"})
+  void averagesWeightsOfAnyMagnitude(double lower, double higher, double mean) throws IOException {
+    String header = "source,target,weight\n";
+    Path input =
+        Files.writeString(
+            directory.resolve("probes.csv"), header + "1,2,%s\n1,2,%s\n".formatted(lower, higher));
+    Path result = Files.writeString(directory.resolve("result.csv"), header + "1,2," + mean + "\n");
+    ResultVerifier.verifyResult(
+        store,
+        JobSpec.builder("msf", input.toString()).parameter("pair_weight", "mean").build(),
+        result.toString());
+  }
 }

@@ -209,4 +209,32 @@ class PreviousResultTest {
     assertThat(ResultVerifier.verifyResult(store, createSiteJob(), result))
         .isEqualTo(new SiteChecker.Report(4, 2, 3, 0.25));
   }
+
+  /** The previous edges are 5-6, 7-8 and 6-9. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "matching|0.1|1,2,1 2,3,1|1,2,1|''",
+        "matching|0.1|1,2,1 2,3,1|2,3,1|not in weight order",
+        "matching|0.1|1,2,9.5 5,6,10|5,6,10 1,2,9.5|''",
+        "matching|0.1|1,2,9.5 5,6,10|1,2,9.5 5,6,10|not in (weight",
+        "matching|1|5,6,4 6,9,3|6,9,3|''",
+        "matching|1|5,6,4 6,9,3|5,6,4|not in weight order",
+        "matching|0.1|1,5,0.99 5,6,1.1|5,6,1.1|''",
+        "matching|0.7|1,5,3 5,6,10|1,5,3|without a sufficient gain",
+        "msf|0.1|1,2,1 1,3,1 2,3,1|1,2,1 1,3,1|''",
+        "msf|0.1|1,2,1 1,3,1 2,3,1|1,2,1 2,3,1|not minimum",
+        "msf|0.7|1,5,3 1,6,1 5,6,10|1,6,1 5,6,10|''",
+        "msf|0.7|1,5,3 1,6,1 5,6,10|1,6,1 1,5,3|not minimum"
+      })
+  void checksTiesAndRowOrder(
+      String type, String threshold, String edges, String result, String error) throws IOException {
+    JobSpec job =
+        JobSpec.builder(type, writeTable("edges.csv", "source,target,weight " + edges))
+            .parameter("change_threshold", threshold)
+            .sideInput("previous", writeTable("previous.csv", "source,target 5,6 7,8 6,9"))
+            .build();
+    assertResult(job, "source,target,weight " + result, error);
+  }
 }

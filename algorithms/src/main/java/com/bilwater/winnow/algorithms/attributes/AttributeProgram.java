@@ -1,8 +1,7 @@
 package com.bilwater.winnow.algorithms.attributes;
 
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.error.ErrorCode;
-import java.nio.charset.StandardCharsets;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.ResultTable;
@@ -10,6 +9,7 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package com.bilwater.winnow.algorithms.attributes;
 
-import java.nio.charset.StandardCharsets;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The arguments of any task of a job that may have a vertex table. The table follows the wrapped

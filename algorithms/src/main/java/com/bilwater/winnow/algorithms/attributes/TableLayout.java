@@ -75,9 +75,17 @@ record TableLayout(
             });
     long hashKey = Hashing.deriveKey(seed, HASH_PURPOSE);
     TableLayout sparse =
-        new TableLayout(hashKey, false, domain.minId(), domain.maxId(), table.recordCount() * 4 / 3 + 1, attributes, named);
+        new TableLayout(
+            hashKey,
+            false,
+            domain.minId(),
+            domain.maxId(),
+            table.recordCount() * 4 / 3 + 1,
+            attributes,
+            named);
     return domain.getIdCount() <= sparse.getTableBytes() / sparse.getCodeBytes()
-        ? new TableLayout(hashKey, true, domain.minId(), domain.maxId(), domain.getIdCount(), attributes, named)
+        ? new TableLayout(
+            hashKey, true, domain.minId(), domain.maxId(), domain.getIdCount(), attributes, named)
         : sparse;
   }
 

@@ -30,6 +30,7 @@ import com.bilwater.winnow.core.round.TaskPlan;
 import com.bilwater.winnow.core.round.TaskSplits;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.SideTable;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -289,12 +290,19 @@ public record LinkSearch(
   }
 
   /**
-   * Returns whether {@code link}, with its reduced weight, precedes or ties with {@code edge}. The
-   * products keep the order of the links, which a rounded difference would not.
+   * Returns whether {@code link}, with its reduced weight, precedes or ties with {@code edge}. That
+   * weight is computed from the shortest decimals and rounded once, so that 1.1 less 10% ties with
+   * 0.99. Binary arithmetic decides wherever its error cannot matter.
    */
   public static boolean precedesEdge(Edge link, Edge edge, double threshold) {
     double weight = WeightKeys.decodeWeight(link.key());
-    return weight * (weight < 0 ? 1 + threshold : 1 - threshold)
-        <= WeightKeys.decodeWeight(edge.key());
+    double edgeWeight = WeightKeys.decodeWeight(edge.key());
+    double reduced = weight - threshold * Math.abs(weight);
+    if (threshold != 0 && weight != 0 && Math.abs(reduced - edgeWeight) < 16 * Math.ulp(weight)) {
+      BigDecimal decimal = BigDecimal.valueOf(weight);
+      reduced =
+          decimal.subtract(BigDecimal.valueOf(threshold).multiply(decimal.abs())).doubleValue();
+    }
+    return reduced <= edgeWeight;
   }
 }

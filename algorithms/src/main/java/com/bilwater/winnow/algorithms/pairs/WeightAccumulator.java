@@ -2,7 +2,7 @@ package com.bilwater.winnow.algorithms.pairs;
 
 /** Computes a statistic of weights that arrive in ascending order. */
 final class WeightAccumulator {
-  /** A power of two changes no rounding, and keeps the sum of any finite weights finite. */
+  /** Keeps the sum of any finite weights finite, but makes those below 2^-958 underflow. */
   private static final double SUM_SCALE = 0x1p-64;
 
   private final Statistic statistic;
@@ -14,6 +14,7 @@ final class WeightAccumulator {
   private long count;
   private double min;
   private double max;
+  private double sum;
   private double scaledSum;
 
   /**
@@ -29,6 +30,7 @@ final class WeightAccumulator {
   void reset(long nextCount) {
     knownCount = nextCount;
     count = 0;
+    sum = 0;
     scaledSum = 0;
   }
 
@@ -39,6 +41,7 @@ final class WeightAccumulator {
     }
     min = count++ == 0 ? weight : min;
     max = weight;
+    sum += weight;
     scaledSum += weight * SUM_SCALE;
   }
 
@@ -59,11 +62,11 @@ final class WeightAccumulator {
     return switch (statistic) {
       case MIN -> min;
       case MAX -> max;
-      case MEAN -> computeMean(scaledSum, count, min, max);
+      case MEAN -> computeMean(sum, scaledSum, count, min, max);
       case MEDIAN -> {
         double lower = weights[(int) ((count - 1) / 2 - getFirstKeptIndex())];
         double higher = weights[(int) (count / 2 - getFirstKeptIndex())];
-        yield computeMean(lower * SUM_SCALE + higher * SUM_SCALE, 2, lower, higher);
+        yield computeMean(lower + higher, lower * SUM_SCALE + higher * SUM_SCALE, 2, lower, higher);
       }
     };
   }
@@ -71,7 +74,9 @@ final class WeightAccumulator {
   /**
    * Rounding can put a mean outside the weights. Adding 0.0 turns -0.0 into 0.0, as loading does.
    */
-  private static double computeMean(double scaledSum, long count, double min, double max) {
-    return Math.clamp(scaledSum / count / SUM_SCALE, min, max) + 0.0;
+  private static double computeMean(
+      double sum, double scaledSum, long count, double min, double max) {
+    double mean = Double.isFinite(sum) ? sum / count : scaledSum / count / SUM_SCALE;
+    return Math.clamp(mean, min, max) + 0.0;
   }
 }

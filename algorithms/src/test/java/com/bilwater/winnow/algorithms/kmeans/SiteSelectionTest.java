@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.kmeans;
 import static com.bilwater.winnow.algorithms.kmeans.KMeansJobs.ALGORITHM;
 import static com.bilwater.winnow.algorithms.kmeans.KMeansJobs.LIMITS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -400,5 +401,13 @@ class SiteSelectionTest {
         assertThrows(
             WinnowException.class, () -> runJob(spec, points, Map.of("candidates", candidates)));
     assertTrue(String.valueOf(refusal.getMessage()).contains(message), refusal.getMessage());
+  }
+
+  @Test
+  void refusesACapacityOfNegativeInfinity() {
+    double[][] points = {{0, 1, 2}};
+    RecordTable sites = createSites(points, site -> Double.NEGATIVE_INFINITY, _ -> "");
+    assertThatThrownBy(() -> runJob(createSpec(1, 5), points, Map.of("candidates", sites)))
+        .hasMessageContainingAll("capacity", "at least 0");
   }
 }

@@ -248,4 +248,22 @@ class PairWeightAlgorithmTest {
 
     assertThat(plan.rounds()).hasSizeBetween(2, 6);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MEAN, 1e-305, 9e-305, 5e-305",
+    "MEDIAN, 1e-300, 3e-300, 2e-300",
+    "MEAN, 4.9e-324, 1.5e-323, 1e-323",
+    "MEAN, 0x1p1023, 0x1.8p1023, 0x1.4p1023",
+    "MEDIAN, 0x1p1023, 0x1.8p1023, 0x1.4p1023"
+  })
+  void averagesWeightsOfAnyMagnitude(
+      Statistic statistic, double lower, double higher, double expected) {
+    WeightAccumulator accumulator = new WeightAccumulator(statistic, 2);
+    accumulator.addWeight(lower);
+    accumulator.addWeight(higher);
+    assertThat(accumulator.computeValue())
+        .isBetween(Math.nextDown(expected), Math.nextUp(expected))
+        .isGreaterThan(lower);
+  }
 }

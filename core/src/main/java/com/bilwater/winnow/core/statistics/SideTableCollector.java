@@ -88,7 +88,7 @@ public final class SideTableCollector {
       case FLOAT64 -> {
         DoubleSummaryStatistics values =
             Arrays.stream(batch.getDoubles(column), 0, rowCount)
-                .filter(Double::isFinite)
+                .filter(value -> !Double.isNaN(value))
                 .summaryStatistics();
         yield values.getCount() == 0
             ? new SideTable.ColumnSummary(0, 0, 0, 0, 0, 0, rowCount)

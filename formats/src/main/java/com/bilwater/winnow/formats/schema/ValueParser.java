@@ -4,9 +4,13 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 
 /** Converts text to the type of one column of a schema, and validates it. */
 public final class ValueParser {
+  private static final Pattern INFINITY =
+      Pattern.compile("[+-]?inf(inity)?", Pattern.CASE_INSENSITIVE);
+
   private final int column;
   private final ColumnType type;
   private final ValueRange range;
@@ -58,14 +62,27 @@ public final class ValueParser {
    * skipped.
    */
   public boolean skipValue(byte[] bytes, int start, int end, RecordBatch batch, int row) {
-    boolean allowed =
-        optional
-            ? SourceField.isMissing(new String(bytes, start, end - start, StandardCharsets.UTF_8))
-            : skipsInvalidRows && isSkippable(bytes, start, end);
-    if (!allowed) {
+    if (optional) {
+      return storeOptional(
+          new String(bytes, start, end - start, StandardCharsets.UTF_8), batch, row);
+    }
+    if (!skipsInvalidRows || !isSkippable(bytes, start, end)) {
       return false;
     }
     MissingValues.storeMissing(batch, column, row);
+    return true;
+  }
+
+  /** An optional number may be infinite, which is not the same as missing. */
+  private boolean storeOptional(String text, RecordBatch batch, int row) {
+    if (type == ColumnType.FLOAT64 && INFINITY.matcher(text).matches()) {
+      batch.getDoubles(column)[row] =
+          text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+    } else if (SourceField.isMissing(text)) {
+      MissingValues.storeMissing(batch, column, row);
+    } else {
+      return false;
+    }
     return true;
   }
 

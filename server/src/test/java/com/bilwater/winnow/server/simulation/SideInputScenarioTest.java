@@ -68,7 +68,8 @@ class SideInputScenarioTest {
   void refusesAMissingSideInputWithoutUploadingTheMainInput() {
     SimulatedInput input = new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 1000, 1, 8);
     SimulatedJob job = cluster.submitJob(SHAPE, input, 1, 0);
-    job.offer = new SimulatedInput(cluster, SimulatedInput.Location.CLIENT, 1000, 1, 8).createUploadOffer();
+    job.offer =
+        new SimulatedInput(cluster, SimulatedInput.Location.CLIENT, 1000, 1, 8).createUploadOffer();
     job.missingLocation = "/previous";
     job.spec =
         job.spec.toBuilder()

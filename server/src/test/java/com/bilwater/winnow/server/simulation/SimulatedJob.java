@@ -1,13 +1,12 @@
 package com.bilwater.winnow.server.simulation;
 
-import org.jspecify.annotations.Nullable;
-import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A job's definition, and the ground truth about its blocks. */
 final class SimulatedJob {

@@ -1,12 +1,12 @@
 package com.bilwater.winnow.server.driver.input;
 
-import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
@@ -129,9 +129,7 @@ final class WorkerPartListing {
     requests = new ListingRequests(context, workers, work, this::addParts);
     startMillis = context.getTimeMillis();
     counted =
-        work.requirement() != null
-            && requirement.inputVersion() == null
-            && spec.minRecords() > 0;
+        work.requirement() != null && requirement.inputVersion() == null && spec.minRecords() > 0;
   }
 
   private void addParts(
@@ -448,11 +446,12 @@ final class WorkerPartListing {
     if (!worker.isResponsive() || worker.isDegraded()) {
       String workerId = worker.getInfo().id();
       String remedy =
-          !mainInput ? "restart or remove it, or put that side input on shared storage" :
-          requirement.inputVersion() == null
-              ? "restart or remove it. A job loads without it if the export is sealed, or if it has"
-                  + " the exact --min-records and --worker-parts copies or distinct"
-              : "restart it, because the other workers lack a sealed shard";
+          !mainInput
+              ? "restart or remove it, or put that side input on shared storage"
+              : requirement.inputVersion() == null
+                  ? "restart or remove it. A job loads without it if the export is sealed, or if it"
+                        + " has the exact --min-records and --worker-parts copies or distinct"
+                  : "restart it, because the other workers lack a sealed shard";
       try {
         context.reportWait(
             ErrorCode.INPUT_INCOMPLETE,

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver.phase;
 
-import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -22,6 +21,7 @@ import com.bilwater.winnow.server.driver.input.SourceLocator;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.input.WidthPolicy;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
