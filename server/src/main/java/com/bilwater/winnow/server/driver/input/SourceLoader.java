@@ -57,9 +57,6 @@ public final class SourceLoader {
    */
   private static final long MIN_READER_BYTES = 12 << 20;
 
-  /** A few tasks for small parts cost less than the round trips for reading them remotely. */
-  private static final int MIN_SAVED_TASK_COUNT = 32;
-
   private static final int MAX_TASKS_PER_SLOT = 8;
   private static final int HEAP_BYTES_PER_TASK = 3000;
   private static final long MIN_LONG_LOAD_BYTES_PER_SLOT = 512 << 20;
@@ -469,7 +466,11 @@ public final class SourceLoader {
     long tasksPerSlot =
         Math.clamp(Math.ceilDiv(byteCount, maxTaskBytes * slotCount), 1, MAX_TASKS_PER_SLOT);
     long taskBytes = Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount));
-    splitSources(hasStringIds ? taskBytes : Math.min(taskBytes, getMaxLocalTaskBytes()), slotCount);
+    groups =
+        SplitPolicy.splitSources(
+            getSources(),
+            hasStringIds ? taskBytes : Math.min(taskBytes, getMaxLocalTaskBytes()),
+            slotCount);
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
   }
 
@@ -669,28 +670,6 @@ public final class SourceLoader {
    */
   public static long getMaxTaskCount() {
     return Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK / 3;
-  }
-
-  /**
-   * Keeps the task count within the driver's heap, first with larger tasks. If consecutive parts
-   * are on different workers, tasks then read them over the network, because a task's rows are
-   * consecutive. So are small parts that far outnumber the job's {@code slotCount}: that saves a
-   * task and a block each, but adds round trips.
-   */
-  private void splitSources(long taskBytes, int slotCount) {
-    long maxTaskCount = getMaxTaskCount();
-    long groupBytes = Math.max(taskBytes, 2 * getSources().countBytes() / maxTaskCount);
-    groups = getSources().splitFiles(groupBytes);
-    if (groups.size() > Math.max(MIN_SAVED_TASK_COUNT, 2L * slotCount)) {
-      List<List<SourceSet.FileRange>> combined =
-          getSources()
-              .splitFiles(
-                  groupBytes, Math.min(groupBytes / 2, TaskWork.SourceFile.MAX_SMALL_PART_BYTES));
-      groups = groups.size() - combined.size() >= MIN_SAVED_TASK_COUNT ? combined : groups;
-    }
-    if (groups.size() > maxTaskCount) {
-      groups = getSources().splitFiles(groupBytes, Long.MAX_VALUE);
-    }
   }
 
   /** Returns the input fraction, or 1 for a side input, whose records no cap counts. */

@@ -450,7 +450,7 @@ final class WorkerPartListing {
               ? "restart or remove it, or put that side input on shared storage"
               : requirement.inputVersion() == null
                   ? "restart or remove it. A job loads without it if the export is sealed, or if it"
-                        + " has the exact --min-records and --worker-parts copies or distinct"
+                      + " has the exact --min-records and --worker-parts copies or distinct"
                   : "restart it, because the other workers lack a sealed shard";
       try {
         context.reportWait(
