@@ -4,6 +4,8 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.options.Algorithms;
 import com.bilwater.winnow.cli.options.BatchManifest;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.core.memory.JvmHugePages;
 import com.bilwater.winnow.core.memory.JvmImagePages;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
@@ -69,6 +71,7 @@ public final class NodeMain {
       node.awaitTermination();
     } else {
       CoordinatorConfiguration configuration = NodeConfigurations.configureCoordinator(settings);
+      var _ = HeapAccount.getInstance().reserveBytes(HeapUse.CATALOG, Long.MAX_VALUE);
       boolean restart = CoordinatorNode.isRestart(configuration.dataDirectory());
       CoordinatorNode node =
           CoordinatorNode.start(

@@ -11,6 +11,18 @@ public enum HeapUse {
   /** The state of a driver that has taken over an accepted job. */
   RECOVERED_DRIVERS(HeapLevel.RECOVERIES, 0.36),
 
+  /** A coordinator's jobs. The process reserves all of it, and the leader admits jobs within it. */
+  CATALOG(HeapLevel.RECOVERIES, 3 / 7.0),
+
+  /** The chunks of the HTTP request bodies that a coordinator has read. */
+  API_BODIES(HeapLevel.REQUESTS, 1 / 16.0),
+
+  /** The lists of jobs or workers that a coordinator is sending. */
+  API_LISTINGS(HeapLevel.SCHEMAS, 1 / 8.0),
+
+  /** The values of the HTTP requests that wait for a commit. */
+  API_ACTIONS(HeapLevel.DECODING, 1 / 16.0),
+
   /** The columns of queued and running attempts, which come from any number of drivers. */
   ATTEMPTS(HeapLevel.REQUESTS, 1 / 5.0),
 
@@ -26,7 +38,7 @@ public enum HeapUse {
   /** The footers of wide Parquet files, for as long as they are read. */
   FOOTERS(HeapLevel.SCHEMAS, 1 / 6.0),
 
-  /** The analysis of a wide header or a large metadata value, between two reads. */
+  /** The analysis of a wide header, a large metadata value or a result manifest, without waits. */
   METADATA(HeapLevel.DECODING, 3 / 32.0),
 
   /** The input manifest that a recovering driver reads before it knows its demand. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -74,6 +75,32 @@ class DriverHeapTest extends ScriptedScenario {
         getMessages(TaskMessage.RunStage.class).map(DriverHeapTest::countRuns).toList();
     assertThat(runCounts.stream().mapToInt(Integer::intValue).sum()).isGreaterThan(60_000);
     assertThat(runCounts).allMatch(runCount -> runCount < 15_000);
+  }
+
+  @Test
+  void reportsLargeOutputsInSeveralMessages() {
+    startCluster(new SimulatedCluster.Topology(2, 1, 0, 16, LARGE_DISK_BYTES));
+    // A call's reply repeats every output that the driver has not seen.
+    cluster.network.interceptor =
+        (_, _, message) -> {
+          if (message instanceof DriverMessage.StageReport report) {
+            long outputCount =
+                report.statuses().stream()
+                    .filter(
+                        status ->
+                            status.output() != null && status.output().summary().length > 100_000)
+                    .count();
+            assertThat(outputCount).isLessThanOrEqualTo(3);
+            return outputCount > 0 && loop.getTimeMillis() < 10_000
+                ? report.withoutOutputs()
+                : report;
+          }
+          return message;
+        };
+
+    submitJob(new JobShape(1, 32, 1, 20, false, 400_000), 100_000, 1);
+
+    assertJobSucceeds();
   }
 
   private static int countRuns(TaskMessage.RunStage update) {

@@ -4,8 +4,8 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.api.ApiJson;
-import com.bilwater.winnow.runtime.NodeLocal;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.google.gson.JsonIOException;
@@ -32,10 +32,6 @@ final class JsonBodies {
   private static final int ACTION_COPY_COUNT = 3;
 
   private static final int LISTED_ITEM_BYTES = 384;
-  private static final NodeLocal<RequestHeap> ACTION_HEAP =
-      new NodeLocal<>(() -> new RequestHeap(Runtime.getRuntime().maxMemory() / 16));
-  static final NodeLocal<RequestHeap> LISTING_HEAP =
-      new NodeLocal<>(() -> new RequestHeap(Runtime.getRuntime().maxMemory() / 8));
 
   private JsonBodies() {}
 
@@ -63,8 +59,7 @@ final class JsonBodies {
         return action.apply(converter.apply(parseJson(body, type)));
       }
       reservation =
-          ACTION_HEAP
-              .getValue()
+          new RequestHeap(HeapUse.API_ACTIONS)
               .reserveValue(
                   () -> converter.apply(parseJson(body, type)),
                   value -> ACTION_COPY_COUNT * byteEstimator.applyAsLong(value));
@@ -127,8 +122,7 @@ final class JsonBodies {
   static <T> void sendListing(HttpCall call, Supplier<T> query, ToLongFunction<T> itemCounter)
       throws IOException {
     try (RequestHeap.Reservation<T> reservation =
-        LISTING_HEAP
-            .getValue()
+        new RequestHeap(HeapUse.API_LISTINGS)
             .reserveValue(query, value -> LISTED_ITEM_BYTES * itemCounter.applyAsLong(value))) {
       sendValue(call, reservation.value());
     }

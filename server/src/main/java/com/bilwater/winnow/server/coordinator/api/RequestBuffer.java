@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.runtime.NodeLocal;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,18 +19,12 @@ import java.util.concurrent.Semaphore;
 final class RequestBuffer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = 8 << 20;
   private static final int CHUNK_BYTES = 16 << 10;
-  private static final NodeLocal<Semaphore> SHARED_CHUNKS =
-      new NodeLocal<>(
-          () ->
-              new Semaphore(
-                  Math.clamp(
-                      Runtime.getRuntime().maxMemory() / 16 / CHUNK_BYTES, 0, Integer.MAX_VALUE)));
 
   /** Large requests are parsed one at a time, which bounds their total memory. */
   private static final NodeLocal<Semaphore> LARGE_REQUEST_PERMIT =
       new NodeLocal<>(() -> new Semaphore(1, true));
 
-  private int sharedChunkCount;
+  private final List<HeapAccount.Reservation> sharedChunks = new ArrayList<>();
   private boolean permitHeld;
 
   /**
@@ -41,8 +37,10 @@ final class RequestBuffer implements AutoCloseable {
       return chunks.getFirst();
     }
     while (chunks.getLast().length == CHUNK_BYTES) {
-      if (!permitHeld && SHARED_CHUNKS.getValue().tryAcquire()) {
-        sharedChunkCount++;
+      var chunk =
+          permitHeld ? null : HeapAccount.getInstance().tryReserve(HeapUse.API_BODIES, CHUNK_BYTES);
+      if (chunk != null) {
+        sharedChunks.add(chunk);
       } else {
         acquirePermit();
       }
@@ -69,7 +67,7 @@ final class RequestBuffer implements AutoCloseable {
 
   @Override
   public void close() {
-    SHARED_CHUNKS.getValue().release(sharedChunkCount);
+    sharedChunks.forEach(HeapAccount.Reservation::close);
     LARGE_REQUEST_PERMIT.getValue().release(permitHeld ? 1 : 0);
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
@@ -12,11 +13,15 @@ import com.bilwater.winnow.server.http.ResultAbsentException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The requests for a published result, which a worker serves. */
 final class ResultRoutes {
   private static final long MAX_CENTERS_BYTES = 4 << 20;
+
+  /** The heap for decoding the manifest of the widest result. */
+  private static final long MANIFEST_BYTES = 3 << 20;
 
   private final CoordinatorService service;
   private final HttpRelay relay;
@@ -35,8 +40,7 @@ final class ResultRoutes {
 
   void listParts(HttpCall call) throws IOException {
     StoredResult result = readResult(call);
-    ResultManifest manifest = result.decodeManifest();
-    ResultManifest.Table table = manifest.getTable(call.getQueryParameter("table"));
+
     List<WorkerInfo> workers =
         service.callLeader(leader -> leader.getFleet().listDownloadWorkers(result));
     Map<String, String> machineIds =
@@ -47,7 +51,28 @@ final class ResultRoutes {
                     .collect(
                         Collectors.toMap(
                             WorkerEntry::getId, worker -> worker.getInfo().machineId())));
-    JsonBodies.sendValue(call, ResultPartPlanner.planParts(manifest, table, workers, machineIds));
+    String tableName = call.getQueryParameter("table");
+    JsonBodies.sendValue(
+        call,
+        readManifest(
+            result,
+            manifest ->
+                ResultPartPlanner.planParts(
+                    manifest, manifest.getTable(tableName), workers, machineIds)));
+  }
+
+  /** Bounds the manifests that are decoded at once, so {@code reader} must not wait. */
+  private static <T> T readManifest(StoredResult result, Function<ResultManifest, T> reader)
+      throws IOException {
+    try (var _ = new RequestHeap(HeapUse.METADATA).reserveBytes(MANIFEST_BYTES)) {
+      return reader.apply(result.decodeManifest());
+    }
+  }
+
+  private static boolean hasFewCenters(ResultManifest manifest) {
+    ResultManifest.Table table = manifest.tables().getFirst();
+    return table.columns().getFirst().name().equals("center")
+        && table.csvBytes() <= MAX_CENTERS_BYTES;
   }
 
   private StoredResult readResult(HttpCall call) {
@@ -70,9 +95,7 @@ final class ResultRoutes {
   void relayCenters(HttpCall call) throws IOException {
     long jobId = JobRoutes.getJobId(call);
     StoredResult result = readResult(call);
-    ResultManifest.Table table = result.decodeManifest().tables().getFirst();
-    if (!table.columns().getFirst().name().equals("center")
-        || table.csvBytes() > MAX_CENTERS_BYTES) {
+    if (!readManifest(result, ResultRoutes::hasFewCenters)) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
           "The result of job %d is not a table of centers of at most %d bytes; download the result"

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 
 /**
@@ -13,6 +15,6 @@ public record LeaderSettings(
     String version, ReplicatedSettings initialSettings, long maxCatalogBytes) {
   /** Leaves the rest of the heap to the young generation, the log, the workers and requests. */
   public static long getMaxCatalogBytes(long heapBytes) {
-    return heapBytes / 7 * 3;
+    return new HeapAccount(heapBytes).getMaxBytes(HeapUse.CATALOG);
   }
 }

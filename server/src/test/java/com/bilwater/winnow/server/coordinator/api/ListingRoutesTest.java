@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.server.coordinator.CoordinatorCluster;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import java.nio.file.Path;
@@ -34,10 +35,10 @@ class ListingRoutesTest {
       // One reservation cannot take the whole capacity.
       long halfCapacityBytes = Runtime.getRuntime().maxMemory() / 16;
       try (var _ =
-              JsonBodies.LISTING_HEAP.getValue().reserveValue(Object::new, _ -> halfCapacityBytes);
+              new RequestHeap(HeapUse.API_LISTINGS)
+                  .reserveValue(Object::new, _ -> halfCapacityBytes);
           var _ =
-              JsonBodies.LISTING_HEAP
-                  .getValue()
+              new RequestHeap(HeapUse.API_LISTINGS)
                   .reserveValue(Object::new, _ -> halfCapacityBytes)) {
         Thread.startVirtualThread(request);
         assertThatThrownBy(() -> request.get(1, TimeUnit.SECONDS))

@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import java.lang.ref.WeakReference;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
@@ -13,7 +15,8 @@ import org.junit.jupiter.api.Timeout;
 class RequestHeapTest {
   private static final long CAPACITY_BYTES = 1 << 20;
 
-  private final RequestHeap heap = new RequestHeap(CAPACITY_BYTES);
+  private final RequestHeap heap =
+      new RequestHeap(new HeapAccount(8 * CAPACITY_BYTES), HeapUse.API_LISTINGS);
   private final BlockingQueue<WeakReference<Object>> createdValues = new LinkedBlockingQueue<>();
 
   @Test
