@@ -46,6 +46,19 @@ A repeated `worker://` submission calls every worker once, 32 at a time. This wa
 A changed permission or hard link, or an identical second export, refuses the attach. A worker that is down is assumed
 to be unchanged. An export that has deleted its old parts and written no new one yet counts as gone.
 
+## Replacement on the server
+
+Release 4.0.0 let each client cancel and delete a job before it submitted the replacement, which destroyed accepted jobs ([bug 524](bugs/batches/bug-524-retry-destroys-accepted-job.md)).
+Since 5.0.0 a submission names the job that it replaces. That id is the condition which a plain `retry_failed` member lacked: a delayed duplicate finds another job under the request id, and only attaches.
+
+- The replacement is an ordinary job with the same request id in its entry, so markers, batch cancellation and fair sharing need no special case. Its status shows an empty id until the acceptance.
+- `JobTable` moves the id while it applies the acceptance, so no further entry is needed, and no failover can fall between the two.
+- Two refusals need both jobs' listings: an overwritten S3 side input, and lost parts. They are decided in that entry too. A check at the submission would race with the earlier job's export.
+- A second client's replacement with equal options attaches to the pending one. Otherwise a scheduler that retries would restart the load each time.
+- A replaced export continues, and the replacement's lease waits for it, even if that export has not asked for its own yet.
+
+Clients still decide whether to ask, because only they can compare a local side input with the result.
+
 ## Related findings
 
 **Earlier results beside unresponsive centers.** `batch` left them in place, because the centers might link to them. They are now renamed to

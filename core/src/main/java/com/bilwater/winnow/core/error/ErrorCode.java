@@ -42,14 +42,15 @@ public enum ErrorCode {
       "Submit again, and keep the client running until the job is accepted."),
   OUTPUT_NOT_ALLOWED(
       "The output is outside `output-roots`, the bucket does not exist, the S3 credentials are"
-          + " missing or rejected, or an earlier result's extra table would stay.",
+          + " missing or rejected, or an earlier result would be replaced only in part.",
       "Correct the workers' settings, or delete the object that the message names."),
   OUTPUT_UNWRITABLE(
       "S3 failed or throttled the export, or the cleanup of an earlier one on its key, for"
           + " `wait-timeout`.",
       "Check the S3 endpoint. `winnow result` downloads a result that was published."),
   OUTPUT_CHANGED(
-      "Another program or cluster replaced an output while the job wrote it.",
+      "Another program or cluster replaced an output while the job wrote it, or before its"
+          + " submission was repeated.",
       "Give each writer its own key. `winnow result` downloads the result."),
   ROUND_LIMIT_EXCEEDED(
       "No plan fits `--max-rounds`.",
