@@ -41,6 +41,27 @@ class StoppedWorkerCapTest extends ScriptedScenario {
   }
 
   @Test
+  void successorAcceptsNoJobThatNeedsTheMachinesOfUnlistedWorkers() {
+    startCluster(8, 2, LARGE_DISK_BYTES);
+    cluster.attemptDelayMillis = attempt -> attempt.work() instanceof TaskWork.Compute ? 0 : 500;
+    submitJob(new JobShape(1, 16, 16, 50, false, 8), 300_000, 0.95);
+    loop.advanceTime(300);
+    int hostIndex = cluster.addresses.indexOf(getDriverHost().address);
+    List<SimulatedWorker> stoppedWorkers = new ArrayList<>();
+    for (int step = 0; step < 5; step++) {
+      stoppedWorkers.add(cluster.getWorker("worker-" + (hostIndex + 2 * step) % 16));
+    }
+    stoppedWorkers.forEach(SimulatedWorker::killProcess);
+    loop.advanceTime(60_000);
+
+    assertThat(getEntry().getState()).isEqualTo(JobState.LOADING);
+    assertThat(cluster.coordinator.leader.getJobStatus(getEntry()).progress().waitingFor())
+        .contains(stoppedWorkers.getFirst().address, "winnow cluster remove");
+    stoppedWorkers.forEach(cluster::restartWorker);
+    assertJobSucceeds();
+  }
+
+  @Test
   void successorUsesTheRemainingCapacityOfTheMachine() {
     startTightJobOnTheDriversMachine();
     waitForAcceptance();

@@ -39,6 +39,7 @@ public final class WorkerTable {
   private static final long CONTENDED_BYTES_PER_MILLI = 10_000;
 
   private static final int WORKERS_PER_IDLE_WORKER = 2;
+  private static final int MAX_NAMED_WORKERS = 8;
 
   private final DriverContext context;
   private final Map<String, WorkerState> workersById = new HashMap<>();
@@ -403,7 +404,7 @@ public final class WorkerTable {
   /** Returns the limits that a plan may choose from; see {@link MemoryTiers}. */
   public List<ClusterLimits> listMemoryTiers() {
     if (memberTiers.isEmpty()) {
-      memberTiers = listMemoryTiers(this::isMember);
+      memberTiers = listMemoryTiers(this::isMember, 0);
     }
     return memberTiers;
   }
@@ -419,12 +420,47 @@ public final class WorkerTable {
     return sharedMachines;
   }
 
-  /**
-   * Returns the tiers of the workers that match {@code filter}. A stopped worker's files can fill a
-   * machine that is otherwise up, so one machine is reserved if any has several workers. So are the
-   * machines of a zone that outnumbers all others together.
-   */
+  /** Returns the unlisted workers whose unknown files keep the rest of their machines from storing. */
+  private List<WorkerState> listBlockingWorkers() {
+    if (!sharedMachines || context.assignment.maxInputFraction() >= 1) {
+      return List.of();
+    }
+    Set<MachineLedger> upMachines = new HashSet<>();
+    ring.stream()
+        .filter(worker -> !worker.isLost() && worker.isRecordCountKnown())
+        .forEach(worker -> upMachines.add(worker.getMachine()));
+    return ring.stream()
+        .filter(worker -> !worker.isRecordCountKnown())
+        .filter(worker -> upMachines.contains(worker.getMachine()))
+        .toList();
+  }
+
+  /** Returns a clause for the subject of a wait that names such workers, or an empty string. */
+  public String describeBlockingWorkers() {
+    List<String> ids =
+        listBlockingWorkers().stream()
+            .limit(MAX_NAMED_WORKERS)
+            .map(worker -> worker.getInfo().id())
+            .toList();
+    return ids.isEmpty()
+        ? ""
+        : ", but the machines of %s count as full until those workers return or 'winnow cluster remove' removes them"
+            .formatted(ids);
+  }
+
+  /** Returns the tiers of the workers that match {@code filter} and can store now. */
   public List<ClusterLimits> listMemoryTiers(Predicate<WorkerState> filter) {
+    return listMemoryTiers(
+        filter,
+        (int) listBlockingWorkers().stream().map(WorkerState::getMachine).distinct().count());
+  }
+
+  /**
+   * A stopped worker's files can fill a machine that is otherwise up, so one machine is reserved if
+   * any has several workers, or the {@code fullMachineCount} that count as full. So are the machines
+   * of a zone that outnumbers all others together.
+   */
+  private List<ClusterLimits> listMemoryTiers(Predicate<WorkerState> filter, int fullMachineCount) {
     // A worker whose drain waits for this job counts like one that is down.
     List<WorkerInfo> workers =
         ring.stream()
@@ -433,7 +469,7 @@ public final class WorkerTable {
             .map(info -> precedesDrain(info) ? info.withState(info.state()) : info)
             .toList();
     int reservedCount =
-        (sharedMachines ? 1 : 0)
+        (sharedMachines ? Math.max(1, fullMachineCount) : 0)
             + (severalMemberZones
                 ? ReplicaPlanner.countUnmatchedMachines(
                     workers.stream().filter(worker -> worker.drainJobId() == null).toList())

@@ -603,7 +603,8 @@ public final class Placement {
               + context.assignment.maxInputFraction()
               + "; "
               + workers.getUpMachineCount()
-              + " are up");
+              + " are up"
+ + workers.describeBlockingWorkers());
     }
   }
 }

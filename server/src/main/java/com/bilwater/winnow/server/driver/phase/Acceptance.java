@@ -148,8 +148,8 @@ final class Acceptance implements CommitQueue.Commit {
     if (choice == null) {
       job.context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
-          "workers that are down, without which the job does not fit; %d of %d machines are up"
-              .formatted(upTiers.getFirst().machineCount(), memberTiers.getFirst().machineCount()));
+          "workers that are down, without which the job does not fit; %d of %d machines are up%s"
+              .formatted(upTiers.getFirst().machineCount(), memberTiers.getFirst().machineCount(), job.workers.describeBlockingWorkers()));
     }
     return choice != null;
   }

@@ -64,7 +64,7 @@ record Planner(
                     spec,
                     statistics,
                     limits.withReservedMachines(
-                        limits.reservedMachineCount() + missingMachineCount))
+                        Math.max(limits.reservedMachineCount() + missingMachineCount, tiers.getFirst().reservedMachineCount())))
                 .isPresent();
     return fits
         ? Admission.findPlan(algorithm, spec, statistics, limits)
