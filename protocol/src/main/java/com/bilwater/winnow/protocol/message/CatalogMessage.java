@@ -219,11 +219,24 @@ public sealed interface CatalogMessage extends Message {
    * Sets the disk space that a LOADING job may use on all workers together. The reply is {@code
    * INSUFFICIENT_DISK} if {@code requiredBytes} would not fit even after all other jobs have ended.
    *
-   * @param diskBytes the job gets this much, or else all the space there is
+   * @param diskBytes the job gets this much, or else all the space there is; 0 for a small job,
+   *     which uses the space that is never reserved
    * @param resultBytes the size of the result, which must fit on three machines; 0 while unknown
+   * @param inputBytes the size of one of the input's {@code inputReplicaCount} replicas; 0 while
+   *     unknown
    */
-  record ReserveDisk(JobLease lease, long requiredBytes, long diskBytes, long resultBytes)
-      implements DriverRequest {}
+  record ReserveDisk(
+      JobLease lease,
+      long requiredBytes,
+      long diskBytes,
+      long resultBytes,
+      long inputBytes,
+      int inputReplicaCount)
+      implements DriverRequest {
+    public ReserveDisk(JobLease lease, long requiredBytes, long diskBytes, long resultBytes) {
+      this(lease, requiredBytes, diskBytes, resultBytes, 0, 0);
+    }
+  }
 
   /** The job must delete what it stores and ask again, because other jobs have the space. */
   record DiskQueued() implements CatalogMessage {}

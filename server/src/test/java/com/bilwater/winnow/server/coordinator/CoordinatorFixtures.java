@@ -105,7 +105,7 @@ public final class CoordinatorFixtures {
         membershipVersion,
         true,
         false,
-        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20, 0, "", 0),
+        new MembershipMessage.WorkerUsage(0, 0, 1, 1, worker.diskBytes() - 1, 0, "", 0),
         drivers,
         List.of(),
         heldJobs,

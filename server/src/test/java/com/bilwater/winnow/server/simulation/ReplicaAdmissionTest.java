@@ -7,6 +7,8 @@ import com.bilwater.winnow.protocol.api.JobState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admission counts the space of a second zone and of a third input replica. */
 class ReplicaAdmissionTest extends ZoneScenario {
@@ -61,6 +63,34 @@ class ReplicaAdmissionTest extends ZoneScenario {
 
     assertThat(loop.runUntil(cluster::isQuiescent, 1_200_000)).isTrue();
     assertThat(jobs).allMatch(queued -> queued.input.accepted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {DISK_BYTES * 8, DISK_BYTES << 12})
+  void refusesAJobAfterOtherFilesHaveFilledTheDisks(long initialDiskBytes) {
+    startCluster(4, 1, initialDiskBytes);
+    resizeDisks(DISK_BYTES / 4);
+    // The input fits, but its shuffle does not.
+    submitJob(new JobShape(2, 8, 8, 50, false, 8), ROW_COUNT * 9 / 10, 1);
+
+    assertRefusedWithin(150_000, ErrorCode.INSUFFICIENT_DISK, "bytes of disk space");
+  }
+
+  @Test
+  void acceptsAJobOnceSpaceHasBeenFreed() {
+    startCluster(4, 1, DISK_BYTES);
+    resizeDisks(DISK_BYTES / 16);
+    List.copyOf(cluster.getWorkers()).forEach(worker -> cluster.restartInZone(worker, ""));
+    loop.advanceTime(5000);
+    resizeDisks(DISK_BYTES);
+    submitJob(SMALL_RESULT, ROW_COUNT, 1);
+
+    assertJobSucceeds();
+  }
+
+  private void resizeDisks(long diskBytes) {
+    cluster.getWorkers().forEach(worker -> worker.disk.capacityBytes = diskBytes);
+    loop.advanceTime(5000);
   }
 
   @Test

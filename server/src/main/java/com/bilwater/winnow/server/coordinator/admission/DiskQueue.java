@@ -23,6 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants disk reservations by priority and age, while they fit beside the retained results.
@@ -61,31 +64,39 @@ public final class DiskQueue {
     waitersByJobId
         .values()
         .removeIf(waiter -> nowMillis - waiter.requestMillis() > WAITER_TIMEOUT_MILLIS);
-    if (request.diskBytes() == 0 && request.requiredBytes() == 0) {
+    ReservableSpace space = new ReservableSpace(catalog.getWorkers().getEntries(), detector);
+    boolean small = request.diskBytes() == 0;
+    long totalBytes =
+        catalog.getWorkers().getEntries().stream()
+            .mapToLong(worker -> space.getMaxBytes(worker.getInfo()))
+            .sum();
+    if (request.requiredBytes() > totalBytes) {
+      releaseReservation(job);
+      onReply.accept(new CatalogMessage.DiskExceeded(totalBytes));
+      return;
+    }
+    String spreadShortage = small ? null : findSpreadShortage(request, space);
+    if (spreadShortage != null) {
+      refuseJob(job, spreadShortage, onReply);
+      return;
+    }
+    // A small job may also use the space that is never reserved.
+    long capacityBytes =
+        small ? countDiskBytes(space) - countRetainedBytes() : getCapacityBytes(space);
+    if (request.requiredBytes() > Math.max(0, capacityBytes)) {
+      releaseReservation(job);
+      throw new WinnowException(
+          ErrorCode.INSUFFICIENT_DISK,
+          "the workers that are up have %d bytes for replicas on distinct machines beside retained results; delete finished jobs or add workers"
+              .formatted(capacityBytes));
+    }
+    if (small) {
       releaseReservation(job);
       onReply.accept(
           reserveResultSpace(job, request.resultBytes())
               ? new Message.Ack()
               : enqueueJob(job, 0, request.resultBytes()));
       return;
-    }
-    ReservableSpace space = new ReservableSpace(catalog.getWorkers().getEntries(), detector);
-    long totalBytes =
-        catalog.getWorkers().getEntries().stream()
-            .mapToLong(worker -> space.getBytes(worker.getInfo()))
-            .sum();
-
-    long capacityBytes = getCapacityBytes(space);
-    if (request.requiredBytes() > capacityBytes) {
-      releaseReservation(job);
-      if (request.requiredBytes() > totalBytes) {
-        onReply.accept(new CatalogMessage.DiskExceeded(totalBytes));
-        return;
-      }
-      throw new WinnowException(
-          ErrorCode.INSUFFICIENT_DISK,
-          "the workers that are up have %d bytes for replicas on distinct machines beside retained results; delete finished jobs or add workers"
-              .formatted(capacityBytes));
     }
     JobEntry replaced =
         job.isPendingReplacement()
@@ -94,8 +105,11 @@ public final class DiskQueue {
     if (replaced != null && !replaced.isFinished()) {
       capacityBytes = Math.max(0, capacityBytes - replaced.driver().diskBytes());
       if (request.requiredBytes() > capacityBytes) {
-        refuseReplacement(job, replaced, request.requiredBytes(), capacityBytes);
-        onReply.accept(new CatalogMessage.DiskQueued());
+        refuseJob(
+            job,
+            "The job needs %d bytes of disk space, but %d are left beside job %d, which continues until its replacement is accepted; run 'winnow cancel %3$d' or wait for that job, and repeat the command"
+                .formatted(request.requiredBytes(), capacityBytes, replaced.id()),
+            onReply);
         return;
       }
     }
@@ -124,15 +138,45 @@ public final class DiskQueue {
     onReply.accept(enqueueJob(job, diskBytes, request.resultBytes()));
   }
 
-  private void refuseReplacement(
-      JobEntry job, JobEntry replaced, long requiredBytes, long freeBytes) {
+  private void refuseJob(JobEntry job, String message, Consumer<Message> onReply) {
     appender.proposeRecord(
-        new CatalogRecord.EndJob(
-            job.id(),
-            new Reason(
-                ErrorCode.INSUFFICIENT_DISK,
-                "The job needs %d bytes of disk space, but %d are left beside job %d, which continues until its replacement is accepted; run 'winnow cancel %3$d' or wait for that job, and repeat the command"
-                    .formatted(requiredBytes, freeBytes, replaced.id()))));
+        new CatalogRecord.EndJob(job.id(), new Reason(ErrorCode.INSUFFICIENT_DISK, message)));
+    onReply.accept(new CatalogMessage.DiskQueued());
+  }
+
+  /**
+   * Returns why the input can never be on distinct machines, or the input and the result never in a
+   * second zone, or null. Members that are down count, so that a passing failure refuses no job.
+   */
+  private @Nullable String findSpreadShortage(
+      CatalogMessage.ReserveDisk request, ReservableSpace space) {
+    if (request.inputBytes() == 0) {
+      return null;
+    }
+    ReplicaSpace memberSpace =
+        createReplicaSpace(
+            worker -> worker.state() != WorkerInfo.State.REMOVED, space::getMaxBytes);
+    long machineLimit = memberSpace.computeMachineLimit(request.inputReplicaCount());
+    if (request.inputBytes() > machineLimit) {
+      return "The input has %d bytes, but only %d fit on %d machines each; add workers or disk space"
+          .formatted(request.inputBytes(), machineLimit, request.inputReplicaCount());
+    }
+    long replicaBytes = request.inputBytes() + request.resultBytes();
+    long zoneLimit = memberSpace.computeZoneLimit();
+    return replicaBytes > zoneLimit && estimateZoneCapacityBytes(space) < Long.MAX_VALUE
+        ? "A replica of the input and the result takes up to %d bytes, but the workers outside zone %s have %d bytes for jobs; add workers or disk space in another zone"
+            .formatted(replicaBytes, memberSpace.findLargestZone(), zoneLimit)
+        : null;
+  }
+
+  private ReplicaSpace createReplicaSpace(
+      Predicate<WorkerInfo> filter, ToLongFunction<WorkerInfo> getBytes) {
+    ReplicaSpace space = new ReplicaSpace();
+    catalog.getWorkers().getEntries().stream()
+        .map(WorkerEntry::getInfo)
+        .filter(filter)
+        .forEach(worker -> space.addWorker(worker, getBytes.applyAsLong(worker)));
+    return space;
   }
 
   private Message enqueueJob(JobEntry job, long diskBytes, long resultBytes) {
@@ -231,20 +275,26 @@ public final class DiskQueue {
 
   /**
    * Returns the reservations that may be granted together, because half of their bytes fit outside
-   * the largest zone. A job that reserves more runs alone.
+   * the largest zone. A job that reserves more runs alone. There is no limit while only one zone is
+   * up.
    */
   private long estimateZoneCapacityBytes(ReservableSpace space) {
-    ReplicaSpace replicaSpace = new ReplicaSpace();
-    catalog.getWorkers().getEntries().stream()
-        .map(WorkerEntry::getInfo)
-        .filter(WorkerEligibility::isInService)
-        .forEach(worker -> replicaSpace.addWorker(worker, space.getBytes(worker)));
-    long limitBytes = replicaSpace.computeZoneLimit();
+    long limitBytes =
+        createReplicaSpace(WorkerEligibility::isInService, space::getBytes).computeZoneLimit();
     if (limitBytes == Long.MAX_VALUE) {
       return limitBytes;
     }
-    long retainedBytes = listResults().stream().mapToLong(StoredResult::diskBytes).sum();
-    return Math.max(1, 2 * (limitBytes - retainedBytes / StoredResult.TARGET_REPLICA_COUNT));
+    return Math.max(1, 2 * (limitBytes - countRetainedBytes() / StoredResult.TARGET_REPLICA_COUNT));
+  }
+
+  private long countDiskBytes(ReservableSpace space) {
+    return catalog.getWorkers().getEntries().stream()
+        .mapToLong(worker -> space.getDiskBytes(worker.getInfo()))
+        .sum();
+  }
+
+  private long countRetainedBytes() {
+    return listResults().stream().mapToLong(StoredResult::diskBytes).sum();
   }
 
   private List<StoredResult> listResults() {

@@ -63,6 +63,10 @@ public final class WorkerDisk {
     return replicaCount > 0;
   }
 
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
   public void recordFreeBytes(long freeBytes) {
     limitBytes = storedBytes + freeBytes;
   }

@@ -420,7 +420,9 @@ public final class WorkerTable {
     return sharedMachines;
   }
 
-  /** Returns the unlisted workers whose unknown files keep the rest of their machines from storing. */
+  /**
+   * Returns the unlisted workers whose unknown files keep the rest of their machines from storing.
+   */
   private List<WorkerState> listBlockingWorkers() {
     if (!sharedMachines || context.assignment.maxInputFraction() >= 1) {
       return List.of();
@@ -457,8 +459,8 @@ public final class WorkerTable {
 
   /**
    * A stopped worker's files can fill a machine that is otherwise up, so one machine is reserved if
-   * any has several workers, or the {@code fullMachineCount} that count as full. So are the machines
-   * of a zone that outnumbers all others together.
+   * any has several workers, or the {@code fullMachineCount} that count as full. So are the
+   * machines of a zone that outnumbers all others together.
    */
   private List<ClusterLimits> listMemoryTiers(Predicate<WorkerState> filter, int fullMachineCount) {
     // A worker whose drain waits for this job counts like one that is down.

@@ -25,23 +25,28 @@ public final class DiskReservation {
   private @Nullable Message lastReply;
   private long nextRequestMillis;
 
-  /**
-   * Prepares the request.
-   *
-   * @throws WinnowException if {@code requiredBytes} exceeds the cluster's disks
-   */
+  /** Prepares the request; see {@link CatalogMessage.ReserveDisk}. */
   public DiskReservation(
       DriverContext context,
       WorkerTable workers,
       long requiredBytes,
       long diskBytes,
-      long resultBytes) {
+      long resultBytes,
+      long inputBytes) {
     this.context = context;
-    long capacityBytes = DiskCapacity.requireCapacity(workers.getRing(), requiredBytes);
+    long capacityBytes =
+        workers.getRing().stream()
+            .mapToLong(worker -> worker.getInfo().getReservableDiskBytes())
+            .sum();
     boolean small = diskBytes <= capacityBytes / workers.getRing().size() / SMALL_JOB_DIVISOR;
     request =
         new CatalogMessage.ReserveDisk(
-            context.lease, small ? 0 : requiredBytes, small ? 0 : diskBytes, resultBytes);
+            context.lease,
+            requiredBytes,
+            small ? 0 : diskBytes,
+            resultBytes,
+            inputBytes,
+            context.assignment.inputPolicy().replicaCount());
     if (small && resultBytes == 0) {
       lastReply = new Message.Ack();
     }

@@ -91,10 +91,10 @@ public final class Upload {
     double fraction = capped ? context.assignment.maxInputFraction() : 1;
     // The conversion saturates where a sum of longs would overflow.
     totalBytes = (long) files.stream().mapToDouble(InputFile::sizeBytes).sum();
-    DiskCapacity.requireCapacity(workers.getRing(), totalBytes);
     double capBytes = fraction * totalBytes;
     long maxChunkBytes = Math.max(DEFAULT_CHUNK_BYTES, totalBytes / MAX_FULL_CHUNK_COUNT);
     if (maxChunkBytes > MAX_CHUNK_BYTES) {
+      DiskCapacity.requireCapacity(workers.getRing(), totalBytes);
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
           "The upload has %d bytes, but the limit is %d; put the input where the workers can read it"

@@ -604,7 +604,7 @@ public final class Placement {
               + "; "
               + workers.getUpMachineCount()
               + " are up"
- + workers.describeBlockingWorkers());
+              + workers.describeBlockingWorkers());
     }
   }
 }

@@ -13,7 +13,6 @@ import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
-import com.bilwater.winnow.server.driver.cluster.DiskCapacity;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.Manifest;
@@ -139,17 +138,16 @@ final class Acceptance implements CommitQueue.Commit {
         planner.requirePlan(memberTiers);
       } else {
         choice = findEarlierChoice(healthyTiers.isEmpty() ? upTiers : healthyTiers).orElse(choice);
-        // A total that exceeds all disks has the more useful refusal.
-        DiskCapacity.requireCapacity(job.workers.getRing(), getPlannedDiskBytes());
-        DiskCapacity.requireSpread(
-            job.workers, countLoadedBytes(), replicaCount, getPlannedResultBytes());
       }
     }
     if (choice == null) {
       job.context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
           "workers that are down, without which the job does not fit; %d of %d machines are up%s"
-              .formatted(upTiers.getFirst().machineCount(), memberTiers.getFirst().machineCount(), job.workers.describeBlockingWorkers()));
+              .formatted(
+                  upTiers.getFirst().machineCount(),
+                  memberTiers.getFirst().machineCount(),
+                  job.workers.describeBlockingWorkers()));
     }
     return choice != null;
   }
@@ -175,7 +173,7 @@ final class Acceptance implements CommitQueue.Commit {
     return getChoice().limits();
   }
 
-  private long countLoadedBytes() {
+  long countLoadedBytes() {
     return Block.countBytes(loadStage.getBlocks(_ -> true));
   }
 

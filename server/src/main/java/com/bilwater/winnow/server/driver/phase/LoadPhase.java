@@ -203,7 +203,8 @@ public final class LoadPhase implements Phase {
               job.workers,
               plannedBytes,
               plannedBytes,
-              acceptance.getPlannedResultBytes());
+              acceptance.getPlannedResultBytes(),
+              acceptance.countLoadedBytes());
     }
     if (computePhase == null) {
       DiskReservation planned = Objects.requireNonNull(reservation);
@@ -369,7 +370,8 @@ public final class LoadPhase implements Phase {
               job.workers,
               Math.max(minDiskBytes, mainLoader.getUploadBytes()),
               Math.max(minDiskBytes, estimatedBytes),
-              resultBytes);
+              resultBytes,
+              0);
     }
     loadAdmitted = loadAdmitted || (reservation != null && reservation.ensureGranted());
     if (!loadAdmitted && reservation != null && reservation.isQueued()) {

@@ -64,7 +64,9 @@ record Planner(
                     spec,
                     statistics,
                     limits.withReservedMachines(
-                        Math.max(limits.reservedMachineCount() + missingMachineCount, tiers.getFirst().reservedMachineCount())))
+                        Math.max(
+                            limits.reservedMachineCount() + missingMachineCount,
+                            tiers.getFirst().reservedMachineCount())))
                 .isPresent();
     return fits
         ? Admission.findPlan(algorithm, spec, statistics, limits)
