@@ -31,7 +31,24 @@ class SealTest(unittest.TestCase):
         seal = {"input_version": "night 9", "shard_index": 0, "shard_count": 0, "part_count": 2, "byte_count": 8}
         for waiting in (False, True):
             upload = LocalInput(str(self.directory), {}, waiting, "night 9").find_upload()
-            self.assertEqual(upload and upload.offer["marker"], {"version": f"{len(SEAL)}:10", "seal": seal})
+            marker = {"version": f"{len(SEAL)}:10", "real_location": str(self.directory.resolve() / "_SUCCESS"), "modification_millis": 0}
+            self.assertEqual(upload and upload.offer["marker"], marker | {"seal": seal})
+
+    def test_offers_the_checksums_of_the_selected_parts(self) -> None:
+        (self.directory / "_SUCCESS").write_text(SEAL.replace("seal-1", "seal-2").replace("4 a", "4 0000000a a").replace("4 d", "4 0000000d d"))
+        for suffix, expected_checksums in [("", "0000000a0000000d"), ("/day=*", "0000000d")]:
+            upload = LocalInput(f"{self.directory}{suffix}", {}, False, "night 9").find_upload()
+            self.assertIn(f"'part_checksums': '{expected_checksums}'", str(upload and upload.offer["marker"]))
+
+    def test_leaves_the_failure_of_an_awaited_export_to_the_cluster(self) -> None:
+        (self.directory / "README.md").write_text("text")
+        upload = LocalInput(str(self.directory), {}, True).find_upload()
+        self.assertTrue(upload and upload.offer["marker"] and upload.failure and upload.failure.code == "INPUT_AMBIGUOUS")
+
+    def test_ignores_any_failure_of_a_side_input_during_the_wait(self) -> None:
+        (self.directory / "a.csv.tmp").write_text("1,2")
+        upload = LocalInput(f"{self.directory}/absent", {"previous": str(self.directory)}, True).find_upload()
+        self.assertEqual(upload and (upload.offer["side_files"], upload.failure), ([], None))
 
     def test_refuses_every_truncation(self) -> None:
         for name in ("a.csv", "_SUCCESS"):

@@ -23,7 +23,7 @@ from .listing import list_parts
 from .model import SIDE_INPUT_KEYS, Job, WinnowError
 from .tables import replace_tables, require_outside_inputs
 from .transport import RetrySchedule, TransientError, Transport
-from .upload import LocalInput, Upload, resolve_location
+from .upload import LocalInput, Upload, describe_failure, resolve_location
 
 MANIFEST_KEYS_BY_MEMBER = {
     "parameters": "parameter",
@@ -292,7 +292,7 @@ class Client:
             earlier_job = self._find_job(request_id)
             if not earlier_job or earlier_job.state == "LOADING" or replaced_job:
                 raise
-            upload, offer = None, {"files": [], "failure": _describe_failure(error)}
+            upload, offer = None, {"files": [], "failure": describe_failure(error)}
         request["files_withheld"] = (not (offer and offer["files"]) and _has_local_files(local_input.location)) or bool(
             offer and "failure" in offer and any(map(_has_local_files, local_input.side_locations.values()))
         )
@@ -305,6 +305,9 @@ class Client:
         waiting_offer = request["upload"] if job.is_waiting_for_input else None
         while job.state == "LOADING":
             if not job.is_waiting_for_input:
+                if upload and upload.failure and upload.offer != waiting_offer:
+                    # The job is loading another listing.
+                    raise upload.failure
                 job = self._await_acceptance(job, request, upload, poll)
                 continue
             job = self._poll_next_status(job, "accepted", poll)
@@ -317,13 +320,15 @@ class Client:
                 if upload and upload.offer != waiting_offer:
                     job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
                     waiting_offer = upload.offer if job.is_waiting_for_input else None
+        if job.state == "REFUSED" and upload and upload.failure and upload.offer != waiting_offer:
+            raise upload.failure
         return job
 
     def _report_failure(self, job: Job, request: dict[str, object], offer: Mapping[str, object], error: WinnowError) -> Job:
         """Refuses a LOADING job and raises error. Returns a job whose upload another client has finished."""
         job = self._poll_job(job.id, _get_identity(job), "accepted", 0)
         if job.state == "LOADING":
-            job = self._request_job("POST", "/v1/jobs", dict(request, upload=dict(offer, failure=_describe_failure(error))))
+            job = self._request_job("POST", "/v1/jobs", dict(request, upload=dict(offer, failure=describe_failure(error))))
         if job.state in ("LOADING", "REFUSED"):
             raise error
         return job
@@ -420,10 +425,6 @@ def _has_local_files(location: str) -> bool:
         return error.code == "INPUT_INCOMPLETE"
     except OSError:
         return False
-
-
-def _describe_failure(error: WinnowError) -> dict[str, str]:
-    return {"code": error.code, "message": str(error).removeprefix(f"{error.code}: ")}
 
 
 def _encode_value(value: object) -> object:

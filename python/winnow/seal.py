@@ -10,8 +10,9 @@ from .globs import GlobState
 from .listing import resolve_marker
 from .model import WinnowError
 
-HEADER = re.compile(r"winnow-seal-1(?: shard=(\d{1,9})/([1-9]\d{0,8}))? parts=(\d{1,18}) bytes=(\d{1,18}) input-version=(.+)\n", re.ASCII)
-PART_LINE = re.compile(r"(\d{1,18}) (.+)\n", re.ASCII)
+HEADER = re.compile(r"winnow-seal-[12](?: shard=(\d{1,9})/([1-9]\d{0,8}))? parts=(\d{1,18}) bytes=(\d{1,18}) input-version=(.+)\n", re.ASCII)
+PART_LINE = re.compile(r"(\d{1,18}) ()(.+)\n", re.ASCII)
+CHECKSUMMED_PART_LINE = re.compile(r"(\d{1,18}) ([0-9a-fA-F]{8}) (.+)\n", re.ASCII)
 MAX_LINE_BYTES = 16 * 1024
 
 
@@ -23,8 +24,9 @@ class IncompleteExportError(WinnowError):
 
 
 def check_seal(location: str, input_version: str, parts: list[Path] | None = None) -> dict[str, object]:
-    """Returns the header of the input's seal. parts, if given, must be the sealed parts that location selects."""
+    """Returns the members that the seal adds to an offer's marker. parts, if given, must be the sealed parts that location selects."""
     marker = resolve_marker(Path(location))
+    members: dict[str, object] = {}
     try:
         with open(marker, "rb") as file:
             header = HEADER.fullmatch(_read_line(file))
@@ -33,8 +35,11 @@ def check_seal(location: str, input_version: str, parts: list[Path] | None = Non
                 raise IncompleteExportError(f"a seal with input_version '{input_version}' in {marker}, which {found}")
             shard_index, shard_count, part_count, byte_count = (int(field or 0) for field in header.groups()[:4])
             if parts is not None:
-                sizes_by_name = _read_parts(file, marker, part_count, byte_count)
-                _compare_parts(location, marker.parent, sizes_by_name, parts)
+                checksummed = header[0].startswith("winnow-seal-2 ")
+                parts_by_name = _read_parts(file, CHECKSUMMED_PART_LINE if checksummed else PART_LINE, marker, part_count, byte_count)
+                _compare_parts(location, marker.parent, {name: size for name, (size, _) in parts_by_name.items()}, parts)
+                if checksummed:
+                    members["part_checksums"] = "".join(parts_by_name[str(part.relative_to(marker.parent))][1] for part in parts)
     except FileNotFoundError as error:
         raise IncompleteExportError(str(error.filename)) from error
     if shard_count > 1:
@@ -43,26 +48,28 @@ def check_seal(location: str, input_version: str, parts: list[Path] | None = Non
             f"{location} is sealed as shard {shard_index}/{shard_count} of an export; read all shards with "
             f"worker://{location}, or seal it without --shard",
         )
-    return {
+    members["seal"] = {
         "input_version": input_version,
         "shard_index": shard_index,
         "shard_count": shard_count,
         "part_count": part_count,
         "byte_count": byte_count,
     }
+    return members
 
 
 def _read_line(file: BinaryIO) -> str:
     return file.readline(MAX_LINE_BYTES).decode(errors="replace")
 
 
-def _read_parts(file: BinaryIO, marker: Path, part_count: int, byte_count: int) -> dict[str, int]:
-    sizes_by_name: dict[str, int] = {}
-    while len(sizes_by_name) < part_count and (fields := PART_LINE.fullmatch(_read_line(file))):
-        sizes_by_name[fields[2].replace("%0A", "\n").replace("%25", "%")] = int(fields[1])
-    if len(sizes_by_name) != part_count or sum(sizes_by_name.values()) != byte_count or file.read(1):
+def _read_parts(file: BinaryIO, line_pattern: re.Pattern[str], marker: Path, part_count: int, byte_count: int) -> dict[str, tuple[int, str]]:
+    """Returns the size and the checksum of each part."""
+    parts_by_name: dict[str, tuple[int, str]] = {}
+    while len(parts_by_name) < part_count and (fields := line_pattern.fullmatch(_read_line(file))):
+        parts_by_name[fields[3].replace("%0A", "\n").replace("%25", "%")] = (int(fields[1]), fields[2])
+    if len(parts_by_name) != part_count or sum(size for size, _ in parts_by_name.values()) != byte_count or file.read(1):
         raise IncompleteExportError(f"an intact seal in {marker}, whose lines differ from its {part_count} parts of {byte_count} bytes")
-    return sizes_by_name
+    return parts_by_name
 
 
 def _compare_parts(location: str, directory: Path, sizes_by_name: dict[str, int], parts: list[Path]) -> None:

@@ -6,7 +6,7 @@ import json
 import os
 import string
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -27,10 +27,10 @@ MAX_COMPRESSED_OFFER_BYTES = 1_000_000
 MAX_CONCURRENT_CHUNKS = 4
 
 
-def _fits_request(files: list[dict[str, object]]) -> bool:
+def _fits_request(files: list[dict[str, object]], marker: dict[str, object] | None) -> bool:
     if len(files) > MAX_OFFERED_FILES:
         return False
-    text = json.dumps(files).encode()
+    text = json.dumps([files, marker]).encode()
     return len(text) <= MAX_OFFER_BYTES and len(zlib.compress(text)) <= MAX_COMPRESSED_OFFER_BYTES
 
 
@@ -39,19 +39,21 @@ class Upload:
 
     def __init__(self, paths: list[Path], side_paths: Mapping[str, list[Path]], marker: dict[str, object] | None = None) -> None:
         """side_paths has the files of each side input by name."""
+        self.failure: WinnowError | None = None
         all_side_paths = [path for listed_paths in side_paths.values() for path in listed_paths]
         self._files = {str(path): _describe_file(path) for path in paths + all_side_paths}
         # A copy or a rewrite can keep the size and the modification time, but not the change time.
         self._change_times = {str(path): path.stat().st_ctime_ns for path in paths + all_side_paths}
         self._paths, self._side_paths, self._marker = paths, side_paths, marker
+        # Only the workers can read more files, and the sum shows whether they see these.
+        offered = _fits_request([self._files[str(path)] for path in paths + all_side_paths], marker)
         self.offer: dict[str, object] = {
-            # Only the workers can read more files, and the sum shows whether they see these.
-            "files": [self._files[str(path)] for path in paths] if _fits_request([self._files[str(path)] for path in paths + all_side_paths]) else [],
+            "files": [self._files[str(path)] for path in paths] if offered else [],
             "side_files": [self._files[str(path)] for path in all_side_paths],
             "forced": False,
             "change_time_sum": self._sum_change_times(paths),
             "side_change_time_sum": self._sum_change_times(all_side_paths),
-            "marker": marker,
+            "marker": marker if offered or marker is None else marker | {"part_checksums": None},
         }
         if len(side_paths) > 1:
             self.offer["side_ranges"] = dict(self._list_side_ranges())
@@ -130,12 +132,43 @@ class LocalInput:
 
     def find_upload(self) -> Upload | None:
         """Returns None if there is nothing to offer. Until an awaited export is complete, only side files are offered."""
+        marker = self._find_awaited_marker()
         try:
-            paths, marker = self._list_export()
-            side_paths = {name: _list_side_parts(location, self.waiting and not paths) for name, location in self.side_locations.items()}
+            return self._create_upload(self._list_export)
+        except WinnowError as error:
+            if marker is None:
+                raise
+            # An export that starts again replaces its marker before its parts.
+            if marker != self._find_awaited_marker():
+                return self._create_upload(lambda: ([], None))
+            # The cluster ignores the failure of an export that cannot end the wait.
+            upload = Upload([], {}, marker)
+            upload.failure = error
+            upload.offer["failure"] = describe_failure(error)
+            return upload
+
+    def _find_awaited_marker(self) -> dict[str, object] | None:
+        try:
+            marker = _describe_marker(self.location) if self.waiting and self.location.startswith("/") else None
+            return marker | check_seal(self.location, self.input_version) if marker and self.input_version is not None else marker
+        except (OSError, WinnowError):
+            return None
+
+    def _create_upload(self, list_export: Callable[[], tuple[list[Path], dict[str, object] | None]]) -> Upload | None:
+        try:
+            paths, marker = list_export()
+            try:
+                side_paths = {name: _list_visible_parts(location) for name, location in self.side_locations.items()}
+                upload = Upload(paths, side_paths, marker)
+            except (OSError, WinnowError):
+                # While the job waits for its main input, a side input may be in any state of its writing.
+                if paths or not self.waiting:
+                    raise
+                side_paths = {name: [] for name in self.side_locations}
+                upload = Upload(paths, side_paths, marker)
             # An empty offer gives this client time for side files that appear with the marker.
             awaits_side_files = self.waiting and any(location.startswith("/") for location in self.side_locations.values())
-            return Upload(paths, side_paths, marker) if paths or any(side_paths.values()) or awaits_side_files else None
+            return upload if paths or any(side_paths.values()) or awaits_side_files else None
         except OSError as error:
             # Without an offer, the workers would read whatever they have at that path.
             raise WinnowError("INPUT_UNREADABLE", f"Cannot list input {self.location}: {error}") from error
@@ -176,17 +209,23 @@ class LocalInput:
             if error.code in ("INPUT_INCOMPLETE", "INPUT_CHANGED"):
                 raise IncompleteExportError(f"the end of the export ({error})") from error
             raise
-        marker["seal"] = check_seal(self.location, self.input_version, paths)
+        marker.update(check_seal(self.location, self.input_version, paths))
         return paths
 
 
 def _describe_marker(location: str) -> dict[str, object] | None:
     path = find_marker(location)
+    if path is None:
+        return None
     try:
-        file = _describe_file(path) if path else None
+        file = _describe_file(path)
     except FileNotFoundError:
         return None
-    return {"version": f"{file['size_bytes']}:{file['version']}"} if file else None
+    return {
+        "version": f"{file['size_bytes']}:{file['version']}",
+        "real_location": os.path.realpath(path),
+        "modification_millis": int(str(file["version"]), 36) // 10**6,
+    }
 
 
 def _is_visible(location: str) -> bool:
@@ -197,14 +236,8 @@ def _is_visible(location: str) -> bool:
     return not nearest.is_dir() or os.access(nearest, os.R_OK | os.X_OK)
 
 
-def _list_side_parts(location: str, waiting: bool) -> list[Path]:
-    """While the job waits for its main input, a side input may be incomplete too."""
-    try:
-        return _list_visible_parts(location)
-    except WinnowError as error:
-        if not waiting or error.code != "INPUT_INCOMPLETE":
-            raise
-        return []
+def describe_failure(error: WinnowError) -> dict[str, str]:
+    return {"code": error.code, "message": str(error).removeprefix(f"{error.code}: ")}
 
 
 def _list_visible_parts(location: str) -> list[Path]:

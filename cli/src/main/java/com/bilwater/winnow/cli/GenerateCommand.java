@@ -37,8 +37,8 @@ import picocli.CommandLine.Spec;
           + " weight, and follows PyArrow's default encoding.",
       "%nTo spread the parts over a fleet, run the same command on every machine with its own"
           + " --machine-index. The copies of a part are machine-count / copies indexes apart. Each"
-          + " machine writes the same manifest, with worker:// inputs and exact min_records."
-          + " Existing part-NNNNN files are replaced."
+          + " machine writes the same manifest, with worker:// inputs, worker_parts copies and"
+          + " exact min_records. Existing part-NNNNN files are replaced."
     },
     subcommands = {
       GenerateCommand.GraphCommand.class,

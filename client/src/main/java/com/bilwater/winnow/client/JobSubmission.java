@@ -120,7 +120,7 @@ final class JobSubmission {
     UploadOffer waitingOffer = status.isWaitingForInput() ? offer : null;
     RetrySchedule schedule = new RetrySchedule();
     while (status.state() == JobState.LOADING) {
-      if (offer != null && offer.failure() != null) {
+      if (offer != null && offer.failure() != null && !offer.equals(waitingOffer)) {
         // The job is loading another listing.
         throw new WinnowException(offer.failure());
       }
@@ -133,7 +133,8 @@ final class JobSubmission {
         offer = offers.findOffer();
         if (offer != null && !offer.equals(waitingOffer)) {
           boolean waiting = client.sendSubmission(request.withUpload(offer)).isWaitingForInput();
-          waitingOffer = waiting || offer.files().isEmpty() ? offer : null;
+          waitingOffer =
+              waiting || (offer.files().isEmpty() && offer.failure() == null) ? offer : null;
         }
       }
       if (offer != null && isUploadRequired(status)) {

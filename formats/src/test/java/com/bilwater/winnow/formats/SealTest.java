@@ -40,7 +40,9 @@ class SealTest {
         new SealHeader(
             inputVersion, 0, 0, parts.size(), parts.stream().mapToLong(InputFile::sizeBytes).sum());
     Files.writeString(
-        sealedDirectory.resolve("_SUCCESS"), Seal.formatSeal(header, sealedDirectory + "/", parts));
+        sealedDirectory.resolve("_SUCCESS"),
+        Seal.formatSeal(
+            header, sealedDirectory + "/", parts, IntStream.range(0, parts.size()).toArray()));
   }
 
   @BeforeEach
@@ -172,6 +174,17 @@ class SealTest {
   }
 
   @Test
+  void returnsTheChecksumsOfTheSelectedPartsUnlessTheSealIsOfTheFirstFormat() throws IOException {
+    assertThat(listExport(directory + "/day=*").marker().partChecksums())
+        .isEqualTo("000000010000000200000003");
+
+    Files.writeString(
+        directory.resolve("_SUCCESS"),
+        "winnow-seal-1 parts=1 bytes=9 input-version=night 9\n9 a.csv\n");
+    assertThat(listExport(directory + "/a.csv").marker().partChecksums()).isNull();
+  }
+
+  @Test
   void comparesASealOf200000Parts() throws IOException {
     List<InputFile> parts =
         IntStream.range(0, 200_000)
@@ -180,7 +193,10 @@ class SealTest {
     Files.writeString(
         directory.resolve("_SUCCESS"),
         Seal.formatSeal(
-            new SealHeader("night 9", 0, 0, parts.size(), parts.size()), directory + "/", parts));
+            new SealHeader("night 9", 0, 0, parts.size(), parts.size()),
+            directory + "/",
+            parts,
+            new int[parts.size()]));
     for (int index = 199_990; index < 199_999; index++) {
       Files.writeString(directory.resolve("part-" + index), "\n");
     }

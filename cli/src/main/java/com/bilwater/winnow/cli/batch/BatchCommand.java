@@ -92,7 +92,7 @@ public final class BatchCommand implements Callable<Integer> {
   @Option(
       names = "--input-version",
       paramLabel = "TOKEN",
-      description = "The input_version of each job that has none.")
+      description = "The input_version of each job that has neither one nor a snapshot.")
   private @Nullable String inputVersion;
 
   @Option(names = "--strict-input", description = "Set strict_input for every job.")
@@ -129,7 +129,10 @@ public final class BatchCommand implements Callable<Integer> {
         .map(
             job ->
                 job.toBuilder()
-                    .inputVersion(job.inputVersion() == null ? inputVersion : job.inputVersion())
+                    .inputVersion(
+                        job.inputVersion() == null && job.inputOptions().snapshot() == null
+                            ? inputVersion
+                            : job.inputVersion())
                     .strictInput(job.strictInput() || inputStrict)
                     .reuseInput(job.reuseInput() || inputReused)
                     .build())

@@ -16,6 +16,8 @@ import com.bilwater.winnow.stores.listing.Seal;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import com.bilwater.winnow.stores.s3.S3Location;
 import com.bilwater.winnow.stores.s3.S3OutputStore;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.RangeChecksum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,8 +36,8 @@ import picocli.CommandLine.Parameters;
     name = "seal",
     description = "Record the version and the parts of a complete export in its _SUCCESS.",
     footer = {
-      "%nIt needs no cluster, replaces any other content of _SUCCESS, and refuses a directory with"
-          + " _temporary."
+      "%nIt needs no cluster, reads every part once for its checksum, replaces any other content of"
+          + " _SUCCESS, and refuses a directory with _temporary."
     })
 public final class SealCommand implements Callable<Integer> {
   private static final Pattern SHARD = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
@@ -70,8 +72,8 @@ public final class SealCommand implements Callable<Integer> {
     }
     Shard parsedShard = parseShard();
     String directory = resolveDirectory();
-    List<InputFile> parts =
-        InputStores.createUnrestricted(System.getenv()).listSealedFiles(directory);
+    InputStores stores = InputStores.createUnrestricted(System.getenv());
+    List<InputFile> parts = stores.listSealedFiles(directory);
     if (parts.isEmpty() && shard == null) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
@@ -86,7 +88,9 @@ public final class SealCommand implements Callable<Integer> {
             parts.size(),
             parts.stream().mapToLong(InputFile::sizeBytes).sum());
     String markerLocation = directory + SuccessMarker.NAME;
-    String seal = Seal.formatSeal(header, directory, parts);
+    int[] checksums =
+        parts.parallelStream().mapToInt(part -> computeChecksum(stores, part)).toArray();
+    String seal = Seal.formatSeal(header, directory, parts, checksums);
     if (directory.startsWith(S3Location.SCHEME)) {
       new S3OutputStore(List.of(S3Location.SCHEME), System.getenv())
           .openObject(markerLocation, () -> {})
@@ -103,6 +107,14 @@ public final class SealCommand implements Callable<Integer> {
                     Units.formatSize(header.byteCount()),
                     markerLocation));
     return ExitStatus.SUCCESS;
+  }
+
+  private static int computeChecksum(InputStores stores, InputFile part) {
+    try {
+      return RangeChecksum.computeChecksum(stores, part);
+    } catch (IOException e) {
+      throw InputErrors.createUnreadable(part.location(), e);
+    }
   }
 
   private record Shard(int index, int count) {}

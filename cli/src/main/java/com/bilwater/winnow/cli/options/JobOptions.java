@@ -71,7 +71,7 @@ public final class JobOptions {
 
   @Option(
       names = "--reuse-input",
-      description = "Let an export that a job of this name consumed in another batch end the wait.")
+      description = "Let an export that an earlier batch has consumed end the wait.")
   private boolean inputReused;
 
   @Option(

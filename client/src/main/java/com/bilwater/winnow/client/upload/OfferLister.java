@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
@@ -25,10 +26,13 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -74,10 +78,36 @@ public final class OfferLister {
    */
   public @Nullable UploadOffer findOffer() {
     boolean waiting = spec.waitForInputSeconds() != null;
+    MarkerFile marker = waiting ? findMarker() : null;
+    UploadOffer offer = createOffer(this::listExport);
+    if (!waiting || offer == null || offer.failure() == null) {
+      return offer;
+    }
+    // An export that starts again replaces its marker before its parts.
+    if (!Objects.equals(marker, findMarker())) {
+      return createOffer(() -> NO_EXPORT);
+    }
+    // The cluster ignores the failure of an export that cannot end the wait.
+    MarkerIdentity identity = marker == null ? null : findIdentity();
+    return new UploadOffer(List.of(), List.of(), forced, offer.failure(), 0L, 0L, identity);
+  }
+
+  private @Nullable MarkerIdentity findIdentity() {
+    try {
+      return new ExportLister(new ClientStore(), spec.input(), MarkerRequirement.fromSpec(spec))
+          .readMarker();
+    } catch (WinnowException _) {
+      return null;
+    }
+  }
+
+  private @Nullable UploadOffer createOffer(Supplier<ExportLister.Export> exportLister) {
+    boolean waiting = spec.waitForInputSeconds() != null;
     offeredFiles.clear();
     try {
-      ExportLister.Export export = listExport();
+      ExportLister.Export export = exportLister.get();
       List<InputFile> files = export.files();
+      recordChangeTimes(files);
       List<InputFile> sideFiles = new ArrayList<>();
       Map<String, UploadOffer.SideRange> sideRanges = new TreeMap<>();
       spec.getSideInputs()
@@ -87,12 +117,14 @@ public final class OfferLister {
                 sideRanges.put(
                     name,
                     new UploadOffer.SideRange(
-                        sideFiles.size(), listed.size(), recordChangeTimes(listed)));
+                        sideFiles.size(), listed.size(), sumChangeTimes(listed)));
                 sideFiles.addAll(listed);
               });
       // Only the workers can read more files, and changeTimeSum shows whether they see these.
       boolean offered =
-          forced || fitsRequest(Stream.concat(files.stream(), sideFiles.stream()).toList());
+          forced
+              || fitsRequest(
+                  Stream.concat(files.stream(), sideFiles.stream()).toList(), export.marker());
       return files.isEmpty()
               && sideFiles.isEmpty()
               && !(forced && isLocal(spec.input()))
@@ -103,9 +135,11 @@ public final class OfferLister {
                   sideFiles,
                   forced,
                   null,
-                  recordChangeTimes(files),
-                  recordChangeTimes(sideFiles),
-                  export.marker())
+                  sumChangeTimes(files),
+                  sumChangeTimes(sideFiles),
+                  offered || export.marker() == null
+                      ? export.marker()
+                      : export.marker().withoutChecksums())
               .withSideRanges(sideRanges.size() > 1 ? sideRanges : Map.of());
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
@@ -113,11 +147,12 @@ public final class OfferLister {
     }
   }
 
-  private static boolean fitsRequest(List<InputFile> files) {
+  private static boolean fitsRequest(List<InputFile> files, @Nullable MarkerIdentity marker) {
     if (files.size() > UploadOffer.MAX_FILE_COUNT) {
       return false;
     }
-    byte[] json = ApiJson.GSON.toJson(files).getBytes(StandardCharsets.UTF_8);
+    byte[] json =
+        ApiJson.GSON.toJson(Arrays.asList(files, marker)).getBytes(StandardCharsets.UTF_8);
     if (json.length <= MAX_COMPRESSED_BYTES || json.length > MAX_JSON_BYTES) {
       return json.length <= MAX_JSON_BYTES;
     }
@@ -144,10 +179,13 @@ public final class OfferLister {
     return offeredFiles;
   }
 
-  private @Nullable Long recordChangeTimes(List<InputFile> files) {
-    List<InputFile> timedFiles = files.stream().map(ChangeTimes::addToVersion).toList();
-    timedFiles.forEach(file -> offeredFiles.put(file.location(), file));
-    return ChangeTimes.computeSum(timedFiles);
+  private void recordChangeTimes(List<InputFile> files) {
+    files.forEach(file -> offeredFiles.put(file.location(), ChangeTimes.addToVersion(file)));
+  }
+
+  private @Nullable Long sumChangeTimes(List<InputFile> files) {
+    return ChangeTimes.computeSum(
+        files.stream().map(file -> offeredFiles.get(file.location())).toList());
   }
 
   /** Returns no files for an export that is still awaited, or that only the workers can see. */
@@ -178,14 +216,14 @@ public final class OfferLister {
     }
   }
 
-  /** While the job waits for its main input, a side input may not have been written either. */
+  /** While the job waits for its main input, a side input may be in any state of its writing. */
   private List<InputFile> listSideFiles(String location, boolean waiting) {
     try {
-      return listFiles(location);
+      List<InputFile> files = listFiles(location);
+      recordChangeTimes(files);
+      return files;
     } catch (WinnowException failure) {
-      if (waiting
-          && (failure.getCode() == ErrorCode.INPUT_NOT_FOUND
-              || failure.getCode() == ErrorCode.INPUT_INCOMPLETE)) {
+      if (waiting) {
         return List.of();
       }
       throw failure;
@@ -222,11 +260,16 @@ public final class OfferLister {
   }
 
   private boolean hasMarker() {
+    return findMarker() != null;
+  }
+
+  private @Nullable MarkerFile findMarker() {
     try {
-      var _ = LocalInputFiles.requireMarker(spec.input(), false, _ -> {});
-      return true;
+      return isLocal(spec.input())
+          ? LocalInputFiles.requireMarker(spec.input(), false, _ -> {})
+          : null;
     } catch (WinnowException _) {
-      return false;
+      return null;
     }
   }
 }

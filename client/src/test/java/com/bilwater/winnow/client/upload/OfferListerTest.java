@@ -122,6 +122,25 @@ class OfferListerTest {
   }
 
   @Test
+  void ignoresAnyFailureOfASideInputUntilTheMainInputIsOffered() throws IOException {
+    Path sites = Files.createDirectory(directory.resolve("sites"));
+    Files.writeString(sites.resolve("a.csv"), "1,2\n");
+    Files.writeString(sites.resolve("a.csv.tmp"), "1,2\n");
+    Path input = Files.createDirectory(directory.resolve("input"));
+    JobSpecBuilder job =
+        JobSpec.builder("kmeans", input.toString())
+            .sideInput(sites.toString())
+            .waitForInput(Duration.ofHours(1));
+    assertThat(findOffer(job, false).failure()).isNull();
+
+    Files.writeString(input.resolve("a.csv"), "1,2\n");
+    Files.createFile(input.resolve("_SUCCESS"));
+    assertThat(findOffer(job, false).failure().code()).isEqualTo(ErrorCode.INPUT_AMBIGUOUS);
+    assertThat(findOffer(job, false).marker().realLocation())
+        .isEqualTo(input.toRealPath() + "/_SUCCESS");
+  }
+
+  @Test
   void refusesACompleteExportWithoutParts() throws IOException {
     Path marker = Files.createFile(directory.resolve("_SUCCESS"));
     Files.createFile(directory.resolve("manifest"));

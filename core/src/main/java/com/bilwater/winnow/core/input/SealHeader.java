@@ -21,8 +21,8 @@ public record SealHeader(
       Pattern.compile("[^\\p{Cc}]{1," + MAX_VERSION_LENGTH + "}");
   private static final Pattern LINE =
       Pattern.compile(
-          "winnow-seal-1(?: shard=(\\d{1,9})/([1-9]\\d{0,8}))? parts=(\\d{1,18}) bytes=(\\d{1,18})"
-              + " input-version=("
+          "winnow-seal-[12](?: shard=(\\d{1,9})/([1-9]\\d{0,8}))? parts=(\\d{1,18})"
+              + " bytes=(\\d{1,18}) input-version=("
               + VERSION
               + ")");
 
@@ -50,8 +50,13 @@ public record SealHeader(
         .filter(header -> header.shardIndex < Math.max(1, header.shardCount));
   }
 
-  public String formatLine() {
-    return "winnow-seal-1"
+  /** Returns whether the seal that starts with {@code line} has a checksum of each part. */
+  public static boolean hasChecksums(String line) {
+    return line.startsWith("winnow-seal-2 ");
+  }
+
+  public String formatLine(boolean checksummed) {
+    return (checksummed ? "winnow-seal-2" : "winnow-seal-1")
         + (shardCount == 0 ? "" : " shard=" + shardIndex + "/" + shardCount)
         + " parts="
         + partCount

@@ -147,6 +147,35 @@ public final class ParquetReader {
     }
   }
 
+  /**
+   * Moves the ends of a split to the next starts of row groups. The results partition the file, and
+   * each has the row groups of its split.
+   */
+  public ByteRange alignSplit(ByteRange split) {
+    long[] offsets = {split.startByte() == 0 ? 0 : file.getSizeBytes(), file.getSizeBytes()};
+    try (MetadataPermit permit = new MetadataPermit()) {
+      var _ =
+          visitRowGroups(
+              new ParquetFooter(file, permit),
+              split.startByte(),
+              file.getSizeBytes(),
+              group -> {
+                long groupStart = getStartByte(group);
+                offsets[0] = Math.min(offsets[0], groupStart);
+                offsets[1] =
+                    groupStart < split.endByte() ? offsets[1] : Math.min(offsets[1], groupStart);
+              });
+    } catch (ParquetException e) {
+      throw e.toRefusal(file.getLocation());
+    }
+    return new ByteRange(offsets[0], offsets[1]);
+  }
+
+  /** Clamping gives a row group with a corrupt offset an owner, which reports it. */
+  private long getStartByte(ParquetFooter.RowGroupMetadata group) {
+    return Math.clamp(group.chunks().getFirst().startByte(), 0, file.getSizeBytes() - 1);
+  }
+
   private long visitRowGroups(
       ParquetFooter footer,
       long startByte,
@@ -158,9 +187,7 @@ public final class ParquetReader {
           .streamRowGroups()
           .forEach(
               group -> {
-                // Clamping gives a row group with a corrupt offset an owner, which reports it.
-                long groupStart =
-                    Math.clamp(group.chunks().getFirst().startByte(), 0, file.getSizeBytes() - 1);
+                long groupStart = getStartByte(group);
                 if (groupStart >= startByte && groupStart < endByte) {
                   consumer.accept(group);
                   recordCount.add(group.rowCount());

@@ -104,9 +104,12 @@ public record UploadOffer(
     return new UploadOffer(files, List.of(), forced, failure, changeTimeSum, null, marker);
   }
 
-  /** Returns the offer of a client that sees {@code marker} but offers no main file. */
+  /**
+   * Returns the offer of a client that sees {@code marker} but offers no main file, and has no
+   * failure.
+   */
   public UploadOffer withoutFiles() {
-    return new UploadOffer(List.of(), sideFiles, forced, failure, 0L, sideChangeTimeSum, marker)
+    return new UploadOffer(List.of(), sideFiles, forced, null, 0L, sideChangeTimeSum, marker)
         .withSideRanges(sideRanges);
   }
 

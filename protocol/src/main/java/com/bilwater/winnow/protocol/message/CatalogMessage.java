@@ -23,10 +23,16 @@ public sealed interface CatalogMessage extends Message {
       implements DriverRequest {}
 
   /**
+   * Records that a job has listed the export of {@code markers}, also after its lease has ended.
+   * The leader answers with {@code INPUT_NOT_READY} instead if they cannot end the job's wait.
+   */
+  record ConsumeMarkers(JobLease lease, MarkerSet markers) implements DriverRequest {}
+
+  /**
    * Moves a job from LOADING to ACCEPTED.
    *
    * @param sources null before release 4.0.0
-   * @param markerFingerprints identify the markers of the export that the job consumes
+   * @param markerFingerprints empty, except in the logs of release 4.0.0
    */
   record AcceptJob(
       JobLease lease,

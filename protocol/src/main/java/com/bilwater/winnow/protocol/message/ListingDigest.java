@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param checksumsByHolderId a checksum of the list of each worker that has parts; empty before
  *     release 4.0.0
  * @param snapshotId null unless the input is a table
+ * @param markerFingerprints identify the export if its job waits for it without a seal
  */
 public record ListingDigest(
     String sha256,
@@ -23,7 +24,8 @@ public record ListingDigest(
     Set<String> skippedWorkerIds,
     boolean removalsReported,
     Map<String, Integer> checksumsByHolderId,
-    @Nullable String snapshotId) {
+    @Nullable String snapshotId,
+    Set<Long> markerFingerprints) {
   private static final int MAX_NAMED_WORKERS = 8;
 
   /** Creates the digest of parts on the workers' disks. */
@@ -33,11 +35,29 @@ public record ListingDigest(
       Set<String> skippedWorkerIds,
       boolean removalsReported,
       Map<String, Integer> checksumsByHolderId) {
-    this(sha256, unprovenWorkerIds, skippedWorkerIds, removalsReported, checksumsByHolderId, null);
+    this(
+        sha256,
+        unprovenWorkerIds,
+        skippedWorkerIds,
+        removalsReported,
+        checksumsByHolderId,
+        null,
+        Set.of());
   }
 
   public static ListingDigest ofSnapshot(String snapshotId) {
-    return new ListingDigest("", Set.of(), Set.of(), false, Map.of(), snapshotId);
+    return new ListingDigest("", Set.of(), Set.of(), false, Map.of(), snapshotId, Set.of());
+  }
+
+  public ListingDigest withMarkers(Set<Long> fingerprints) {
+    return new ListingDigest(
+        sha256,
+        unprovenWorkerIds,
+        skippedWorkerIds,
+        removalsReported,
+        checksumsByHolderId,
+        snapshotId,
+        fingerprints);
   }
 
   /** Returns the first few of {@code workerIds}, for a message. */

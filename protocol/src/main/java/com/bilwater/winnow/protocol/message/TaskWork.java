@@ -183,7 +183,11 @@ public sealed interface TaskWork {
   }
 
   /** The records that start in a byte range. All records of a compressed file start at byte 0. */
-  record SourceSplit(SourceFile source, long start, long end) {}
+  record SourceSplit(SourceFile source, long start, long end, boolean checksummed) {
+    public SourceSplit(SourceFile source, long start, long end) {
+      this(source, start, end, false);
+    }
+  }
 
   /** Reads the bytes of {@code splits}. The summary is their {@link Checksums}. */
   record ChecksumSplits(List<SourceSplit> splits) implements TaskWork {}
@@ -233,8 +237,12 @@ public sealed interface TaskWork {
   /**
    * {@code statisticsState} is that of an {@code InputStatisticsCollector} with the task's sketch,
    * or of a {@code SideTableCollector}.
+   *
+   * @param checksumTerms the {@code RangeChecksum} of each split that is {@code checksummed}, in
+   *     their order
    */
-  record LoadSummary(byte[] statisticsState, InputObservations observations) {}
+  record LoadSummary(
+      byte[] statisticsState, InputObservations observations, List<Integer> checksumTerms) {}
 
   /** The records from {@code start} to before {@code end} of a task's stream of {@code kind}. */
   record StreamRange(OutputKind kind, long start, long end) {}

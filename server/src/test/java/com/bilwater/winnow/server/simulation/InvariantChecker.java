@@ -130,6 +130,7 @@ final class InvariantChecker {
       case CatalogMessage.ReserveDisk _,
           CatalogMessage.ResetAttempts _,
           CatalogMessage.RecordListing _,
+          CatalogMessage.ConsumeMarkers _,
           CatalogMessage.RecordUpload _,
           CatalogMessage.AcquireExportLease _,
           CatalogMessage.RecordExportUpload _,

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -91,6 +92,28 @@ class ReplacedDiskTest {
     faults.setWorkerMode(cluster.getWorker(HOLDER), WorkerEntry.Mode.REMOVED);
 
     assertRefused(ErrorCode.INPUT_CHANGED, HOLDER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheListingOfAJobThatWaitsAgainUnlessItsExportIsNew(boolean exportedAgain) {
+    input.inputWait = Duration.ofHours(1);
+    submitJobAndAwaitListing();
+    stopDriver();
+    faults.destroyWorker(cluster.getWorker(HOLDER));
+    assertThat(loop.runUntil(() -> getJob().isWaitingForInput(), 600_000)).isTrue();
+    if (exportedAgain) {
+      input.setHolders(0, List.of(WORKER_WITHOUT_PARTS));
+      input.versionByAddress = _ -> "new";
+      input.markerByAddress = _ -> new MarkerIdentity("0:2", null, false);
+    }
+    faults.setWorkerMode(cluster.getWorker(HOLDER), WorkerEntry.Mode.REMOVED);
+
+    if (exportedAgain) {
+      assertSucceeds();
+    } else {
+      assertRefused(ErrorCode.INPUT_CHANGED, HOLDER);
+    }
   }
 
   @Test

@@ -94,7 +94,8 @@ final class SimulatedCluster {
   /** Starts a further worker on the machine of {@code sibling}. */
   void addWorker(String address, SimulatedWorker sibling) {
     addresses.add(address);
-    startWorker(address, sibling.info.rack(), "", sibling.disk, sibling.info.slotCount());
+    var disk = new SimulatedDisk(checker, sibling.disk.machineId, topology.diskBytes());
+    startWorker(address, sibling.info.rack(), "", disk, sibling.info.slotCount());
   }
 
   private void startWorker(

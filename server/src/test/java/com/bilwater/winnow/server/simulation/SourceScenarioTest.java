@@ -427,6 +427,47 @@ class SourceScenarioTest {
     assertThat(getJob().events()).noneMatch(event -> event.type().equals("WORKERS_SKIPPED"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, SUCCEEDED", "1, REFUSED"})
+  void comparesALoadedPartWithItsSealedChecksum(int checksum, JobState expectedState) {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 20_000_000, 1, 16);
+    input.inputVersion = "9";
+    input.markerByAddress =
+        _ ->
+            new MarkerIdentity("1", new SealHeader("9", 0, 0, 1, 1), false, null, null, "00000000");
+    input.checksumByAddress = _ -> checksum;
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_INCOMPLETE);
+
+    assertThat(waitForJob().getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void loadsTheOtherCopiesOfAHolderThatCannotReadItsOwn() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_000, 100, 16);
+    sealInput(input);
+    for (int index = 0; index < 100; index++) {
+      input.setHolders(index, List.of(addresses.get(index % 4), addresses.get((index + 1) % 4)));
+    }
+    cluster.launchListener = (_, _) -> input.blindAddresses.add(addresses.getFirst());
+    input.loadListener =
+        (_, load) -> {
+          if (load.splits().stream()
+              .map(split -> split.source().remoteCopies())
+              .anyMatch(
+                  copies ->
+                      copies != null
+                          && copies.stream()
+                              .allMatch(copy -> input.blindAddresses.contains(copy.address())))) {
+            throw new WinnowException(ErrorCode.INPUT_UNREADABLE, "injected failure");
+          }
+        };
+    submitJob(input);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
   private static void sealInput(SimulatedInput input) {
     input.inputVersion = "9";
     input.markerByAddress = _ -> new MarkerIdentity("1", new SealHeader("9", 0, 1, 1, 1), false);

@@ -95,7 +95,17 @@ final class WorkEvaluator {
         yield new TaskResult(
             RecordCodec.encode(
                 TaskWork.LoadSummary.class,
-                new TaskWork.LoadSummary(statistics, InputObservations.NONE)),
+                new TaskWork.LoadSummary(
+                    statistics,
+                    InputObservations.NONE,
+                    load.splits().stream()
+                        .filter(TaskWork.SourceSplit::checksummed)
+                        .map(
+                            split ->
+                                split.start() == 0
+                                    ? (int) job.input.checksumByAddress.applyAsLong(worker.address)
+                                    : 0)
+                        .toList())),
             List.of(new TaskResult.OutputStream(load.kind(), rows, 1)));
       }
       case TaskWork.Compute compute ->

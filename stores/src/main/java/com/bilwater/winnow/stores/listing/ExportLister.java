@@ -29,8 +29,14 @@ public final class ExportLister {
   public record Export(List<InputFile> files, @Nullable MarkerIdentity marker) {}
 
   private record FoundMarker(MarkerFile file, boolean inputAbsent) {
-    MarkerIdentity createIdentity(@Nullable SealHeader seal) {
-      return new MarkerIdentity(file.version(), seal, inputAbsent);
+    MarkerIdentity createIdentity(@Nullable Seal seal) {
+      return new MarkerIdentity(
+          file.version(),
+          seal == null ? null : seal.getHeader(),
+          inputAbsent,
+          file.realLocation(),
+          file.modificationMillis(),
+          seal == null ? null : seal.getPartChecksums());
     }
   }
 
@@ -148,7 +154,8 @@ public final class ExportLister {
               "the end of the export (%s)".formatted(failure.getReason().message()))
           : failure;
     }
-    SealHeader seal = readSeal(marker.file(), files);
+    MarkerIdentity identity = marker.createIdentity(readSeal(marker.file(), files));
+    SealHeader seal = Objects.requireNonNull(identity.seal());
     if (!onWorkerDisk && seal.shardCount() > 1) {
       throw new WinnowException(
           ErrorCode.INPUT_INCOMPLETE,
@@ -158,18 +165,18 @@ public final class ExportLister {
     if (!onWorkerDisk && files.isEmpty()) {
       throw createNotFound();
     }
-    return new Export(files, marker.createIdentity(seal));
+    return new Export(files, identity);
   }
 
   /** Also compares the seal with {@code files}, unless that is null. */
-  private SealHeader readSeal(MarkerFile marker, @Nullable List<InputFile> files) {
+  private Seal readSeal(MarkerFile marker, @Nullable List<InputFile> files) {
 
     try (InputStream content = store.openMarker(marker.file())) {
       Seal seal = new Seal(marker, content, Objects.requireNonNull(requirement.inputVersion()));
       if (files != null) {
         seal.requireEqualParts(files);
       }
-      return seal.getHeader();
+      return seal;
     } catch (IOException e) {
       throw explainReadFailure(
           marker,

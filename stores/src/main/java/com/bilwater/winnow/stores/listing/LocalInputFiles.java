@@ -251,7 +251,9 @@ public final class LocalInputFiles {
     SuccessMarker marker =
         new SuccessMarker(path.toString(), attributes.lastModifiedTime().toInstant());
     boolean singleFile = tree.isSingleFile();
+    String realLocation;
     try {
+      realLocation = findRealLocation(path);
       if (partsCompared && singleFile) {
         marker.requireCurrent(
             tree.base().toString(), Files.getLastModifiedTime(tree.base()).toInstant());
@@ -269,7 +271,17 @@ public final class LocalInputFiles {
         file.sizeBytes() + ":" + file.version(),
         singleFile
             ? SuccessMarker.toFileGlob(String.valueOf(tree.base().getFileName()))
-            : tree.glob());
+            : tree.glob(),
+        realLocation,
+        attributes.lastModifiedTime().toMillis());
+  }
+
+  private static String findRealLocation(Path marker) throws IOException {
+    try {
+      return marker.toRealPath().toString();
+    } catch (NoSuchFileException _) {
+      throw SuccessMarker.createNotReady(marker.toString());
+    }
   }
 
   /**

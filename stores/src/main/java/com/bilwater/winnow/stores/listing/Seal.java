@@ -2,6 +2,7 @@ package com.bilwater.winnow.stores.listing;
 
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.SealHeader;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
@@ -11,25 +12,33 @@ import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes and reads seals. A seal is UTF-8 text: a {@link SealHeader}, then the line {@code SIZE
- * NAME} for each part. A name is relative to the seal's directory, with {@code %25} for a percent
- * sign and {@code %0A} for a line feed. Every line ends with a line feed.
+ * Writes and reads seals. A seal is UTF-8 text: a {@link SealHeader}, then the line {@code SIZE CRC
+ * NAME} for each part, which has no CRC-32 in the first format. A name is relative to the seal's
+ * directory, with {@code %25} for a percent sign and {@code %0A} for a line feed. Every line ends
+ * with a line feed.
  */
 public final class Seal {
   /** Exceeds the longest path with every character escaped. */
   private static final int MAX_LINE_BYTES = 16 << 10;
 
-  private static final Pattern PART_LINE = Pattern.compile("(\\d{1,18}) (.+)", Pattern.DOTALL);
+  private static final Pattern PART_LINE =
+      Pattern.compile("(?<size>\\d{1,18}) (?<name>.+)", Pattern.DOTALL);
+  private static final Pattern CHECKSUMMED_PART_LINE =
+      Pattern.compile("(?<size>\\d{1,18}) (?<checksum>\\p{XDigit}{8}) (?<name>.+)", Pattern.DOTALL);
   private static final Comparator<InputFile> NAME_ORDER = Comparator.comparing(InputFile::location);
 
   private final MarkerFile marker;
   private final InputStream content;
   private final SealHeader header;
+  private final boolean checksummed;
+  private @Nullable String partChecksums;
 
   /**
    * Reads the header from {@code content}. Throws {@code INPUT_NOT_READY} unless it has {@code
@@ -38,7 +47,9 @@ public final class Seal {
   Seal(MarkerFile marker, InputStream content, String inputVersion) throws IOException {
     this.marker = marker;
     this.content = new BufferedInputStream(content);
-    SealHeader found = SealHeader.parseLine(readLine()).orElse(null);
+    String line = readLine();
+    checksummed = SealHeader.hasChecksums(line);
+    SealHeader found = SealHeader.parseLine(line).orElse(null);
     if (found == null || !found.inputVersion().equals(inputVersion)) {
       throw SuccessMarker.createNotReady(
           "a seal with --input-version '%s' in %s, which %s"
@@ -55,16 +66,27 @@ public final class Seal {
   /**
    * Returns the seal of {@code parts}, whose locations start with {@code directory} and its slash.
    */
-  public static String formatSeal(SealHeader header, String directory, List<InputFile> parts) {
-    StringBuilder text = new StringBuilder(header.formatLine()).append('\n');
-    for (InputFile part : parts) {
+  public static String formatSeal(
+      SealHeader header, String directory, List<InputFile> parts, int[] checksums) {
+    StringBuilder text = new StringBuilder(header.formatLine(true)).append('\n');
+    for (int index = 0; index < parts.size(); index++) {
+      InputFile part = parts.get(index);
       String name = part.location().substring(directory.length());
       text.append(part.sizeBytes())
+          .append(' ')
+          .append(HexFormat.of().toHexDigits(checksums[index]))
           .append(' ')
           .append(name.replace("%", "%25").replace("\n", "%0A"))
           .append('\n');
     }
     return text.toString();
+  }
+
+  /**
+   * Returns the {@link MarkerIdentity#partChecksums} of the files of {@link #requireEqualParts}.
+   */
+  @Nullable String getPartChecksums() {
+    return partChecksums;
   }
 
   SealHeader getHeader() {
@@ -74,25 +96,29 @@ public final class Seal {
   /**
    * Reads the remaining lines, and throws {@code INPUT_NOT_READY} unless {@code files}, which are
    * in name order, are exactly the sealed parts that the input selects. For n sealed parts it takes
-   * O(n log n) time, and one bit of memory for each file.
+   * O(n log n) time, and 12 bytes of memory for each file.
    */
   void requireEqualParts(List<InputFile> files) throws IOException {
     GlobState selection = GlobState.parseGlob(marker.glob());
     BitSet sealedIndexes = new BitSet(files.size());
+    int[] checksums = new int[checksummed ? files.size() : 0];
     long byteCount = 0;
     for (long index = 0; index < header.partCount(); index++) {
-      Matcher fields = PART_LINE.matcher(readLine());
+      Matcher fields = (checksummed ? CHECKSUMMED_PART_LINE : PART_LINE).matcher(readLine());
       if (!fields.matches()) {
         throw createDamaged();
       }
-      String name = fields.group(2).replace("%0A", "\n").replace("%25", "%");
+      String name = fields.group("name").replace("%0A", "\n").replace("%25", "%");
       InputFile part =
-          new InputFile(marker.getDirectory() + name, Long.parseLong(fields.group(1)), "");
+          new InputFile(marker.getDirectory() + name, Long.parseLong(fields.group("size")), "");
       byteCount += part.sizeBytes();
       int fileIndex = Collections.binarySearch(files, part, NAME_ORDER);
       if (fileIndex >= 0) {
         requireEqualSize(part, files.get(fileIndex));
         sealedIndexes.set(fileIndex);
+        if (checksummed) {
+          checksums[fileIndex] = HexFormat.fromHexDigits(fields.group("checksum"));
+        }
       } else if (selectsName(selection, name)) {
         throw SuccessMarker.createNotReady("the sealed part " + part.location());
       }
@@ -105,6 +131,7 @@ public final class Seal {
       throw SuccessMarker.createNotReady(
           "a seal that lists " + files.get(unsealedIndex).location());
     }
+    partChecksums = checksummed ? MarkerIdentity.formatChecksums(checksums) : null;
   }
 
   private static void requireEqualSize(InputFile part, InputFile file) {

@@ -115,7 +115,9 @@ public final class S3InputStore implements InputStore, MetadataStore {
     return new MarkerFile(
         found.file(),
         found.modificationTime() + found.file().version(),
-        tree == null ? SuccessMarker.toFileGlob(location.substring(nameStart)) : tree.glob);
+        tree == null ? SuccessMarker.toFileGlob(location.substring(nameStart)) : tree.glob,
+        markerLocation,
+        found.modificationTime().toEpochMilli());
   }
 
   @Override

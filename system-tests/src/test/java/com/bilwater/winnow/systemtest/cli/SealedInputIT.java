@@ -96,10 +96,28 @@ class SealedInputIT {
     runWinnow(0, "submit msf --input sealed --input-version 9 --upload");
     assertRefused(startNight("sealed", "", "--input-version 10"), "which has '9'");
 
+    writePart("sealed/part-1.csv", "2,35\n");
+    assertRefused(startNight("sealed", "", "--input-version 9"), "the sealed content of");
+    assertThat(
+            runWinnow(ExitStatus.REFUSED, "submit msf --input sealed --input-version 9 --upload"))
+        .contains("the sealed content of");
     writePart("sealed/part-1.csv", "2,3\n");
     assertRefused(startNight("sealed", "", "--input-version 9"), "the sealed 5 bytes of");
     assertThat(runWinnow(ExitStatus.REFUSED, "inspect msf --input sealed --input-version 9"))
         .contains("the sealed 5 bytes of");
+  }
+
+  @Test
+  void givesTheInputVersionOfABatchToNoJobWithASnapshot() throws Exception {
+    writeFile(
+        "table.json",
+        """
+        {"jobs": [{"name": "table", "type": "msf", "input": "%s", "snapshot": "4"}]}
+        """
+            .formatted(
+                CommandRunner.REPOSITORY.resolve("formats/src/test/resources/tables/delta")));
+
+    runWinnow(0, "batch table.json --output table-results --input-version 9");
   }
 
   private static void assertRefused(Execution night, String expectedText) throws Exception {
@@ -121,7 +139,7 @@ class SealedInputIT {
     String upload =
         "run msf --input reused --name uploaded --upload --wait-for-input 5m --output uploaded.csv";
     startNight("reused", keys, "--request-id first").expectExit(0);
-    runWinnow(0, upload);
+    runWinnow(0, upload + " --reuse-input");
 
     assertRefused(
         startNight("reused", ", \"wait_for_input\": \"1s\"", "--request-id expiring"),

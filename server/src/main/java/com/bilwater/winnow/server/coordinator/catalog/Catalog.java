@@ -53,7 +53,8 @@ public final class Catalog {
       @Nullable FragmentBuffer fragments,
       List<ConsumedMarkerTable.Entry> consumedMarkers,
       List<ExportLease> exportLeases,
-      Map<String, Long> partLossMillisByWorkerId) {}
+      Map<String, Long> partLossMillisByWorkerId,
+      long markerHorizonMillis) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private final WorkerTable workers = new WorkerTable();
@@ -128,6 +129,9 @@ public final class Catalog {
           updateJob(jobId, job -> InputTransitions.shareSideInput(job, changeTimeSum, time));
       case CatalogRecord.AssignDriver assign ->
           updateJob(assign.lease().jobId(), job -> JobTransitions.assignDriver(job, assign, time));
+      case CatalogRecord.ApplyDriverRequest(CatalogMessage.ConsumeMarkers consumption) ->
+          consumedMarkers.addMarkers(
+              getJob(consumption.lease().jobId()), consumption.markers(), lastJobId, time);
       case CatalogRecord.ApplyDriverRequest(var request) -> {
         long jobId = request.lease().jobId();
         if (jobs.findJob(jobId) == null) {
@@ -232,6 +236,7 @@ public final class Catalog {
     long submissionCount = countSubmissions();
     if (resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY) {
       originMillis = 0;
+      consumedMarkers.advanceHorizon(time.wallMillis());
       var reason =
           new Reason(
               ErrorCode.CATALOG_RECOVERED,
@@ -612,7 +617,8 @@ public final class Catalog {
         fragments,
         consumedMarkers.getEntries(),
         exportLeases.listLeases(),
-        partLosses.getEntries());
+        partLosses.getEntries(),
+        consumedMarkers.getHorizonMillis());
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -632,7 +638,7 @@ public final class Catalog {
     partLosses.replaceEntries(header.partLossMillisByWorkerId());
     workers.clear();
     batches.clear();
-    consumedMarkers.replaceEntries(header.consumedMarkers());
+    consumedMarkers.replaceEntries(header.consumedMarkers(), header.markerHorizonMillis());
     jobs.clear();
   }
 

@@ -5,130 +5,205 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
-import com.bilwater.winnow.protocol.message.InputPolicy.ConsumedExport;
-import java.util.ArrayList;
+import com.bilwater.winnow.protocol.message.MarkerSet;
+import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The markers that accepted jobs have consumed, by job name and input location. It outlives the
- * jobs, and evicts entries only for their size: first those that a later batch has superseded, then
- * the oldest.
+ * The markers that jobs have listed, by their real locations. A marker ends the wait of a job only
+ * if that job was submitted before the marker's first listing, or belongs to the batch that made
+ * it, or repeats a request id that has listed it.
+ *
+ * <p>The table outlives the jobs, and evicts its oldest entries for their size. Whatever an
+ * eviction or a restore makes it forget is older than its <em>horizon</em>, so no such marker ends
+ * a wait either, unless it is a seal with the job's input version.
  */
 public final class ConsumedMarkerTable {
   public static final long MAX_BYTES = 2 << 20;
-  private static final int MAX_BATCHES_PER_INPUT = 4;
 
   /** The heap of an entry without its fingerprints. */
-  private static final int ENTRY_BYTES = 96;
+  private static final int ENTRY_BYTES = 120;
+
+  /** Keeps a marker with a wrong time from moving the horizon past all later ones. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 3_600_000;
+
+  /** The sorted keys and aliases of a {@link MarkerSet}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record ConsumedExport(long jobId, long[] fingerprints) {
+    boolean containsFingerprint(long fingerprint) {
+      return Arrays.binarySearch(fingerprints, fingerprint) >= 0;
+    }
+  }
 
   /**
-   * The export that one batch consumed.
+   * The export that one job consumed. The last three components are 0 before release 5.0.0.
    *
    * @param inputHash of the job's name and input location
    * @param batchHash of the batch id, or of the request id of a job without a batch
+   * @param lastJobId the last job that had been submitted by then
+   * @param markerMillis the latest modification time of the markers
    */
-  record Entry(long inputHash, long batchHash, ConsumedExport export) {
+  record Entry(
+      long inputHash,
+      long batchHash,
+      ConsumedExport export,
+      long requestHash,
+      long lastJobId,
+      long markerMillis) {
     long estimateBytes() {
       return ENTRY_BYTES + (long) Long.BYTES * export.fingerprints().length;
     }
   }
 
   /** Oldest first. */
-  private final List<Entry> entries = new ArrayList<>();
+  private final Deque<Entry> entries = new ArrayDeque<>();
 
   private long byteCount;
+  private long horizonMillis;
 
-  /** Applies a request that the driver of a LOADING job has committed. */
+  /** Applies the acceptance of a LOADING job from the log of release 4.0.0. */
   void applyRequest(JobEntry job, CatalogMessage.DriverRequest request) {
     if (request instanceof CatalogMessage.CommitBatch batch) {
       batch.requests().forEach(member -> applyRequest(job, member));
-    } else if (request instanceof CatalogMessage.AcceptJob accept) {
-      recordAcceptance(job, accept.markerFingerprints());
+    } else if (request instanceof CatalogMessage.AcceptJob accept
+        && !accept.markerFingerprints().isEmpty()) {
+      addEntry(job, accept.markerFingerprints().stream().mapToLong(Long::longValue), 0, 0);
     }
-  }
-
-  private void recordAcceptance(JobEntry job, List<Long> fingerprints) {
-    if (fingerprints.isEmpty()) {
-      return;
-    }
-    long inputHash = hashInput(job.submission().spec());
-    long batchHash = hashBatch(job.submission().requestId(), job.submission().spec());
-    List<Entry> previousEntries = listEntries(inputHash);
-    previousEntries.stream()
-        .filter(entry -> entry.batchHash() == batchHash)
-        .findFirst()
-        .or(
-            () ->
-                previousEntries.size() < MAX_BATCHES_PER_INPUT
-                    ? Optional.empty()
-                    : Optional.of(previousEntries.getFirst()))
-        .ifPresent(this::removeEntry);
-    long[] sortedFingerprints =
-        fingerprints.stream().mapToLong(Long::longValue).sorted().distinct().toArray();
-    putEntry(new Entry(inputHash, batchHash, new ConsumedExport(job.id(), sortedFingerprints)));
-    while (byteCount > MAX_BYTES) {
-      removeEntry(selectEvictedEntry());
-    }
-  }
-
-  private Entry selectEvictedEntry() {
-    Set<Long> laterInputHashes = new HashSet<>();
-    Entry evicted = entries.getFirst();
-    for (Entry entry : entries.reversed()) {
-      if (!laterInputHashes.add(entry.inputHash())) {
-        evicted = entry;
-      }
-    }
-    return evicted;
   }
 
   /**
-   * Returns the exports that cannot end the wait of a job: those of other batches, without the
-   * markers that its own batch has consumed too, so that a retry can read them again.
+   * Records that {@code job} has listed {@code markers}, when the last job was {@code lastJobId}.
    */
-  public List<ConsumedExport> listConsumedExports(String requestId, JobSpec spec) {
-    if (spec.waitForInputSeconds() == null || spec.reuseInput()) {
-      return List.of();
+  void addMarkers(JobEntry job, MarkerSet markers, long lastJobId, LogTime time) {
+    addEntry(
+        job,
+        LongStream.concat(Arrays.stream(markers.keys()), Arrays.stream(markers.aliases())),
+        lastJobId,
+        Math.min(markers.maxMillis(), time.wallMillis() + MAX_CLOCK_SKEW_MILLIS));
+  }
+
+  private void addEntry(JobEntry job, LongStream fingerprints, long lastJobId, long markerMillis) {
+    String requestId = job.submission().requestId();
+    JobSpec spec = job.submission().spec();
+    var export = new ConsumedExport(job.id(), fingerprints.sorted().distinct().toArray());
+    long requestHash = MarkerIdentity.hashText(requestId);
+    if (entries.stream()
+        .noneMatch(
+            entry ->
+                entry.requestHash() == requestHash
+                    && Arrays.equals(entry.export().fingerprints(), export.fingerprints()))) {
+      putEntry(
+          new Entry(
+              hashInput(spec),
+              hashBatch(requestId, spec),
+              export,
+              requestHash,
+              lastJobId,
+              markerMillis));
     }
+    while (byteCount > MAX_BYTES) {
+      Entry evicted = entries.removeFirst();
+      byteCount -= evicted.estimateBytes();
+      advanceHorizon(evicted.markerMillis());
+    }
+  }
+
+  /** Records that the table may lack markers that were written up to {@code millis}. */
+  void advanceHorizon(long millis) {
+    horizonMillis = Math.max(horizonMillis, millis);
+  }
+
+  /** Returns what {@code job} waits for if {@code markers} cannot end its wait, or else null. */
+  public @Nullable String describeConsumption(JobEntry job, MarkerSet markers) {
+    JobEntry.Submission submission = job.submission();
+    return describeConsumption(
+        job.id(),
+        submission.time().wallMillis(),
+        submission.requestId(),
+        submission.spec(),
+        markers);
+  }
+
+  private @Nullable String describeConsumption(
+      long jobId, long submissionMillis, String requestId, JobSpec spec, MarkerSet markers) {
+    if (spec.waitForInputSeconds() == null || spec.reuseInput()) {
+      return null;
+    }
+    long inputHash = hashInput(spec);
     long batchHash = hashBatch(requestId, spec);
-    List<Entry> inputEntries = listEntries(hashInput(spec));
-    ConsumedExport ownExport =
-        inputEntries.stream()
-            .filter(entry -> entry.batchHash() == batchHash)
-            .map(Entry::export)
-            .findFirst()
-            .orElse(new ConsumedExport(0, new long[0]));
-    return inputEntries.reversed().stream()
-        .filter(entry -> entry.batchHash() != batchHash)
-        .map(Entry::export)
-        .map(
-            export ->
-                new ConsumedExport(
-                    export.jobId(),
-                    Arrays.stream(export.fingerprints())
-                        .filter(fingerprint -> !ownExport.containsFingerprint(fingerprint))
-                        .toArray()))
+    long requestHash = MarkerIdentity.hashText(requestId);
+    boolean repeated = true;
+    for (int index = 0; index < markers.keys().length; index++) {
+      List<Entry> consumers =
+          listConsumers(markers.keys()[index], inputHash, markers.fingerprints()[index]);
+      if (consumers.stream()
+          .anyMatch(
+              entry ->
+                  entry.requestHash() == 0
+                      ? entry.batchHash() == batchHash
+                      : entry.requestHash() == requestHash)) {
+        continue;
+      }
+      repeated = false;
+      Entry first = consumers.isEmpty() ? null : consumers.getFirst();
+      if (first != null && first.batchHash() != batchHash && jobId > first.lastJobId()) {
+        return describeWait(
+            spec,
+            "job %d consumed the present one in another batch".formatted(first.export().jobId()));
+      }
+    }
+    return !repeated
+            && spec.inputVersion() == null
+            && horizonMillis > 0
+            && markers.minMillis() <= Math.min(horizonMillis, submissionMillis)
+        ? describeWait(
+            spec,
+            "the cluster no longer knows which ones up to %s were consumed"
+                .formatted(Instant.ofEpochMilli(horizonMillis)))
+        : null;
+  }
+
+  private List<Entry> listConsumers(long key, long inputHash, long fingerprint) {
+    return entries.stream()
+        .filter(
+            entry ->
+                entry.export().containsFingerprint(key)
+                    || (entry.inputHash() == inputHash
+                        && entry.export().containsFingerprint(fingerprint)))
         .toList();
   }
 
-  /** Returns {@code request} without its offer's files if their marker cannot end its wait. */
-  public SubmitRequest removeConsumedFiles(SubmitRequest request) {
-    UploadOffer offer = request.upload();
-    MarkerIdentity marker = offer == null ? null : offer.marker();
-    boolean consumed =
-        marker != null
-            && listConsumedExports(request.requestId(), request.job()).stream()
-                .anyMatch(export -> export.containsFingerprint(marker.computeFingerprint()));
-    return offer != null && consumed ? request.withUpload(offer.withoutFiles()) : request;
+  private static String describeWait(JobSpec spec, String cause) {
+    return "a new %s of %s (%s; --reuse-input accepts it)"
+        .formatted(MarkerIdentity.FILE_NAME, spec.input(), cause);
   }
 
-  private List<Entry> listEntries(long inputHash) {
-    return entries.stream().filter(entry -> entry.inputHash() == inputHash).toList();
+  /**
+   * Returns {@code request} without its offer's files and failure if their marker cannot end its
+   * wait.
+   *
+   * @param repeatedJob the job that {@code request} repeats, or null
+   */
+  public SubmitRequest removeConsumedFiles(SubmitRequest request, @Nullable JobEntry repeatedJob) {
+    UploadOffer offer = request.upload();
+    MarkerIdentity marker = offer == null ? null : offer.marker();
+    if (offer == null || marker == null) {
+      return request;
+    }
+    String subject =
+        describeConsumption(
+            repeatedJob == null ? Long.MAX_VALUE : repeatedJob.id(),
+            repeatedJob == null ? Long.MAX_VALUE : repeatedJob.submission().time().wallMillis(),
+            request.requestId(),
+            request.job(),
+            MarkerSet.create(request.job(), List.of(marker)));
+    return subject == null ? request : request.withUpload(offer.withoutFiles());
   }
 
   private static long hashInput(JobSpec spec) {
@@ -138,11 +213,6 @@ public final class ConsumedMarkerTable {
   private static long hashBatch(String requestId, JobSpec spec) {
     return MarkerIdentity.hashText(
         Objects.requireNonNullElse(SubmitRequest.findBatchId(requestId, spec.name()), requestId));
-  }
-
-  private void removeEntry(Entry entry) {
-    entries.remove(entry);
-    byteCount -= entry.estimateBytes();
   }
 
   private void putEntry(Entry entry) {
@@ -159,7 +229,12 @@ public final class ConsumedMarkerTable {
     return byteCount;
   }
 
-  void replaceEntries(List<Entry> newEntries) {
+  long getHorizonMillis() {
+    return horizonMillis;
+  }
+
+  void replaceEntries(List<Entry> newEntries, long newHorizonMillis) {
+    horizonMillis = newHorizonMillis;
     entries.clear();
     byteCount = 0;
     newEntries.forEach(this::putEntry);

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobExplanation;
@@ -23,6 +24,7 @@ import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.StoppedWorker;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -322,7 +324,7 @@ public record JobEntry(
     return new JobEntry(id, pinned, execution, driver, outcome, events, export);
   }
 
-  /** Returns the job with nothing listed or loaded. A null {@code inputTime} makes it wait. */
+  /** Returns the job with nothing loaded. A null {@code inputTime} makes it wait. */
   JobEntry withInput(@Nullable LogTime inputTime, @Nullable UploadOffer offer) {
     return new JobEntry(
         id,
@@ -334,11 +336,28 @@ public record JobEntry(
             submission.time(),
             inputTime,
             submission.origin()),
-        new Execution(offer, null, false, List.of(), List.of(), execution.counters(), Map.of()),
+        new Execution(
+            offer, null, false, List.of(), List.of(), execution.counters(), listBindingListings()),
         new DriverSlot(driver.epoch(), null, 0, false, 0, driver.stoppedWorkers()),
         outcome,
         events,
         export);
+  }
+
+  /**
+   * Returns the listings of parts whose loss only they can show. A seal shows that too, and a table
+   * may have another snapshot after a wait.
+   */
+  private Map<String, ListingDigest> listBindingListings() {
+    JobSpec spec = submission.spec();
+    Map<String, ListingDigest> listings = new HashMap<>(execution.listingsByLocation());
+    listings
+        .keySet()
+        .removeIf(
+            location ->
+                !location.startsWith(WorkerPartMode.SCHEME)
+                    || (spec.inputVersion() != null && location.equals(spec.input())));
+    return Map.copyOf(listings);
   }
 
   JobEntry withOrigin(JobOrigin origin) {

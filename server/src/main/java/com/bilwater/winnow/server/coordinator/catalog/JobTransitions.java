@@ -129,6 +129,7 @@ final class JobTransitions {
         case CatalogMessage.ReserveDisk reserve ->
             job.getState() == JobState.LOADING ? job.withDiskBytes(reserve.diskBytes()) : job;
         case CatalogMessage.RecordListing listing -> recordListing(job, listing, time);
+        case CatalogMessage.ConsumeMarkers _ -> job;
         case CatalogMessage.AcceptJob accept -> acceptJob(job, accept, time);
         case CatalogMessage.ReplanJob replan -> replanJob(job, replan, time);
         case CatalogMessage.ChangeLimits change -> changeLimits(job, change, time);

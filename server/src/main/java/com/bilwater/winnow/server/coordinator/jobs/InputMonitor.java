@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.InputPolicy;
+import com.bilwater.winnow.protocol.message.MarkerSet;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -14,6 +15,7 @@ import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -152,7 +154,7 @@ public final class InputMonitor {
         new MarkerPoll(
             environment,
             job,
-            () -> createPolicy(catalog, job),
+            marker -> describeConsumption(job, marker),
             environment.getTimeMillis() + delayMillis);
   }
 
@@ -188,10 +190,15 @@ public final class InputMonitor {
     return new InputPolicy(
         submission.spec().strictInput() || catalog.getSettings().strictInput(),
         submission.isWaitExpired(submission.getStartTime().clusterMillis()),
-        catalog.getConsumedMarkers().listConsumedExports(submission.requestId(), submission.spec()),
         Math.max(
             Objects.requireNonNullElse(submission.spec().inputReplicas(), 0),
             catalog.getSettings().inputReplicas()));
+  }
+
+  private @Nullable String describeConsumption(JobEntry job, MarkerIdentity marker) {
+    return catalog
+        .getConsumedMarkers()
+        .describeConsumption(job, MarkerSet.create(job.submission().spec(), List.of(marker)));
   }
 
   /** Returns what a waiting job waits for. */
@@ -201,7 +208,7 @@ public final class InputMonitor {
     MarkerIdentity clientMarker = offer == null ? null : offer.marker();
     WaitState state = statesByJobId.get(job.id());
     return Optional.ofNullable(clientMarker)
-        .map(marker -> createPolicy(catalog, job).describeConsumption(location, marker))
+        .map(marker -> describeConsumption(job, marker))
         .or(
             () ->
                 Optional.ofNullable(state == null ? null : state.poll)

@@ -92,7 +92,10 @@ public final class JobSubmitter {
   }
 
   private Submission prepareSubmission(SubmitRequest received, int precedingJobCount) {
-    SubmitRequest request = catalog.getConsumedMarkers().removeConsumedFiles(received);
+    SubmitRequest request =
+        catalog
+            .getConsumedMarkers()
+            .removeConsumedFiles(received, catalog.findRepeatedJob(received));
     SubmissionChecks.requireStorable(request, catalog, precedingJobCount);
     budget.requireRoom(request);
     int algorithmVersion;

@@ -8,7 +8,6 @@ import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
-import com.bilwater.winnow.protocol.message.InputPolicy;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -21,7 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,9 @@ final class MarkerPoll {
   private final long firstWorkerIndex;
   private final JobSpec spec;
   private final boolean onEveryWorker;
-  private final Supplier<InputPolicy> policy;
+
+  /** Returns what the job waits for if a marker cannot end its wait, or else null. */
+  private final Function<MarkerIdentity, @Nullable String> consumption;
 
   /** The workers that have the marker, or about which only the listing can decide. */
   private final Set<String> checkedWorkerIds = new HashSet<>();
@@ -67,9 +68,12 @@ final class MarkerPoll {
   private int rejectionCount;
 
   MarkerPoll(
-      LeaderEnvironment environment, JobEntry job, Supplier<InputPolicy> policy, long startMillis) {
+      LeaderEnvironment environment,
+      JobEntry job,
+      Function<MarkerIdentity, @Nullable String> consumption,
+      long startMillis) {
     this.environment = environment;
-    this.policy = policy;
+    this.consumption = consumption;
     jobId = job.id();
     firstWorkerIndex = Hashing.hashLong(jobId, startMillis) >>> 1;
     spec = job.submission().spec();
@@ -164,7 +168,7 @@ final class MarkerPoll {
     rejectionCount = rejected ? rejectionCount + 1 : 0;
     String subject;
     if (reply instanceof TaskMessage.MarkerReport(MarkerIdentity marker)) {
-      subject = policy.get().describeConsumption(spec.input(), marker);
+      subject = consumption.apply(marker);
       if (subject == null) {
         addMarker(marker);
       }

@@ -23,6 +23,7 @@ import com.bilwater.winnow.server.coordinator.jobs.DriverSupervisor;
 import com.bilwater.winnow.server.coordinator.jobs.ExportLeaseQueue;
 import com.bilwater.winnow.server.coordinator.repair.RepairSupervisor;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -114,6 +115,16 @@ final class WorkerRequestHandler {
       case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);
       case CatalogMessage.AcquireExportLease acquisition ->
           exportLeases.acquireLease(acquisition, onReply);
+      case CatalogMessage.ConsumeMarkers consumption -> {
+        JobEntry job = catalog.getJob(consumption.lease().jobId());
+        String subject =
+            catalog.getConsumedMarkers().describeConsumption(job, consumption.markers());
+        if (subject != null) {
+          throw SuccessMarker.createNotReady(subject);
+        }
+        budget.appendDriverRequest(
+            consumption, rejection -> onReply.accept(RecordAppender.createReply(rejection)));
+      }
       case CatalogMessage.DriverRequest driverRequest ->
           budget.appendDriverRequest(
               driverRequest,

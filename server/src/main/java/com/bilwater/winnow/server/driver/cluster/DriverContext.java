@@ -317,7 +317,8 @@ public final class DriverContext {
             inlineManifestsAllowed = false;
             onCommit.run();
           } else if (reply instanceof Message.Failure(Reason reason)
-              && reason.code() == ErrorCode.INPUT_LIMIT_EXCEEDED
+              && (reason.code() == ErrorCode.INPUT_LIMIT_EXCEEDED
+                  || reason.code() == ErrorCode.INPUT_NOT_READY)
               && !(entry instanceof CatalogMessage.FailJob)) {
             failJob(reason);
           } else if (hasCode(reply, ErrorCode.STALE_EPOCH)

@@ -6,35 +6,42 @@ import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
-import com.bilwater.winnow.protocol.message.InputPolicy;
+import com.bilwater.winnow.protocol.message.MarkerSet;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The markers that the listings of one input have found, and the checks that need all of them. */
 final class ExportMarkers {
   private static final int MAX_NAMED_SHARDS = 8;
 
+  private final BiConsumer<MarkerSet, Runnable> logger;
   private final JobSpec spec;
-  private final InputPolicy policy;
   private final Map<String, MarkerIdentity> markersByHolder = new TreeMap<>();
   private final boolean distinct;
   private final Set<Integer> shardIndexes = new HashSet<>();
   private int maxShardCount;
-  private @Nullable String consumedSubject;
+  private boolean consumed;
+  private boolean consumptionPending;
 
-  ExportMarkers(JobSpec spec, InputPolicy policy) {
+  /**
+   * Creates an empty set. {@code logger} commits a consumption, and then runs its second argument.
+   */
+  ExportMarkers(JobSpec spec, BiConsumer<MarkerSet, Runnable> logger) {
     this.spec = spec;
-    this.policy = policy;
+    this.logger = logger;
     distinct = WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.DISTINCT;
   }
 
@@ -71,9 +78,7 @@ final class ExportMarkers {
       return;
     }
     markersByHolder.put(holder, marker);
-    if (consumedSubject == null) {
-      consumedSubject = policy.describeConsumption(spec.input(), marker);
-    }
+
     SealHeader seal = marker.seal();
     if (seal != null) {
 
@@ -82,22 +87,36 @@ final class ExportMarkers {
     }
   }
 
-  /** Throws {@code INPUT_NOT_READY} if another batch has consumed one of the markers. */
-  void requireUnconsumed() {
-    if (consumedSubject != null) {
-      throw SuccessMarker.createNotReady(consumedSubject);
+  /**
+   * Logs once that the job consumes the markers, and returns whether it may go on. A job that waits
+   * for its input must not until then, because the leader may return it to its wait instead.
+   */
+  boolean ensureConsumed() {
+    if (!consumed && !markersByHolder.isEmpty()) {
+      consumed = true;
+      consumptionPending = true;
+      logger.accept(
+          MarkerSet.create(spec, new LinkedHashSet<>(markersByHolder.values())),
+          () -> consumptionPending = false);
     }
+    return !consumptionPending || spec.waitForInputSeconds() == null;
+  }
+
+  boolean isConsumptionPending() {
+    return consumptionPending;
   }
 
   /**
-   * Throws unless the markers of a {@code worker://} input show a complete export.
+   * Drops the markers that belong to the directory above a {@code worker://} input, and throws
+   * unless the others show a complete export.
    *
    * @param singleFile whether the input is a file on the workers that have it
+   * @param proven whether an earlier listing of the same parts has passed these checks
    */
-  void requireCompleteExport(boolean singleFile) {
+  void requireCompleteExport(boolean singleFile, boolean proven) {
     for (String holder : List.copyOf(markersByHolder.keySet())) {
       if (!singleFile && Objects.requireNonNull(markersByHolder.get(holder)).inputAbsent()) {
-        if (spec.waitForInputSeconds() != null && spec.inputVersion() == null) {
+        if (!proven && spec.waitForInputSeconds() != null && spec.inputVersion() == null) {
           throw SuccessMarker.createNotReady(
               "the %s of %s on %s, which lacks that path"
                   .formatted(SuccessMarker.NAME, spec.input(), holder));
@@ -105,7 +124,7 @@ final class ExportMarkers {
         markersByHolder.remove(holder);
       }
     }
-    if (spec.inputVersion() != null) {
+    if (!proven && spec.inputVersion() != null) {
       requireAllShards();
     }
   }
@@ -176,11 +195,10 @@ final class ExportMarkers {
     return maxShardCount > 0 && shardIndexes.size() == maxShardCount;
   }
 
-  /** Returns what the job consumes if it is accepted. */
-  List<Long> listFingerprints() {
+  /** Returns the fingerprints of the markers' files. */
+  Set<Long> listFingerprints() {
     return markersByHolder.values().stream()
-        .flatMap(marker -> Stream.of(marker.computeFingerprint(), marker.computeFileFingerprint()))
-        .distinct()
-        .toList();
+        .map(MarkerIdentity::computeFileFingerprint)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * clock and no I/O, and does not depend on how the lists were fetched. There are two rules:
  *
  * <ol>
- *   <li>A logged listing is never replaced. A later one must have the same parts, apart from
- *       further ones if the logged one has unproven workers.
+ *   <li>A logged listing is replaced only by that of a new export. Any other one must have the same
+ *       parts, apart from further ones if the logged one has unproven workers.
  *   <li>The list of a worker with a {@link DiskChange} on the input's path is unproven. No listing
  *       shows whether an export began before that change, so no file time or part lifts this rule.
  * </ol>
@@ -37,7 +38,11 @@ final class ListingEvidence {
   /** The location's directory without wildcards. */
   private final Path basePath;
 
-  private final @Nullable ListingDigest logged;
+  private final @Nullable ListingDigest earlier;
+
+  /** The {@link #earlier} listing, unless it is that of another export. */
+  private @Nullable ListingDigest logged;
+
   private final Map<String, Integer> checksumsByHolderId = new HashMap<>();
 
   /** The latest change of each worker that may have removed parts of this input. */
@@ -46,6 +51,7 @@ final class ListingEvidence {
   ListingEvidence(String location, @Nullable ListingDigest logged) {
     this.location = location;
     this.logged = logged;
+    earlier = logged;
     basePath = findBasePath(location.substring(WorkerPartMode.SCHEME.length()));
   }
 
@@ -72,6 +78,19 @@ final class ListingEvidence {
                         .map(ListingEvidence::findBasePath)
                         .anyMatch(change::affectsPath))
         .forEach(change -> changesByWorkerId.put(workerId, change));
+  }
+
+  /**
+   * Takes the markers of the lists so far. They are those of a new export, which a job that has
+   * returned to its wait may read, only if none of them is in the earlier listing.
+   */
+  void compareMarkers(Set<Long> fingerprints) {
+    boolean superseded =
+        earlier != null
+            && !earlier.markerFingerprints().isEmpty()
+            && !fingerprints.isEmpty()
+            && Collections.disjoint(earlier.markerFingerprints(), fingerprints);
+    logged = superseded ? null : earlier;
   }
 
   private static int computeChecksum(List<InputFile> files) {

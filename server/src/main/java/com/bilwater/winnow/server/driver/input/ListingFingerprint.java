@@ -14,8 +14,8 @@ import java.util.function.BiConsumer;
 /**
  * Identifies the content that a listing refers to.
  *
- * @param partsKey covers the path and size of every part in order, and the machine of a distinct
- *     one
+ * @param partsKey covers the path, size and sealed checksum of every part in order, and the machine
+ *     of a distinct one
  * @param versionsByHolderId covers the versions and change times of each worker's copies. Files
  *     that every worker can read have the empty id.
  */
@@ -29,6 +29,9 @@ record ListingFingerprint(TaskKey partsKey, Map<String, TaskKey> versionsByHolde
       SourcePart part = sources.parts().get(index);
       long partIndex = index;
       addEntry(partsDigest, part.file().sizeBytes(), sources.getPartKey(part));
+      if (part.isChecksummed()) {
+        addEntry(partsDigest, part.sealedChecksum(), "");
+      }
       BiConsumer<String, InputFile> addVersion =
           (holderId, file) ->
               addEntry(

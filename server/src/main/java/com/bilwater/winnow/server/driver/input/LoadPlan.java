@@ -52,7 +52,8 @@ record LoadPlan(
    * Returns the work key of each task's ranges. It is {@code planKey} unless a part has only copies
    * that this plan's listing lacks, which may differ from those that an earlier driver has read.
    */
-  Function<List<SourceSet.FileRange>, TaskKey> deriveWorkKeys(TaskKey planKey, SourceSet sources) {
+  Function<List<SourceSet.FileRange>, @Nullable TaskKey> deriveWorkKeys(
+      TaskKey planKey, SourceSet sources) {
     if (sources.parts().stream().allMatch(listing::hasCopy)) {
       return _ -> planKey;
     }

@@ -127,6 +127,7 @@ public final class SourceLoader {
   private int maxSlotCount;
   private boolean hasRecords;
   private InputObservations observations = InputObservations.NONE;
+  private SealVerifier seal = new SealVerifier();
 
   /**
    * Creates a loader.
@@ -338,6 +339,7 @@ public final class SourceLoader {
 
   /** Returns whether the finished load tasks are proven to have read one version of the input. */
   public boolean confirmLoad() {
+    seal.requireSealedContent();
     return comparison == null || comparison.compareLoad(groups, loadTasks);
   }
 
@@ -569,11 +571,10 @@ public final class SourceLoader {
     TaskWork.Inspection found = Objects.requireNonNull(inspection);
     OutputKind kind = getOutputKind();
     loadTasks.clear();
+    seal = new SealVerifier();
     observations = InputObservations.NONE;
     discardComparison();
-    TaskKey workKey = publishPlan(sketch, loadStage.tasks.size());
-    Function<List<SourceSet.FileRange>, TaskKey> workKeys =
-        workKey == null ? null : Objects.requireNonNull(plan).deriveWorkKeys(workKey, getSources());
+    var workKeys = publishPlan(sketch, loadStage.tasks.size());
     for (List<SourceSet.FileRange> group : groups) {
       int index = loadStage.tasks.size();
       // A rerun is compared with the digest of the first run.
@@ -596,9 +597,10 @@ public final class SourceLoader {
               encodedSummary -> {
                 var summary = RecordCodec.decode(TaskWork.LoadSummary.class, encodedSummary);
                 statisticsConsumer.accept(summary.statisticsState());
+                seal.addTerms(group, summary.checksumTerms());
                 observations = observations.mergeWith(summary.observations());
               });
-      task.setWorkKey(workKeys == null ? null : workKeys.apply(group));
+      task.setWorkKey(workKeys.apply(group));
       if (workers.getUpMachineCount() > NetworkModel.CONNECTED_PEER_COUNT) {
         counter.findTask(group).ifPresent(task::followTask);
       }
@@ -610,12 +612,11 @@ public final class SourceLoader {
     }
   }
 
-  /**
-   * Returns the work key of the load tasks, or null for an upload, which no successor continues.
-   */
-  private @Nullable TaskKey publishPlan(SketchOptions sketch, int firstTaskIndex) {
+  /** Returns each load task's work key, or null for an upload, which no successor continues. */
+  private Function<List<SourceSet.FileRange>, @Nullable TaskKey> publishPlan(
+      SketchOptions sketch, int firstTaskIndex) {
     if (getUpload() != null) {
-      return null;
+      return _ -> null;
     }
     if (plan == null) {
       plan =
@@ -631,8 +632,8 @@ public final class SourceLoader {
               getInspection().sortedRunRows());
     }
     scheduler.adoption.publishPlan(LoadPlan.Name.class, getPlanName(), LoadPlan.class, plan);
-    return TaskKey.ROOT.deriveKey(
-        LoadWork.class, new LoadWork(plan, getOutputKind(), sketch, firstTaskIndex));
+    var work = new LoadWork(plan, getOutputKind(), sketch, firstTaskIndex);
+    return plan.deriveWorkKeys(TaskKey.ROOT.deriveKey(LoadWork.class, work), getSources());
   }
 
   private List<SourceExtent> describeExtents() {
@@ -654,10 +655,7 @@ public final class SourceLoader {
   /** Returns what the finished load has assumed about the input. */
   public List<String> listNotes() {
     return observations.listNotes(
-        context.assignment.spec(),
-        getSchema(),
-        getSourceColumns(),
-        !locator.listMarkerFingerprints().isEmpty() || locator.getTable() != null);
+        context.assignment.spec(), getSchema(), getSourceColumns(), locator.isCommitted());
   }
 
   public SourceLocator getLocator() {

@@ -45,6 +45,7 @@ public final class SourceLocator {
   private final ListingBudget budget;
   private final SourceAccess access;
   private ExportMarkers markers;
+  private @Nullable MarkerIdentity clientMarker;
   private final Stage stage = new Stage("listing the input", Stage.Output.NONE);
   private @Nullable WorkerPartListing workerListing;
   private FileSelection selection;
@@ -142,19 +143,24 @@ public final class SourceLocator {
   }
 
   private static ExportMarkers createMarkers(DriverContext context) {
-    return new ExportMarkers(context.assignment.spec(), context.assignment.inputPolicy());
+    return new ExportMarkers(
+        context.assignment.spec(),
+        (markers, onCommit) ->
+            context.commitEntry(
+                new CatalogMessage.ConsumeMarkers(context.lease, markers), onCommit));
   }
 
   /** Records the marker of the client's files, which this listing does not look up again. */
   public void addClientMarker(@Nullable MarkerIdentity marker) {
     if (!clientFiles.isEmpty()) {
       markers.addClientMarker(marker);
+      clientMarker = marker;
     }
   }
 
-  /** Returns the fingerprints of the finished listing's markers. */
-  public List<Long> listMarkerFingerprints() {
-    return markers.listFingerprints();
+  /** Returns whether the finished listing has found a marker or a table's snapshot. */
+  boolean isCommitted() {
+    return table != null || !markers.listFingerprints().isEmpty();
   }
 
   private void startListing() {
@@ -279,7 +285,7 @@ public final class SourceLocator {
   /**
    * Like {@link #findSources}, but also returns {@code worker://} parts that are still being
    * compared or logged. The caller then calls {@link #pollDiscardedCopies} in each pass, and relies
-   * on no outcome of reading them before {@link #isCompared} returns true.
+   * on no outcome of reading them before {@link #isSettled} returns true.
    */
   @Nullable SourceSet findProvisionalSources() {
     if (findSources() != null || workerListing == null) {
@@ -306,9 +312,9 @@ public final class SourceLocator {
     return provisionalSources == null && copiesUncompared;
   }
 
-  /** Returns whether no comparison is pending. */
-  public boolean isCompared() {
-    return provisionalSources == null;
+  /** Returns whether neither a comparison nor a log entry about the listing is pending. */
+  public boolean isSettled() {
+    return provisionalSources == null && !markers.isConsumptionPending();
   }
 
   /**
@@ -320,7 +326,7 @@ public final class SourceLocator {
 
   /** Keeps a remote reader from continuing a part in another copy, which may differ. */
   List<SourceSet.FileRange> selectCopies(List<SourceSet.FileRange> ranges, WorkerState reader) {
-    return copiesUncompared ? SourceSet.retainOneCopy(ranges, reader) : ranges;
+    return copiesUncompared ? SourceSet.retainOneCopy(ranges, reader, skippedWorkers) : ranges;
   }
 
   /** Makes the next load use only the compared copies. */
@@ -405,6 +411,9 @@ public final class SourceLocator {
       }
       return parts;
     }
+    if (!markers.ensureConsumed()) {
+      return null;
+    }
     if (!clientFiles.isEmpty() && stage.tasks.stream().anyMatch(Task::isInputUnresponsive)) {
       return createUpload();
     }
@@ -412,6 +421,7 @@ public final class SourceLocator {
       return null;
     }
     List<InputFile> files = List.of();
+    MarkerIdentity marker = clientMarker;
     if (!stage.tasks.isEmpty()) {
       FileListing listing = stage.tasks.getFirst().decodeSummary(FileListing.class);
       table = listing.table();
@@ -419,8 +429,12 @@ public final class SourceLocator {
         return null;
       }
       markers.addSharedMarker(listing.marker());
-      markers.requireUnconsumed();
+      if (!markers.ensureConsumed()) {
+        return null;
+      }
+
       files = listing.decompressFiles();
+      marker = clientFiles.isEmpty() ? listing.marker() : marker;
     }
     if (!clientFiles.isEmpty() && !clientFiles.equals(ChangeTimes.removeFromVersions(files))) {
       return createUpload();
@@ -428,7 +442,7 @@ public final class SourceLocator {
     if (clientChangeTimeSum != null) {
       clientFileWorker = stage.tasks.getFirst().getOutputWorker();
     }
-    return SourceSet.createShared(files, null);
+    return SourceSet.createShared(files, null).addChecksums(marker);
   }
 
   /** Returns whether an upload can replace a source that failed with {@code code}. */
@@ -443,7 +457,8 @@ public final class SourceLocator {
   private SourceSet createUpload() {
     shrinkReservation(clientFiles);
     return SourceSet.createShared(
-        clientFiles,
-        new Upload(context, workers, storage, clientFiles, purpose == ListingPurpose.LOAD));
+            clientFiles,
+            new Upload(context, workers, storage, clientFiles, purpose == ListingPurpose.LOAD))
+        .addChecksums(clientMarker);
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
@@ -18,9 +19,18 @@ import java.util.function.BiConsumer;
  * @param holders for a part on the workers' own disks, the workers that have a copy; otherwise none
  * @param file with several holders, its version joins the version of each copy in their order. One
  *     string takes a fraction of the heap of a list, and a listing has up to 100,000 parts.
+ * @param sealedChecksum its CRC-32 according to a seal, or {@link MarkerIdentity#NO_CHECKSUM}
  */
-record SourcePart(InputFile file, List<WorkerState> holders) {
+record SourcePart(InputFile file, List<WorkerState> holders, long sealedChecksum) {
   private static final String VERSION_SEPARATOR = ",";
+
+  SourcePart(InputFile file, List<WorkerState> holders) {
+    this(file, holders, MarkerIdentity.NO_CHECKSUM);
+  }
+
+  boolean isChecksummed() {
+    return sealedChecksum != MarkerIdentity.NO_CHECKSUM;
+  }
 
   /** Returns the file with the version that {@code worker} must find when it reads the part. */
   InputFile getFile(WorkerState worker) {
@@ -64,7 +74,9 @@ record SourcePart(InputFile file, List<WorkerState> holders) {
     newHolders.add(index, worker);
     StringBuilder joined = new StringBuilder(versions).insert(offset, version + VERSION_SEPARATOR);
     return new SourcePart(
-        withVersion(joined.substring(0, joined.length() - 1)), List.copyOf(newHolders));
+        withVersion(joined.substring(0, joined.length() - 1)),
+        List.copyOf(newHolders),
+        sealedChecksum);
   }
 
   SourcePart removeCopy(WorkerState worker) {
@@ -78,16 +90,18 @@ record SourcePart(InputFile file, List<WorkerState> holders) {
 
   /** Returns this part with only the copy of {@code holder}. */
   SourcePart retainCopy(WorkerState holder) {
-    return new SourcePart(getFile(holder), List.of(holder));
+    return new SourcePart(getFile(holder), List.of(holder), sealedChecksum);
   }
 
   SourcePart removeChangeTimes() {
-    return new SourcePart(ChangeTimes.removeFromVersion(file), holders);
+    return new SourcePart(ChangeTimes.removeFromVersion(file), holders, sealedChecksum);
   }
 
   private SourcePart createPart(List<WorkerState> newHolders, List<String> versions) {
     return new SourcePart(
-        withVersion(String.join(VERSION_SEPARATOR, versions)), List.copyOf(newHolders));
+        withVersion(String.join(VERSION_SEPARATOR, versions)),
+        List.copyOf(newHolders),
+        sealedChecksum);
   }
 
   private List<String> getVersions() {

@@ -1,12 +1,14 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,23 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
   static SourceSet createShared(List<InputFile> files, @Nullable Upload upload) {
     return new SourceSet(
         files.stream().map(file -> new SourcePart(file, List.of())).toList(), false, upload);
+  }
+
+  /** Returns these parts, which were listed with {@code marker}, with the checksums of its seal. */
+  SourceSet addChecksums(@Nullable MarkerIdentity marker) {
+    return marker == null || marker.partChecksums() == null
+        ? this
+        : new SourceSet(
+            IntStream.range(0, parts.size())
+                .mapToObj(
+                    index ->
+                        new SourcePart(
+                            parts.get(index).file(),
+                            List.of(),
+                            MarkerIdentity.getChecksum(marker, index)))
+                .toList(),
+            distinct,
+            upload);
   }
 
   SourceSet removeChangeTimes() {
@@ -75,7 +94,10 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
         .map(
             range ->
                 new TaskWork.SourceSplit(
-                    locateFile(range.part(), reader, upload), range.start(), range.end()))
+                    locateFile(range.part(), reader, upload),
+                    range.start(),
+                    range.end(),
+                    range.part().isChecksummed()))
         .toList();
   }
 
@@ -100,8 +122,12 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
                     || (range.start() == 0 && range.part().countDistinctCopies() <= 2));
   }
 
-  /** Leaves one responsive copy of each part that {@code reader} must read remotely. */
-  static List<FileRange> retainOneCopy(List<FileRange> ranges, WorkerState reader) {
+  /**
+   * Leaves one responsive copy of each part that {@code reader} must read remotely, if possible not
+   * that of one of {@code skippedWorkers}.
+   */
+  static List<FileRange> retainOneCopy(
+      List<FileRange> ranges, WorkerState reader, List<WorkerState> skippedWorkers) {
     return ranges.stream()
         .map(
             range -> {
@@ -111,7 +137,11 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
                   : new FileRange(
                       part.retainCopy(
                           Collections.min(
-                              part.holders(), Comparator.comparing(WorkerState::getHealth))),
+                              part.holders(),
+                              Comparator.<WorkerState, Boolean>comparing(
+                                      holder -> !holder.isResponsive())
+                                  .thenComparing(skippedWorkers::contains)
+                                  .thenComparing(WorkerState::getHealth))),
                       range.start(),
                       range.end());
             })

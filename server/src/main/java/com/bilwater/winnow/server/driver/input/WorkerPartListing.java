@@ -128,8 +128,7 @@ final class WorkerPartListing {
     table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, work.maxListingBytes());
     requests = new ListingRequests(context, workers, work, this::addParts);
     startMillis = context.getTimeMillis();
-    counted =
-        work.requirement() != null && requirement.inputVersion() == null && spec.minRecords() > 0;
+    counted = mainInput && requirement.inputVersion() == null && spec.minRecords() > 0;
   }
 
   private void addParts(
@@ -137,7 +136,7 @@ final class WorkerPartListing {
       List<InputFile> files,
       @Nullable MarkerIdentity marker,
       List<String> linkTargets) {
-    table.addFiles(worker, files);
+    table.addFiles(worker, files, marker);
     evidence.addList(worker.getInfo().id(), worker.getInfo().diskChanges(), files, linkTargets);
     markers.addWorkerMarker(worker.getInfo(), marker);
     if (!files.isEmpty()
@@ -226,7 +225,10 @@ final class WorkerPartListing {
 
   private boolean finishListing() {
     table.checkLists();
-    markers.requireUnconsumed();
+    if (isUnsealedWait() && context.loggedListings.containsKey(location)) {
+      evidence.compareMarkers(markers.listFingerprints());
+    }
+
     List<PendingWorker> pendingWorkers = requests.findPendingWorkers();
     if (pendingWorkers != null && addRecordedLists(pendingWorkers)) {
       pendingWorkers = requests.findPendingWorkers();
@@ -246,11 +248,15 @@ final class WorkerPartListing {
     if (purpose == ListingPurpose.RELOAD) {
       return true;
     }
-    if (requirement.isMarkerRequired() && !evidence.isLogged(table.getSha256())) {
-      markers.requireCompleteExport(table.isSingleFile());
+
+    if (mainInput) {
+      markers.requireCompleteExport(table.isSingleFile(), evidence.isLogged(table.getSha256()));
     }
-    if (sources.parts().isEmpty() && requirement.waiting() && requirement.inputVersion() == null) {
+    if (sources.parts().isEmpty() && isUnsealedWait()) {
       throw SuccessMarker.createMissingParts(location);
+    }
+    if (!markers.ensureConsumed()) {
+      return false;
     }
     checkEvidence();
     if (sources.parts().isEmpty()) {
@@ -268,6 +274,10 @@ final class WorkerPartListing {
       comparison = new CopyComparison(scheduler, stage, sources);
     }
     return true;
+  }
+
+  private boolean isUnsealedWait() {
+    return requirement.waiting() && requirement.inputVersion() == null;
   }
 
   private SourceIdentity identifyParts(List<SourcePart> parts) {
@@ -472,7 +482,8 @@ final class WorkerPartListing {
     reportedIds.addAll(unprovenWorkerIds);
     ListingDigest digest =
         new ListingDigest(
-            table.getSha256(), unprovenWorkerIds, reportedIds, true, evidence.getChecksums());
+                table.getSha256(), unprovenWorkerIds, reportedIds, true, evidence.getChecksums())
+            .withMarkers(isUnsealedWait() ? markers.listFingerprints() : Set.of());
     if (purpose != ListingPurpose.RELOAD
         && !digest.equals(context.loggedListings.put(location, digest))) {
       logPending = true;

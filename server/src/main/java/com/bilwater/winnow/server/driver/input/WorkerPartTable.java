@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -40,7 +41,7 @@ final class WorkerPartTable {
     maxBytes = MAX_LISTED_COPIES * maxListingBytes;
   }
 
-  void addFiles(WorkerState worker, List<InputFile> files) {
+  void addFiles(WorkerState worker, List<InputFile> files, @Nullable MarkerIdentity marker) {
     cachedSha256 = null;
     listingBytes += InputFile.getListingBytes(ChangeTimes.removeFromVersions(files));
     if (listingBytes > maxBytes) {
@@ -51,17 +52,20 @@ final class WorkerPartTable {
                   .formatted(location, maxBytes));
       return;
     }
-    for (InputFile file : files) {
+    for (int index = 0; index < files.size(); index++) {
+      InputFile file = files.get(index);
+      long checksum = MarkerIdentity.getChecksum(marker, index);
       hasData |= file.sizeBytes() > 0;
       partsByKey.compute(
           SourceSet.getPartKey(file, distinct ? worker : null),
-          (_, known) -> shareHolders(addCopy(known, worker, file)));
+          (_, known) -> shareHolders(addCopy(known, worker, file, checksum)));
     }
   }
 
-  private SourcePart addCopy(@Nullable SourcePart known, WorkerState worker, InputFile file) {
+  private SourcePart addCopy(
+      @Nullable SourcePart known, WorkerState worker, InputFile file, long checksum) {
     if (known == null) {
-      return new SourcePart(file, List.of(worker));
+      return new SourcePart(file, List.of(worker), checksum);
     }
     hasCopies = true;
     if (known.file().sizeBytes() != file.sizeBytes()) {
@@ -74,8 +78,19 @@ final class WorkerPartTable {
                       known.holders().getFirst().getInfo().id(),
                       file.sizeBytes(),
                       worker.getInfo().id()));
+    } else if (known.isChecksummed()
+        && checksum != MarkerIdentity.NO_CHECKSUM
+        && checksum != known.sealedChecksum()) {
+      refusal =
+          createConflict(
+              "%s is sealed with different checksums on %s and %s"
+                  .formatted(
+                      file.location(),
+                      known.holders().getFirst().getInfo().id(),
+                      worker.getInfo().id()));
     }
-    return known.addCopy(worker, file.version());
+    SourcePart part = known.addCopy(worker, file.version());
+    return known.isChecksummed() ? part : new SourcePart(part.file(), part.holders(), checksum);
   }
 
   static WinnowException createConflict(String difference) {
@@ -87,7 +102,10 @@ final class WorkerPartTable {
   }
 
   private SourcePart shareHolders(SourcePart part) {
-    return new SourcePart(part.file(), holderLists.computeIfAbsent(part.holders(), list -> list));
+    return new SourcePart(
+        part.file(),
+        holderLists.computeIfAbsent(part.holders(), list -> list),
+        part.sealedChecksum());
   }
 
   /** Throws if the lists so far refuse the input. */

@@ -53,7 +53,7 @@ final class Acceptance implements CommitQueue.Commit {
   private final Stage loadStage;
   private final List<LoadedSource> sources;
   private final DriverMessage.ListedSources listedSources;
-  private final List<Long> markerFingerprints;
+
   private final List<String> notes;
   private final int fileCount;
   private final long uploadBytes;
@@ -89,7 +89,7 @@ final class Acceptance implements CommitQueue.Commit {
     SourceLoader loader = loaders.getFirst();
     sources = loaders.stream().map(SourceLoader::describeLoad).toList();
     columns = loader.getSourceColumns();
-    markerFingerprints = loader.getLocator().listMarkerFingerprints();
+
     notes = loader.listNotes();
     fileCount = loader.getSources().parts().size();
     uploadBytes = loader.getUploadBytes();
@@ -267,7 +267,7 @@ final class Acceptance implements CommitQueue.Commit {
         getChoice().limits().taskMemoryBytes(),
         job.context.getCounters(),
         listedSources,
-        markerFingerprints);
+        List.of());
   }
 
   @Override

@@ -153,10 +153,7 @@ public final class LoadPhase implements Phase {
     if (acceptance == null) {
       // A load that has started reads each part from one copy, and so needs no second checksum.
       if (mainLoader.getLocator().pollDiscardedCopies() && loadStage == null) {
-        job.context.logEvent("prepares its load again without the copies that were not compared");
-        mainLoader.withdrawTasks();
-        mainLoader.getLocator().discardProvisionalSources();
-        resetLoad(mainLoader.getLocator());
+        discardUncomparedCopies();
       }
       boolean preparing = loadStage == null;
       Stage loaded = advanceLoad();
@@ -307,13 +304,17 @@ public final class LoadPhase implements Phase {
       }
       return loadStage != null
               && checkLoadFinished(loadStage)
-              && mainLoader.getLocator().isCompared()
+              && mainLoader.getLocator().isSettled()
               && listLoaders().stream().allMatch(loader -> activateLoader(loader).confirmLoad())
           ? loadStage
           : null;
     } catch (WinnowException failure) {
-      if (!mainLoader.getLocator().isCompared()) {
+      if (!mainLoader.getLocator().isSettled()) {
         // Copies that differ are the cause to report.
+        return null;
+      }
+      if (mainLoader.getLocator().pollDiscardedCopies()) {
+        discardUncomparedCopies();
         return null;
       }
       ErrorCode code = failure.getCode();
@@ -341,6 +342,14 @@ public final class LoadPhase implements Phase {
           .forEach(this::activateLoader);
       throw failure;
     }
+  }
+
+  private void discardUncomparedCopies() {
+    job.context.logEvent("prepares its load again without the copies that were not compared");
+    discardLoadStage();
+    mainLoader.withdrawTasks();
+    mainLoader.getLocator().discardProvisionalSources();
+    resetLoad(mainLoader.getLocator());
   }
 
   private void discardLoadStage() {

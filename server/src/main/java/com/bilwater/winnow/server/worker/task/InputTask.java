@@ -25,11 +25,17 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.storage.read.ReadSession;
 import com.bilwater.winnow.server.storage.write.TaskOutputWriter;
+import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.ByteSourceOpener;
+import com.bilwater.winnow.stores.source.FileSignature;
+import com.bilwater.winnow.stores.source.InputErrors;
+import com.bilwater.winnow.stores.source.OpenFile;
+import com.bilwater.winnow.stores.source.RangeChecksum;
 import com.bilwater.winnow.stores.source.ReadAheadOpener;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +65,11 @@ final class InputTask {
 
   /** The end of the split that is being loaded, or 0. */
   private long splitEndByte;
+
+  /** Set while a split of a sealed part is being loaded. */
+  private @Nullable RangeChecksum splitChecksum;
+
+  private final List<Integer> checksumTerms = new ArrayList<>();
 
   InputTask(
       AttemptContext context,
@@ -260,7 +271,8 @@ final class InputTask {
           statistics.addBatch(batch);
           writer.writeBatch(batch);
         });
-    return new TaskWork.LoadSummary(statistics.encodeState(), InputObservations.NONE);
+    return new TaskWork.LoadSummary(
+        statistics.encodeState(), InputObservations.NONE, checksumTerms);
   }
 
   private TaskWork.LoadSummary loadMainInput(TaskWork.LoadInput work, TaskOutputWriter output) {
@@ -293,7 +305,7 @@ final class InputTask {
     if (sorter != null) {
       sorter.finishRun();
     }
-    return new TaskWork.LoadSummary(writer.finishLoad(), observer.getObservations());
+    return new TaskWork.LoadSummary(writer.finishLoad(), observer.getObservations(), checksumTerms);
   }
 
   /**
@@ -314,15 +326,48 @@ final class InputTask {
               ? loadReader.withRequiredTerminators()
               : loadReader.withUnterminatedLineListener(
                   () -> unterminatedListener.accept(file.location()));
-      splitReader.readSplit(
-          layout,
-          file,
-          split.start(),
-          split.end(),
-          batch -> {
-            context.checkCancellation();
-            writer.writeBatch(batch);
-          });
+      Runnable read =
+          () ->
+              splitReader.readSplit(
+                  layout,
+                  file,
+                  split.start(),
+                  split.end(),
+                  batch -> {
+                    context.checkCancellation();
+                    writer.writeBatch(batch);
+                  });
+      if (split.checksummed()) {
+        checksumTerms.add(
+            checksumSplit(layout, file, new ByteRange(split.start(), split.end()), read));
+      } else {
+        read.run();
+      }
+    }
+  }
+
+  /** Returns the bytes that the reader of {@code split} reads, so that no task reads another's. */
+  private static ByteRange alignSplit(InputLayout layout, OpenFile file, ByteRange split) {
+    return layout.text() != null || split.getByteCount() == file.getSizeBytes()
+        ? split
+        : new ParquetReader(file).alignSplit(split);
+  }
+
+  /** Runs {@code read}, and returns the checksum term of the bytes that belong to {@code split}. */
+  private int checksumSplit(InputLayout layout, InputFile file, ByteRange split, Runnable read) {
+    try (ByteSource source = openFile(file)) {
+      RangeChecksum checksum =
+          new RangeChecksum(
+              file,
+              source,
+              alignSplit(layout, new OpenFile(file, source, FileSignature.PARQUET), split));
+      splitChecksum = checksum;
+      read.run();
+      return checksum.finishTerm();
+    } catch (IOException e) {
+      throw InputErrors.createUnreadable(file.location(), e);
+    } finally {
+      splitChecksum = null;
     }
   }
 
@@ -343,6 +388,9 @@ final class InputTask {
 
   private ByteSource openFile(InputFile file) throws IOException {
     context.checkCancellation();
+    if (splitChecksum != null) {
+      return splitChecksum.getSource();
+    }
     TaskWork.SourceFile source = Objects.requireNonNull(sourcesByFile.get(file));
     if (source.remoteCopies() != null) {
       ByteSource cached = partCache == null ? null : partCache.openPart(source);

@@ -13,7 +13,8 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
-import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MarkerSet;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.ConsumedMarkerTable;
@@ -27,16 +28,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A wait for input ignores the export that a job of the same name consumed in another batch. */
+/** A wait for input ignores the export that an earlier batch has consumed. */
 class ConsumedMarkerTest {
-  private static final MarkerIdentity OLD_MARKER = new MarkerIdentity("0:1", null, false);
-  private static final MarkerIdentity NEW_MARKER = new MarkerIdentity("0:2", null, false);
+  private static final MarkerIdentity OLD_MARKER = createMarker("/input", 1);
+  private static final MarkerIdentity NEW_MARKER = createMarker("/input", Long.MAX_VALUE);
 
   private final LeaderHarness harness = new LeaderHarness("a", "b", "c");
 
   @BeforeEach
   void createMarkers() {
     harness.workers.values().forEach(worker -> worker.markerFailure = null);
+    setMarker(OLD_MARKER);
+  }
+
+  private static MarkerIdentity createMarker(String directory, long millis) {
+    return new MarkerIdentity("0:" + millis, null, false, directory + "/_SUCCESS", millis, null);
+  }
+
+  private void setMarker(MarkerIdentity marker) {
+    harness.workers.values().forEach(worker -> worker.marker = marker);
   }
 
   private static JobSpecBuilder createJob(String input) {
@@ -54,31 +64,28 @@ class ConsumedMarkerTest {
     return harness.getStatus(submitJob(requestId, job, null)).isWaitingForInput();
   }
 
-  /** Accepts a job that does not wait, and then ends and deletes it. */
-  private long consumeMarkers(String requestId, String input, List<Long> fingerprints) {
+  /** Lists {@code markers} for a job that does not wait, and then ends and deletes it. */
+  private long consumeMarkers(String requestId, String input, List<MarkerIdentity> markers) {
     long jobId = submitJob(requestId, createJob(input).waitForInput(null), null);
-    JobLease lease = harness.getLease(jobId);
-    CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(lease);
-    harness.sendAcknowledged(
-        new CatalogMessage.CommitBatch(
-            lease,
-            List.of(
-                new CatalogMessage.AcceptJob(
-                    lease,
-                    accept.manifest(),
-                    accept.input(),
-                    accept.plan(),
-                    1,
-                    JobCounters.ZERO,
-                    null,
-                    fingerprints))));
+    assertThat(sendListing(jobId, markers)).isInstanceOf(Message.Ack.class);
+    return deleteJob(jobId);
+  }
+
+  private Message sendListing(long jobId, List<MarkerIdentity> markers) {
+    JobSpec spec = harness.catalog.getJob(jobId).submission().spec();
+    return harness.sendRequest(
+        new CatalogMessage.ConsumeMarkers(
+            harness.getLease(jobId), MarkerSet.create(spec, markers)));
+  }
+
+  private long deleteJob(long jobId) {
     harness.commitRecord(new CatalogRecord.EndJob(jobId, new Reason(ErrorCode.CANCELLED, "")));
     harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(jobId)));
     return jobId;
   }
 
   private long consumeOldMarker(String requestId, String input) {
-    return consumeMarkers(requestId, input, List.of(OLD_MARKER.computeFingerprint()));
+    return consumeMarkers(requestId, input, List.of(OLD_MARKER));
   }
 
   @ParameterizedTest
@@ -99,19 +106,94 @@ class ConsumedMarkerTest {
     harness.workers.get("c").marker = NEW_MARKER;
     harness.advanceTime(2_000);
     assertThat(harness.getStatus(jobId).isWaitingForInput()).isFalse();
-    assertThat(harness.assignments.getLast().inputPolicy().describeConsumption(input, OLD_MARKER))
-        .isNotNull();
+    assertThat(sendListing(jobId, List.of(OLD_MARKER))).asString().contains("INPUT_NOT_READY");
   }
 
   @Test
-  void appliesOnlyToTheSameNameAndLocationInAnotherBatch() {
+  void appliesToTheSameRealLocationInALaterBatch() {
     consumeOldMarker("night-8/forest", "/input");
 
     assertThat(isWaiting("without-batch", createJob("/input"))).isTrue();
+    assertThat(isWaiting("night-9/other", createJob("/input").name("other"))).isTrue();
+    assertThat(isWaiting("night-9/forest", createJob("/link/*.csv"))).isTrue();
     assertThat(isWaiting("night-8/forest", createJob("/input"))).isFalse();
-    assertThat(isWaiting("night-9/other", createJob("/input").name("other"))).isFalse();
-    assertThat(isWaiting("night-9/forest", createJob("/other"))).isFalse();
+    assertThat(isWaiting("night-8/other", createJob("/input").name("other"))).isFalse();
     assertThat(isWaiting("night-10/forest", createJob("/input").reuseInput(true))).isFalse();
+    setMarker(createMarker("/other", 1));
+    assertThat(isWaiting("night-11/forest", createJob("/other"))).isFalse();
+  }
+
+  @Test
+  void endsTheWaitOfEveryJobThatWasSubmittedBeforeTheMarker() {
+    consumeOldMarker("night-8/forest", "/input");
+    long jobId = submitJob("team-b/forest", createJob("/input"), null);
+    consumeMarkers("team-a/forest", "/input", List.of(NEW_MARKER));
+    setMarker(NEW_MARKER);
+    harness.advanceTime(2_000);
+    assertThat(sendListing(jobId, List.of(NEW_MARKER))).isInstanceOf(Message.Ack.class);
+
+    deleteJob(jobId);
+    assertThat(isWaiting("team-b/forest", createJob("/input"))).isFalse();
+  }
+
+  @Test
+  void waitsAlthoughAnotherJobOfItsBatchHasReadTheOldExport() {
+    consumeOldMarker("night-8/forest", "/input");
+    consumeOldMarker("night-9/forest", "/input");
+
+    assertThat(isWaiting("night-9/other", createJob("/input").name("other"))).isTrue();
+  }
+
+  @Test
+  void knowsTheMarkersOfRelease4AndOfItsClients() {
+    long jobId = submitJob("night-8/forest", createJob("/input").waitForInput(null), null);
+    CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(harness.getLease(jobId));
+    harness.sendAcknowledged(
+        new CatalogMessage.AcceptJob(
+            accept.lease(),
+            accept.manifest(),
+            accept.input(),
+            accept.plan(),
+            1,
+            JobCounters.ZERO,
+            null,
+            List.of(OLD_MARKER.computeFingerprint())));
+    deleteJob(jobId);
+    assertThat(isWaiting("night-9/forest", createJob("/input"))).isTrue();
+
+    consumeMarkers("night-10/forest", "/input", List.of(NEW_MARKER));
+    setMarker(new MarkerIdentity(NEW_MARKER.version(), null, false));
+    assertThat(isWaiting("night-11/forest", createJob("/input"))).isTrue();
+  }
+
+  @Test
+  void waitsForANewMarkerAfterARecovery() throws IOException {
+    harness.commitRecord(
+        new CatalogRecord.ResumeCatalog(
+            List.of(1L), CatalogRecord.ResumeCatalog.Cause.RECOVERY, 0, null));
+    harness.failOver();
+    assertThat(isWaiting("night-9/forest", createJob("/input"))).isTrue();
+
+    setMarker(NEW_MARKER);
+    assertThat(isWaiting("night-10/forest", createJob("/input"))).isFalse();
+  }
+
+  @Test
+  void ignoresAClientsFailureToListAConsumedExport() {
+    consumeOldMarker("night-8/forest", "/input");
+    Reason failure = new Reason(ErrorCode.INPUT_UNREADABLE, "");
+    long jobId =
+        submitJob(
+            "night-9/forest",
+            createJob("/input"),
+            new UploadOffer(List.of(), List.of(), true, failure, 0L, 0L, OLD_MARKER));
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    submitJob(
+        "night-9/forest",
+        createJob("/input"),
+        new UploadOffer(List.of(), List.of(), true, failure, 0L, 0L, NEW_MARKER));
+    assertThat(harness.getStatus(jobId).reason()).isEqualTo(failure);
   }
 
   @Test
@@ -164,21 +246,22 @@ class ConsumedMarkerTest {
   }
 
   @Test
-  void evictsSupersededExportsBeforeTheOldestOne() {
+  void waitsBesideAnEvictedMarker() {
     consumeOldMarker("weekly/forest", "/input");
-    List<Long> fingerprints = LongStream.range(0, 40_000).boxed().toList();
-    for (int night = 0; night < 12; night++) {
-      consumeMarkers(night + "/forest", "worker:///" + night % 3, fingerprints);
+    for (int night = 0; night < 8; night++) {
+      String directory = "/" + night;
+      consumeMarkers(
+          night + "/forest",
+          "worker://" + directory,
+          LongStream.range(0, 40_000).mapToObj(millis -> createMarker(directory, millis)).toList());
     }
     assertThat(harness.catalog.getConsumedMarkers().getByteCount())
         .isBetween(ConsumedMarkerTable.MAX_BYTES / 2, ConsumedMarkerTable.MAX_BYTES);
-    assertThat(isWaiting("first/forest", createJob("/input"))).isTrue();
+    long jobId = submitJob("first/forest", createJob("/input"), null);
+    assertThat(harness.getStatus(jobId).progress().waitingFor())
+        .contains("no longer knows", "--reuse-input");
 
-    for (int night = 12; night < 20; night++) {
-      consumeMarkers(night + "/forest", "worker:///" + night, fingerprints);
-    }
-    assertThat(harness.catalog.getConsumedMarkers().getByteCount())
-        .isLessThanOrEqualTo(ConsumedMarkerTable.MAX_BYTES);
+    setMarker(NEW_MARKER);
     assertThat(isWaiting("second/forest", createJob("/input"))).isFalse();
   }
 }

@@ -1,11 +1,13 @@
 package com.bilwater.winnow.server.driver.input;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.protocol.message.InputPolicy;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,25 +17,24 @@ class ExportMarkersTest {
 
   /** The listing at the deadline follows no probe, so only this check sees the marker. */
   @Test
-  void rejectsAConsumedMarkerInAListing() {
-    var consumed = new InputPolicy.ConsumedExport(7, new long[] {UNSEALED.computeFingerprint()});
+  void holdsAWaitingJobUntilTheLeaderHasLoggedItsMarker() {
+    List<Runnable> commits = new ArrayList<>();
     var markers =
         new ExportMarkers(
-            JobSpec.builder("msf", "/edges").build(),
-            new InputPolicy(false, true, List.of(consumed), 2));
-    markers.addSharedMarker(new MarkerIdentity("0:2", null, false));
-    markers.requireUnconsumed();
+            JobSpec.builder("msf", "/edges").waitForInput(Duration.ZERO).build(),
+            (_, onCommit) -> commits.add(onCommit));
     markers.addSharedMarker(UNSEALED);
+    assertThat(markers.ensureConsumed()).isFalse();
 
-    assertThatThrownBy(markers::requireUnconsumed)
-        .hasMessageContainingAll("job 7", "--reuse-input");
+    commits.forEach(Runnable::run);
+    assertThat(markers.ensureConsumed()).isTrue();
+    assertThat(commits).hasSize(1);
   }
 
   @Test
   void refusesAnOfferWithoutTheRequiredSeal() {
     var markers =
-        new ExportMarkers(
-            JobSpec.builder("msf", "/edges").inputVersion("9").build(), InputPolicy.DEFAULT);
+        new ExportMarkers(JobSpec.builder("msf", "/edges").inputVersion("9").build(), (_, _) -> {});
     markers.addClientMarker(createSeal("9"));
 
     for (MarkerIdentity marker : Arrays.asList(null, UNSEALED, createSeal("8"))) {

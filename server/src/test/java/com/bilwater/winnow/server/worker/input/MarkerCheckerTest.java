@@ -50,7 +50,15 @@ class MarkerCheckerTest {
 
     Files.writeString(directory.resolve(name), "1,2\n");
     Files.createFile(directory.resolve("e1a.csv"));
-    assertThat(readMarker(location)).isEqualTo(new MarkerIdentity(marker.version(), null, false));
+    assertThat(readMarker(location))
+        .isEqualTo(
+            new MarkerIdentity(
+                marker.version(),
+                null,
+                false,
+                marker.realLocation(),
+                marker.modificationMillis(),
+                null));
     assertThat(stores.listFiles(SuccessMarker.toFileGlob(location)))
         .isEqualTo(stores.listFiles(location));
   }
@@ -66,7 +74,8 @@ class MarkerCheckerTest {
               nestedReplies.add(checkMarker(1, "/inner"));
               nestedReplies.add(checkMarker(2, "/inner"));
             }
-            return new MarkerFile(new InputFile(location + "/_SUCCESS", 0, "1"), "0:1", "");
+            return new MarkerFile(
+                new InputFile(location + "/_SUCCESS", 0, "1"), "0:1", "", "/_SUCCESS", 1);
           }
 
           @Override
