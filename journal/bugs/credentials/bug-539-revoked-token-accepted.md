@@ -13,6 +13,7 @@ The check ignored nodes that were down, and a promotion changed only memory.
 ## Fix
 
 A node records the promoted id in `promoted-credentials` in its data directory, and applies it before it opens a port. After a promotion, the check fails for a node that is down and has not reported the new credentials, unless `--without` names it.
+The first version passed its test but not the script: the watcher of the files restored the old token 3 s after the start. Loading files now keeps a promotion.
 Refusing the old token whenever no coordinator answers was rejected, because clients may still use it between steps 2 and 3 of a rotation.
 
 ## Tests

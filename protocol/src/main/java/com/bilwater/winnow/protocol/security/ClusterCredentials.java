@@ -35,6 +35,7 @@ public final class ClusterCredentials {
   private volatile String filesId;
   private volatile boolean filesValid = true;
   private volatile @Nullable Path promotionDirectory;
+  private String promotedId = "";
   private @Nullable NodeKeyManager keyManager;
   private @Nullable SSLContext sslContext;
 
@@ -122,8 +123,9 @@ public final class ClusterCredentials {
 
   /** Replaces the credentials, or throws and keeps them if {@code sets} cannot serve this node. */
   synchronized void replaceSets(List<CredentialSet> sets) throws GeneralSecurityException {
-    applySets(sets);
-    filesId = generations.id();
+    boolean promoted = sets.getLast().computeId().equals(promotedId);
+    applySets(promoted ? List.of(sets.getLast()) : sets);
+    filesId = Generations.create(sets).id();
   }
 
   /** Returns whether this node accepts two generations. */
@@ -169,6 +171,7 @@ public final class ClusterCredentials {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Invalid certificate in " + directory + "/next: " + e, e);
     }
+    promotedId = generations.id();
     LOG.warn(
         "The coordinators have promoted the credentials {}, so only those are accepted; update {}",
         generations.id(),

@@ -51,7 +51,7 @@ class ClusterCredentialsTest {
 
   @Test
   void refusesARevokedTokenAfterARestartWithOutdatedFiles(@TempDir Path dataDirectory)
-      throws IOException {
+      throws Exception {
     ClusterCredentials running = ClusterCredentials.load(directory);
     running.restorePromotion(dataDirectory);
     assertThat(running.isClientToken(current.clientToken())).isTrue();
@@ -60,6 +60,8 @@ class ClusterCredentialsTest {
     ClusterCredentials restarted = ClusterCredentials.load(directory);
     restarted.restorePromotion(dataDirectory);
 
+    assertThat(restarted.listClientTokens()).containsExactly(next.clientToken());
+    restarted.replaceSets(List.of(current, next));
     assertThat(restarted.listClientTokens()).containsExactly(next.clientToken());
   }
 
