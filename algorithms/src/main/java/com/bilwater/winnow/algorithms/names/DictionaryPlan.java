@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     otherwise null
  * @param partitionBits the dictionary has 2^{@code partitionBits} partitions
  * @param readerRecords the prefetch limit of a reader, and the limit of a written page
- * @param maxNameCount an upper bound on the distinct names
+ * @param maxNameCount an upper bound on the distinct names, those of side inputs included
  */
 record DictionaryPlan(
     NameHash hash,
@@ -44,8 +44,9 @@ record DictionaryPlan(
   static DictionaryPlan createPlan(
       NameHash hash, InputStatistics statistics, ClusterLimits limits) {
     long edgeCount = statistics.recordCount();
-    long bindingCount = getBindings(statistics).count();
-    long nameCount = statistics.maxVertexCount();
+    long sideNameCount = SideNames.countNames(statistics);
+    long bindingCount = getBindings(statistics).count() + sideNameCount;
+    long nameCount = statistics.maxVertexCount() + sideNameCount;
     long memoryBytes = Math.min(limits.slotMemoryBytes(), limits.taskMemoryBytes());
     int readerBytes =
         Integer.highestOneBit(
@@ -106,6 +107,11 @@ record DictionaryPlan(
         readerBytes,
         readerRecords,
         maxNameCount);
+  }
+
+  /** Returns the number of map tasks that shuffle {@code nameCount} names of a side input. */
+  int countSideTasks(long nameCount) {
+    return Math.clamp(nameCount / (2 * MIN_TASK_RECORDS), 1, mapTaskCount);
   }
 
   long getTaskBytes() {

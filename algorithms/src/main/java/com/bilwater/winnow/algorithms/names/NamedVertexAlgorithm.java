@@ -29,8 +29,8 @@ import java.util.stream.Collectors;
  * Adds string vertex ids to a graph algorithm on integer ids. Jobs with integer ids run unchanged.
  *
  * <p>Loading has replaced the ids with integers; see {@link VertexIdEncoder}. If all are IPv4
- * addresses, nothing else is needed. Otherwise the first round also shuffles the distinct names by
- * hash and compares those with equal hashes byte by byte, and one more round replaces the values of
+ * addresses, nothing else is needed. Otherwise the first round also shuffles the distinct names,
+ * those of side inputs included, by hash and compares those with equal hashes byte by byte, and one more round replaces the values of
  * each INT64 result column with their names. Among n names, two collide with probability n^2 /
  * 2^64. That costs another round, never a wrong result.
  *
@@ -88,7 +88,10 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     JobPlan graphPlan = planGraphRounds(spec, statistics, limits, false);
     InputStatistics.Bindings bindings = DictionaryPlan.getBindings(statistics);
     long nameCount = Math.min(statistics.maxVertexCount(), bindings.count());
-    if (Math.scalb((double) nameCount * (double) nameCount, -Long.SIZE)
+    long sideNameCount = SideNames.countNames(statistics);
+    // A side input mostly repeats the input's names, and a previous result has each about twice.
+    double expectedNameCount = (double) Math.max(nameCount, sideNameCount / 2);
+    if (Math.scalb(expectedNameCount * expectedNameCount, -Long.SIZE)
         > MAX_UNPLANNED_COLLISION_PROBABILITY) {
       planGraphRounds(spec, statistics, limits, true);
     }
@@ -97,14 +100,14 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     for (RoundBound round : graphPlan.rounds()) {
       // The first round builds the dictionary. If the wrapped job ends early, a later one resolves
       // the names.
-      long shuffledNames = rounds.isEmpty() ? bindings.count() : 0;
+      long shuffledNames = rounds.isEmpty() ? bindings.count() + sideNameCount : 0;
       rounds.add(
           new RoundBound(
               round.name(),
               Math.max(round.taskMemoryBytes() + GraphTask.EXTRA_MEMORY_BYTES, taskBytes),
               Math.max(round.taskRecords(), shuffledNames),
               round.shuffleRecords() + shuffledNames,
-              round.outputRecords() + (rounds.isEmpty() ? 2 * nameCount : 0)));
+              round.outputRecords() + (rounds.isEmpty() ? 2 * (nameCount + sideNameCount) : 0)));
     }
     long outputRecords = graphPlan.rounds().stream().mapToLong(RoundBound::outputRecords).sum();
     rounds.add(new RoundBound(NamedVertexProgram.RESOLVE_ROUND, taskBytes, 0, 0, outputRecords));
@@ -137,11 +140,13 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
       resultNameBytes +=
           links.columns().stream().mapToLong(SideTable.ColumnSummary::textBytes).sum();
     }
+    // The shuffle has the names of side inputs once, and the dictionary twice.
+    long sideBytes = 3 * (SideNames.countNameBytes(statistics) + Integer.BYTES * sideNameCount);
     return addSideNames(
         new JobPlan(
             rounds,
             storedRecords,
-            graphPlan.diskBytes() + storedNames * nameBytes + 3 * resultNameBytes,
+            graphPlan.diskBytes() + storedNames * nameBytes + sideBytes + 3 * resultNameBytes,
             graphPlan.resultBytes() + resultNameBytes),
         statistics);
   }
@@ -276,9 +281,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
                 .isPresent(),
         input,
         Objects.requireNonNull(runsByIsBinding.get(true)),
-        SideNames.findNamedLinks(statistics) == null
-            ? List.of()
-            : LinkSearch.selectLinks(statistics, sideRuns),
+        SideNames.countNames(statistics) == 0 ? List.of() : sideRuns,
         ids);
   }
 

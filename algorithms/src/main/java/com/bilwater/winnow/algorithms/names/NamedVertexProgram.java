@@ -48,8 +48,8 @@ final class NamedVertexProgram implements JobProgram {
   private final List<Run> input;
   private final List<Run> bindings;
 
-  /** The previous result, whose names the input may no longer have. */
-  private final List<Run> previousLinks;
+  /** The rows of the side inputs, if they have names. The input may lack those. */
+  private final List<Run> sideRuns;
 
   private final GraphProgram.Ids ids;
   private final List<PendingTable> pendingTables = new ArrayList<>();
@@ -79,7 +79,7 @@ final class NamedVertexProgram implements JobProgram {
       Predicate<ClusterLimits> admitsRestart,
       List<Run> input,
       List<Run> bindings,
-      List<Run> previousLinks,
+      List<Run> sideRuns,
       GraphProgram.Ids ids) {
     this.ids = ids;
     this.planner = planner;
@@ -89,7 +89,7 @@ final class NamedVertexProgram implements JobProgram {
     this.admitsRestart = admitsRestart;
     this.input = input;
     this.bindings = bindings;
-    this.previousLinks = previousLinks;
+    this.sideRuns = sideRuns;
     graphProgram = wrapProgram(wrappedProgram, List.of());
   }
 
@@ -115,6 +115,13 @@ final class NamedVertexProgram implements JobProgram {
     for (List<Run> split :
         Runs.splitEvenly(plan.inputTypes() == null ? bindings : input, plan.mapTaskCount())) {
       tasks.add(plan.planTask(new CollectNamesTask(plan), split));
+    }
+    for (SideNames side : ids.sideNames()) {
+      List<Run> rows = sideRuns.stream().filter(run -> run.partition() == side.partition()).toList();
+      int taskCount = plan.countSideTasks(Runs.countRecords(rows) * side.vertexColumns().size());
+      for (List<Run> split : Runs.splitEvenly(rows, rows.isEmpty() ? 0 : taskCount)) {
+        tasks.add(plan.planTask(new CollectSideNamesTask(plan, side), split));
+      }
     }
     return new Step.Round(round.name(), tasks, round.broadcast(), round.retained());
   }
@@ -192,7 +199,6 @@ final class NamedVertexProgram implements JobProgram {
     for (ResultTable table : finish.tables()) {
       int fromTask = tasks.size();
       List<ColumnType> types = Column.getTypes(table.columns());
-      List<Run> links = table.name().equals(ChangeOptions.TABLE_NAME) ? previousLinks : List.of();
       int idColumnCount = Collections.frequency(types, ColumnType.INT64);
       for (List<Run> slice :
           splitInOrder(
@@ -202,10 +208,8 @@ final class NamedVertexProgram implements JobProgram {
                 new ResolveNamesTask(
                     plan.limitNames(idColumnCount * Runs.countRecords(slice)),
                     types,
-                    slice.size(),
-                    links.size()),
-                GraphProgram.concatenateRuns(
-                    slice, GraphProgram.concatenateRuns(allNames, links))));
+                    slice.size()),
+                GraphProgram.concatenateRuns(slice, allNames)));
       }
       pendingTables.add(new PendingTable(table, fromTask, tasks.size()));
     }

@@ -23,10 +23,9 @@ import java.util.stream.IntStream;
  *
  * @param types the table's column types; every INT64 column holds vertex ids
  * @param sliceRunCount the inputs that form the slice; the dictionary follows them
- * @param linkRunCount the last inputs, whose two columns have further names
  */
 record ResolveNamesTask(
-    DictionaryPlan plan, List<ColumnType> types, int sliceRunCount, int linkRunCount)
+    DictionaryPlan plan, List<ColumnType> types, int sliceRunCount)
     implements NameTask {
   /** The slots and names of a batch stay in the CPU cache until they are copied. */
   private static final int BATCH_ROWS = 256;
@@ -124,37 +123,18 @@ record ResolveNamesTask(
   }
 
   private boolean resolveIds(TaskContext context, NameIds nameIds, NameTable table) {
-    int inputCount = context.getInputs().size();
-    return resolveIds(context, nameIds, table, sliceRunCount, inputCount - linkRunCount, 1)
-        && resolveIds(context, nameIds, table, inputCount - linkRunCount, inputCount, 2);
-  }
-
-  private boolean resolveIds(
-      TaskContext context,
-      NameIds nameIds,
-      NameTable table,
-      int fromInput,
-      int toInput,
-      int columnCount) {
-    if (fromInput == toInput) {
-      return true;
-    }
     StringIdHasher hasher = new StringIdHasher(plan.hash());
-    RecordBatch batch = new RecordBatch(Collections.nCopies(columnCount, ColumnType.STRING));
+    RecordBatch batch = new RecordBatch(NameIds.NAME_TYPES);
     long[] ids = new long[batch.getCapacity()];
     return plan.scanBatches(
         context,
-        fromInput,
-        toInput,
+        sliceRunCount,
+        context.getInputs().size(),
         batch,
-        names ->
-            IntStream.range(0, columnCount)
-                .mapToObj(names::getStrings)
-                .allMatch(
-                    column -> {
-                      nameIds.computeIds(hasher, column, names.getRowCount(), ids);
-                      return table.resolveIds(ids, column, names.getRowCount());
-                    }));
+        names -> {
+          nameIds.computeIds(hasher, names.getStrings(0), names.getRowCount(), ids);
+          return table.resolveIds(ids, names.getStrings(0), names.getRowCount());
+        });
   }
 
   private void findSlots(RecordBatch rows, int rowCount, NameTable table, long[][] slots) {

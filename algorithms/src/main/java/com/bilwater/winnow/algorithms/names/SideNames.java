@@ -61,6 +61,18 @@ record SideNames(int partition, List<ColumnType> storedTypes, List<Integer> vert
     return byteCount;
   }
 
+  /** Returns an upper bound on the names in the side inputs, with repetitions. */
+  static long countNames(InputStatistics statistics) {
+    return statistics.sideTables().values().stream()
+        .mapToLong(
+            table ->
+                table.recordCount()
+                    * listNameColumns(table.schema()).stream()
+                        .filter(column -> hasNames(table.columns().get(column)))
+                        .count())
+        .sum();
+  }
+
   private static boolean hasNames(SideTable.ColumnSummary column) {
     return column.minInteger() == Ipv4Addresses.NO_ADDRESS;
   }

@@ -121,10 +121,13 @@ class NamedVertexAlgorithmTest {
         spec.type().equals("msf") ? new MsfAlgorithm() : new MatchingAlgorithm(), hashBits);
   }
 
-  /** Runs a job. A hash of fewer than 63 bits must collide, which repeats the first round. */
   private static JobOutcome runLoaded(
       JobSpec spec, int hashBits, LoadedInput input, ClusterLimits limits, long layoutSeed) {
-    Algorithm algorithm = createAlgorithm(spec, hashBits);
+    return runLoaded(createAlgorithm(spec, hashBits), spec, hashBits, input, limits, layoutSeed);
+  }
+
+  /** Runs a job. A hash of fewer than 63 bits must collide, which repeats the first round. */
+  static JobOutcome runLoaded(Algorithm algorithm, JobSpec spec, int hashBits, LoadedInput input, ClusterLimits limits, long layoutSeed) {
     JobPlan plan = Admission.admitJob(algorithm, spec, input.statistics(), limits);
     if (hashBits < NameHash.BIT_COUNT) {
       int discardedIndex = plan.rounds().getFirst().name().equals("count vertices") ? 1 : 0;
