@@ -1,5 +1,8 @@
 package com.bilwater.winnow.formats;
 
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import java.lang.foreign.MemorySegment;
+import java.util.function.Supplier;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.SideDeclaration;
@@ -260,22 +263,24 @@ public final class InputReader {
     if (startByte >= endByte) {
       return 0;
     }
+    checkContainer(file, layout.getFormat());
+    TextLayout text = layout.text();
+    Supplier<MemorySegment> workspace = () -> memory.getSegment(workspaceBytes);
+    ColumnSelection selection =
+        text == null && layout.schema().side() != null
+            ? new ParquetReader(file, layout.rows()).adaptOptionalColumns(layout.selection(), workspace)
+            : layout.selection();
     RecordWriter writer =
         PartitionWriter.wrapWriter(
             file.getLocation(),
-            layout.selection(),
+            selection,
             layout.schema().skipsInvalidRows()
                 ? new InvalidRowFilter(layout.schema(), target, skipConsumer)
                 : target);
-    checkContainer(file, layout.getFormat());
-    TextLayout text = layout.text();
     if (text == null) {
       return new ParquetReader(file, layout.rows())
           .readSplit(
-              layout.selection(),
-              startByte,
-              endByte,
-              () -> memory.getSegment(workspaceBytes),
+              selection, startByte, endByte, workspace,
               writer);
     }
     return new TextSplitReader(

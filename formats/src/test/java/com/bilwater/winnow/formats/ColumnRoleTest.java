@@ -1,5 +1,8 @@
 package com.bilwater.winnow.formats;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_AMBIGUOUS;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
 import static com.bilwater.winnow.core.error.ErrorCode.INVALID_PARAMETER;
@@ -260,22 +263,36 @@ class ColumnRoleTest {
   void requiresEqualTypesAndUnitsInAllParts() {
     SourceField list =
         new SourceField(
-            "v", Kind.NUMBER, "ms", false, false, 2, SourceField.Structure.NONE, () -> "");
+            "v", Kind.NUMBER, "ms", false, false, 2, SourceField.Structure.NONE, false, () -> "");
     ColumnSelection selection = resolveFields(InputShape.POINTS, list);
     assertThat(selection.schema().columns()).extracting(Column::name).containsExactly("v_0", "v_1");
     assertThat(selection.matchPart("part", List.of(list)).fieldIndexes()).containsExactly(0, 0);
     for (SourceField other :
         List.of(
             new SourceField(
-                "v", Kind.NUMBER, "ns", false, false, 2, SourceField.Structure.NONE, () -> ""),
+                "v", Kind.NUMBER, "ns", false, false, 2, SourceField.Structure.NONE, false, () -> ""),
             new SourceField(
-                "v", Kind.NUMBER, "ms", false, false, 3, SourceField.Structure.NONE, () -> ""),
+                "v", Kind.NUMBER, "ms", false, false, 3, SourceField.Structure.NONE, false, () -> ""),
             new SourceField(
-                "v", Kind.TEXT, "ms", false, false, 2, SourceField.Structure.NONE, () -> ""))) {
+                "v", Kind.TEXT, "ms", false, false, 2, SourceField.Structure.NONE, false, () -> ""))) {
       MemoryInput.assertRefused(
           () -> selection.matchPart("part", List.of(other)),
           INPUT_MALFORMED,
           "first part it has lists of 2 numbers in the unit ms");
     }
+  }
+
+  @Test
+  void readsEdgesBesideAColumnOfWordsAsUnweighted(@TempDir Path directory) throws Exception {
+    List<List<Object>> expected = List.of(List.of(1L, 2L));
+    assertThat(createEdges("src,dst,provider\n1,2,AS3356\n").readRows()).isEqualTo(expected);
+    byte[] file = DuckDb.exportParquet(directory, "SELECT 1 AS src, 2 AS dst, 'Telia' AS provider", "");
+    assertThat(new MemoryInput(InputShape.EDGES, file).readRows()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"score\n1,2,timeout\n2,3,5", "score\n1,2,12ms", "score\n1,2,USD 12"})
+  void refusesATextColumnThatMayHoldWeights(String text) {
+    createEdges("src,dst," + text + "\n").assertRefused(INPUT_AMBIGUOUS, "--columns src,dst");
   }
 }

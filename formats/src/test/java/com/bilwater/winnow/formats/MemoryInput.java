@@ -126,10 +126,14 @@ final class MemoryInput {
   }
 
   InputLayout inspectSideInput(MemoryInput mainInput, List<SideColumn> columns) {
+    return inspectSideInput(mainInput, "vertex_table", columns);
+  }
+
+  InputLayout inspectSideInput(MemoryInput mainInput, String name, List<SideColumn> columns) {
     return reader.inspectSideInput(
         List.copyOf(parts.keySet()),
         mainInput.inspectInput(),
-        new SideDeclaration("vertex_table", 1, columns),
+        new SideDeclaration(name, 1, columns),
         null);
   }
 

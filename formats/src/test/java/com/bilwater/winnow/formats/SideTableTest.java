@@ -180,6 +180,55 @@ class SideTableTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"center\": 0, \"id\": \"a\", \"point_count\": 3, \"x\": 1.5, \"y\": 2.5}\n",
+        "center,id,max_distance,mean_distance,point_count,total_weight,x,y\n0,a,9,8,3,7,1.5,2.5\n",
+        "center,y,point_count,note,id,x\n0,2.5,3,new,a,1.5\n"
+      })
+  void findsTheCoordinatesOfAReorderedResult(String text) {
+    assertThat(readTable(createPoints(text), POINTS, CANDIDATE_COLUMNS))
+        .containsExactly(List.of(1.5, 2.5, "a", Double.NaN, ""));
+  }
+
+  @Test
+  void refusesAReorderedResultOfOtherDimensions() {
+    MemoryInput.assertRefused(
+        () -> readTable(createPoints("center,id,point_count,x,y,z\n0,a,3,1,2,3\n"), POINTS, CANDIDATE_COLUMNS),
+        ErrorCode.INPUT_MALFORMED,
+        "must have the 2 coordinates");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsOptionalColumnsThatOnlySomeParquetPartsHave(boolean reversed, @TempDir Path directory) throws Exception {
+    String position = "1.5::DOUBLE AS x, 2.5::DOUBLE AS y";
+    byte[] older = DuckDb.exportParquet(directory, "SELECT 'a' AS id, 7 AS capacity, " + position, "");
+    byte[] newer = DuckDb.exportParquet(directory, "SELECT true AS \"Fixed\", 'b' AS id, 'z' AS owner, " + position, "");
+    MemoryInput table = new MemoryInput(InputShape.POINTS, reversed ? newer : older, reversed ? older : newer);
+    assertThat(readTable(table, POINTS, CANDIDATE_COLUMNS))
+        .containsExactlyInAnyOrder(List.of(1.5, 2.5, "a", 7.0, ""), List.of(1.5, 2.5, "b", Double.NaN, "true"));
+  }
+
+  @Test
+  void namesAnOptionalColumnThatOnlyALaterTextPartHas() {
+    MemoryInput.assertRefused(
+        () -> readTable(createPoints("id,x,y\na,1,2\n", "id,x,y,fixed\nb,1,2,true\n"), POINTS, CANDIDATE_COLUMNS),
+        ErrorCode.INPUT_MALFORMED,
+        "the first part does not store \"fixed\"");
+  }
+
+  @Test
+  void keepsTheByteOrderMarkOfAPreviousName() {
+    MemoryInput edges = createEdges("source,target\nams,fra\n");
+    List<SideColumn> links = List.of(SideColumn.createVertex("source"), SideColumn.createVertex("target"));
+    String text = "source,target,weight\n\uFEFFams,fra,1\n";
+    MemoryInput table = createPoints(text);
+    assertThat(table.readRows(table.inspectSideInput(edges, "previous", links), 1 << 20))
+        .containsExactly(List.of("\uFEFFams", "fra"));
+  }
+
   private static List<List<Object>> readTable(
       MemoryInput table, String mainText, List<SideColumn> columns) {
     MemoryInput mainInput =

@@ -173,8 +173,21 @@ final class FieldDescriptions {
               indexNames.contains(column.name()) || footer.isDropped(column),
               numeric ? valueCount : 1,
               structure,
-              () -> column.describeType() + (valueCount > 0 ? "" : lengthProblem)));
+              false,
+              () -> column.describeType() + (valueCount > 0 ? "" : lengthProblem)).withSample(listTextBounds(fields.size())));
     }
     return fields;
+  }
+
+  /** Returns the least and the greatest string of the first row group, if it records them. */
+  private List<String> listTextBounds(int field) {
+    ParquetColumn column = columns.get(field);
+    if (firstGroup == null || !column.isBinary() || column.isDecimal() || column.isUuid()) {
+      return List.of();
+    }
+    ChunkMetadata chunk = firstGroup.chunks().get(field);
+    return List.of(
+        new String(chunk.minValue(), StandardCharsets.UTF_8),
+        new String(chunk.maxValue(), StandardCharsets.UTF_8));
   }
 }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.parquet;
 
+import java.util.stream.IntStream;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.SideColumn;
@@ -111,6 +112,20 @@ public final class ParquetReader {
               group == null ? 0 : group.rowCount(),
               ascendingFields,
               keyCandidates));
+    } catch (ParquetException e) {
+      throw e.toRefusal(file.getLocation());
+    }
+  }
+
+  /** Returns {@code selection} with the optional columns that this file has. */
+  public ColumnSelection adaptOptionalColumns(ColumnSelection selection, Supplier<MemorySegment> workspace) {
+    InputSchema schema = selection.schema();
+    if (IntStream.range(0, schema.columns().size()).noneMatch(schema::isOptional)) {
+      return selection;
+    }
+    try (MetadataPermit permit = new MetadataPermit()) {
+      ParquetFooter footer = new ParquetFooter(file, permit, rows.table());
+      return selection.adaptOptionalColumns(new FieldDescriptions(footer, workspace).listFields(_ -> 1));
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }

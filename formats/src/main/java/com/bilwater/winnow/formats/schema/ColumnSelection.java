@@ -132,6 +132,40 @@ public record ColumnSelection(
     return part;
   }
 
+  /**
+   * Returns the selection for a part that has other optional columns than the first, as after a
+   * table's schema has changed. It still has to be matched with the part's {@code fields}.
+   */
+  public ColumnSelection adaptOptionalColumns(List<SourceField> fields) {
+    List<Integer> indexes = new ArrayList<>(fieldIndexes);
+    List<String> names = new ArrayList<>(fieldNames);
+    List<String> types = new ArrayList<>(evidence.fieldTypes());
+    Map<Integer, String> keys = new HashMap<>(partitionKeys);
+    for (int column = 0; column < indexes.size(); column++) {
+      if (!schema.isOptional(column)) {
+        continue;
+      }
+      String name = describeColumn(column).strip();
+      List<SourceField> matches =
+          fields.stream().filter(field -> field.name().strip().equalsIgnoreCase(name)).toList();
+      if (matches.isEmpty() && isStored(column)) {
+        indexes.set(column, NOT_STORED);
+        keys.put(column, name);
+      } else if (matches.size() == 1 && matches.getFirst().valueCount() == 1 && !isStored(column)) {
+        indexes.set(column, names.size());
+        names.add(matches.getFirst().name());
+        types.set(column, matches.getFirst().describeType());
+        keys.remove(column);
+      }
+    }
+    return new ColumnSelection(
+        schema,
+        indexes,
+        names,
+        keys,
+        new Evidence(types, evidence.indexFields(), false, evidence.idTypeInferred(), evidence.ruleVersion()));
+  }
+
   private String normalizeType(String type) {
     if (evidence.ruleVersion() < 3 && type.contains(SourceField.SYSTEM_UNIT)) {
       return "numbers";
@@ -148,12 +182,16 @@ public record ColumnSelection(
     if (keys.equals(expectedKeys)) {
       return this;
     }
-    for (String key : partitionKeys.values()) {
-      if (!hasLegacyRules() && names.stream().anyMatch(key::equalsIgnoreCase)) {
+    for (Map.Entry<Integer, String> entry : partitionKeys.entrySet()) {
+      String key = entry.getValue();
+      if (!hasLegacyRules() && names.stream().map(String::strip).anyMatch(key::equalsIgnoreCase)) {
         throw createMismatch(
             names,
-            "the first part has %s only as a partition directory, so store that column in all parts or in none"
-                .formatted(InputErrors.quoteText(key)));
+            "the first part %s, so store that column in all parts or in none"
+                .formatted(
+                    schema.isOptional(entry.getKey())
+                        ? "does not store " + InputErrors.quoteText(key)
+                        : "has " + InputErrors.quoteText(key) + " only as a partition directory"));
       }
     }
     Map<String, Integer> uniqueFields = indexUniqueKeys(keys);
@@ -168,7 +206,8 @@ public record ColumnSelection(
       }
       indexes.add(partField == null ? NOT_STORED : partField);
     }
-    if (evidence.columnsInferred()) {
+    // No further column of a side input can have a role, except an optional one.
+    if (evidence.columnsInferred() && schema.side() == null) {
       Set<String> expectedDataKeys = new HashSet<>(expectedKeys);
       Set<String> dataKeys = new HashSet<>(keys);
       IntStream.range(0, keys.size())

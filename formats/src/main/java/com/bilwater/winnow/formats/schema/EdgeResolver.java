@@ -173,8 +173,11 @@ final class EdgeResolver {
         "the names do not identify one weight column", listReadings(endpoints));
   }
 
-  private static boolean isAnnotation(SourceField field) {
-    return field.kind() == SourceField.Kind.TEXT && ColumnRole.ANNOTATION.matchesName(field.name());
+  /** A column such as provider describes its row if neither its name nor a value is a weight's. */
+  private boolean isAnnotation(SourceField field) {
+    return field.kind() == SourceField.Kind.TEXT
+        && (ColumnRole.ANNOTATION.matchesName(field.name())
+            || (field.words() && !ColumnRole.WEIGHT.resemblesName(field.name()) && !hasGeneratedNames()));
   }
 
   private static boolean mayBeWeight(SourceField field) {

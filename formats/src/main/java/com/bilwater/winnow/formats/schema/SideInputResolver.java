@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
+import java.util.regex.Pattern;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.SideColumn;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  */
 final class SideInputResolver {
   private static final String COUNT_NAME = "point_count";
+  private static final Pattern STATISTIC_NAME =
+      Pattern.compile("(mean|max)_distance(_km)?|total_weight");
   private static final String CHANGE_NAME = "change";
 
   /** The first columns of the table of changes of a graph job, and of a k-means job. */
@@ -177,12 +180,7 @@ final class SideInputResolver {
         candidates.size() > coordinates.size()
             && table.getName(candidates.getFirst()).equalsIgnoreCase("center");
     if (isResult) {
-      candidates =
-          candidates.subList(
-              1,
-              countFields.isEmpty()
-                  ? candidates.size()
-                  : candidates.indexOf(countFields.getLast()));
+      candidates = listResultCoordinates(candidates, countFields);
     }
     List<Integer> fields = findNamedCoordinates(coordinateNames, candidates);
     if (isResult && fields.size() < coordinates.size()) {
@@ -218,6 +216,24 @@ final class SideInputResolver {
               .formatted(table.describeFields(), describeCoordinates()));
     }
     return fields;
+  }
+
+  /** A result has its coordinates between its first column and the count, unless it is reordered. */
+  private List<Integer> listResultCoordinates(List<Integer> fields, List<Integer> countFields) {
+    int countIndex = countFields.isEmpty() ? fields.size() : fields.indexOf(countFields.getLast());
+    List<Integer> leading = table.filterNames(fields.subList(1, countIndex), this::mayBeCoordinate);
+    if (countFields.isEmpty() || table.countValues(leading) >= coordinates.size()) {
+      return leading;
+    }
+    List<Integer> trailing =
+        table.filterFields(
+            fields.subList(countIndex + 1, fields.size()),
+            field -> field.kind() != SourceField.Kind.TEXT && mayBeCoordinate(field.name()));
+    return FieldTable.joinFields(leading, trailing);
+  }
+
+  private boolean mayBeCoordinate(String name) {
+    return !STATISTIC_NAME.matcher(name).matches() || coordinateNames.contains(name);
   }
 
   private String describeCoordinates() {

@@ -1,5 +1,9 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.data.SideDeclaration;
+import com.bilwater.winnow.core.statistics.InputSchema;
+import java.nio.charset.StandardCharsets;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
@@ -102,6 +106,17 @@ public final class TextSplitReader {
     return 0;
   }
 
+  /** A result does not quote a name that starts with a byte order mark. */
+  private boolean readsPreviousNames() {
+    InputSchema schema = inputSelection.schema();
+    SideDeclaration side = schema.side();
+    return side != null
+        && side.name().equals(JobSpec.PREVIOUS_SIDE_INPUT)
+        && schema.getTypes().getFirst() == ColumnType.STRING
+        && inputSelection.fieldIndexes().getFirst() == 0
+        && layout.dialect().format() != InputFormat.JSON_LINES;
+  }
+
   private long readLines(long startByte, long expectedBytes, TextFile.LineConsumer<Long> consumer) {
     return text.readLines(
         startByte,
@@ -111,7 +126,7 @@ public final class TextSplitReader {
             lines.requireTerminators();
           }
           lines.setUnterminatedLineListener(checks.unterminatedLineListener());
-          if (checks.isResult()) {
+          if (checks.isResult() || readsPreviousNames()) {
             lines.keepInnerByteOrderMarks();
           }
           return consumer.consumeLines(lines);
