@@ -153,5 +153,7 @@ class TablesTest(unittest.TestCase):
                 self.client.download_result(self.create_job(["result"], "links"), self.directory / "forest.csv")
         self.assertEqual(self.read_files(), {"forest.csv": "old", "forest.components.csv": "old"})
         self.side_locations = {"previous": str(self.directory / "forest.csv")}
+        with self.assertRaisesRegex(WinnowError, "is an input of"):
+            self.client.download_result(self.create_job(["result", "changes"], "links"), self.directory / "forest.csv", "changes")
         self.download_tables("new", ["result"])
         self.assertEqual(self.read_files()["forest.csv"], "new")

@@ -209,7 +209,7 @@ class Client:
 
         output_file appears atomically, and only if it matches the published digest. It must be outside the job's inputs.
         """
-        require_outside_inputs(job, [Path(output_file)])
+        require_outside_inputs(job, [Path(output_file)], primary=table == "result")
         self._download_table(job, output_file, table)
 
     def download_tables(self, job: Job, output_file: str | Path) -> None:

@@ -72,15 +72,15 @@ def _get_file(primary_file: Path, table_name: str) -> Path:
     return primary_file if table_name == "result" else primary_file.with_suffix(f".{table_name}{primary_file.suffix}")
 
 
-def require_outside_inputs(job: Job, files: list[Path]) -> list[InputMatcher]:
-    """Raises WinnowError if an input other than an earlier result would select one of files, and returns their matchers."""
+def require_outside_inputs(job: Job, files: list[Path], primary: bool = True) -> list[InputMatcher]:
+    """Raises WinnowError if an input would select one of files, and returns their matchers. With primary, earlier results are exempt."""
     location = job.document["input_location"]
     main_input = _require_unselected(job, files, location)
     for file in files:
         if _may_be_former_target(job, main_input, file):
             message = f"{file} may have been an input of job {job.id}, because a link of {location} was replaced after that job started"
             raise WinnowError("INVALID_PARAMETER", f"{message}; choose another output_file, or delete the file")
-    side_locations = [location for key, location in job.side_inputs.items() if key not in EARLIER_RESULT_KEYS]
+    side_locations = [location for key, location in job.side_inputs.items() if not primary or key not in EARLIER_RESULT_KEYS]
     return [main_input, *(_require_unselected(job, files, location) for location in side_locations)]
 
 

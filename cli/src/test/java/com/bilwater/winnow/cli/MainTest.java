@@ -287,6 +287,24 @@ class MainTest {
   }
 
   @Test
+  void refusesToVerifyAResultThatHasReplacedItsPreviousOne() throws IOException {
+    writeFile("edges.csv", "source,target\n1,2\n");
+    writeFile("forest.csv", "source,target\n1,2\n");
+    writeFile(
+        "night.json",
+        """
+        {"jobs": [{"name": "forest", "type": "msf", "input": "edges.csv", "previous": "forest.csv"}]}
+        """);
+    for (String command :
+        List.of(
+            "verify-batch DIR/night.json --results DIR",
+            "verify msf --input DIR/edges.csv --previous DIR/forest.csv --result"
+                + " DIR/./forest.csv")) {
+      assertThat(runCommand(2, command)).contains("pass a copy").doesNotContain("INVALID.");
+    }
+  }
+
+  @Test
   void verifiesWeightedCenters() throws IOException {
     writeFile("points.csv", "x,traffic\n0,2\n3,1\n");
     writeFile("centers.csv", "center,x,point_count\n0,1,2\n");

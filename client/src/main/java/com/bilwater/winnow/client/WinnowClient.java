@@ -411,7 +411,8 @@ public final class WinnowClient {
    */
   public void downloadTable(JobStatus job, String tableName, Path outputFile)
       throws IOException, InterruptedException {
-    InputMatcher.requireOutsideInput(job, List.of(outputFile));
+    InputMatcher.requireOutsideInput(
+        job, List.of(outputFile), tableName.equals(ResultTable.PRIMARY_NAME));
     stageTable(job, tableName, outputFile);
   }
 

@@ -1,8 +1,5 @@
 package com.bilwater.winnow.formats;
 
-import com.bilwater.winnow.formats.schema.ColumnSelection;
-import java.lang.foreign.MemorySegment;
-import java.util.function.Supplier;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.SideDeclaration;
@@ -21,6 +18,7 @@ import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.parquet.WorkspaceExceededException;
 import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.RoleAmbiguityException;
@@ -39,6 +37,7 @@ import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.OpenFile;
 import com.bilwater.winnow.stores.source.RemoteSource;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -50,6 +49,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -268,7 +268,8 @@ public final class InputReader {
     Supplier<MemorySegment> workspace = () -> memory.getSegment(workspaceBytes);
     ColumnSelection selection =
         text == null && layout.schema().side() != null
-            ? new ParquetReader(file, layout.rows()).adaptOptionalColumns(layout.selection(), workspace)
+            ? new ParquetReader(file, layout.rows())
+                .adaptOptionalColumns(layout.selection(), workspace)
             : layout.selection();
     RecordWriter writer =
         PartitionWriter.wrapWriter(
@@ -279,9 +280,7 @@ public final class InputReader {
                 : target);
     if (text == null) {
       return new ParquetReader(file, layout.rows())
-          .readSplit(
-              selection, startByte, endByte, workspace,
-              writer);
+          .readSplit(selection, startByte, endByte, workspace, writer);
     }
     return new TextSplitReader(
             openText(file, memory), layout.selection(), text, textChecks, layout.rows())

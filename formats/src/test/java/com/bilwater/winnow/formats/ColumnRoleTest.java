@@ -1,8 +1,5 @@
 package com.bilwater.winnow.formats;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_AMBIGUOUS;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
 import static com.bilwater.winnow.core.error.ErrorCode.INVALID_PARAMETER;
@@ -18,13 +15,16 @@ import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.schema.SourceField.Kind;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnRoleTest {
   /** Returns a file with {@code header} and one record. */
@@ -270,11 +270,35 @@ class ColumnRoleTest {
     for (SourceField other :
         List.of(
             new SourceField(
-                "v", Kind.NUMBER, "ns", false, false, 2, SourceField.Structure.NONE, false, () -> ""),
+                "v",
+                Kind.NUMBER,
+                "ns",
+                false,
+                false,
+                2,
+                SourceField.Structure.NONE,
+                false,
+                () -> ""),
             new SourceField(
-                "v", Kind.NUMBER, "ms", false, false, 3, SourceField.Structure.NONE, false, () -> ""),
+                "v",
+                Kind.NUMBER,
+                "ms",
+                false,
+                false,
+                3,
+                SourceField.Structure.NONE,
+                false,
+                () -> ""),
             new SourceField(
-                "v", Kind.TEXT, "ms", false, false, 2, SourceField.Structure.NONE, false, () -> ""))) {
+                "v",
+                Kind.TEXT,
+                "ms",
+                false,
+                false,
+                2,
+                SourceField.Structure.NONE,
+                false,
+                () -> ""))) {
       MemoryInput.assertRefused(
           () -> selection.matchPart("part", List.of(other)),
           INPUT_MALFORMED,
@@ -286,7 +310,8 @@ class ColumnRoleTest {
   void readsEdgesBesideAColumnOfWordsAsUnweighted(@TempDir Path directory) throws Exception {
     List<List<Object>> expected = List.of(List.of(1L, 2L));
     assertThat(createEdges("src,dst,provider\n1,2,AS3356\n").readRows()).isEqualTo(expected);
-    byte[] file = DuckDb.exportParquet(directory, "SELECT 1 AS src, 2 AS dst, 'Telia' AS provider", "");
+    byte[] file =
+        DuckDb.exportParquet(directory, "SELECT 1 AS src, 2 AS dst, 'Telia' AS provider", "");
     assertThat(new MemoryInput(InputShape.EDGES, file).readRows()).isEqualTo(expected);
   }
 

@@ -195,26 +195,40 @@ class SideTableTest {
   @Test
   void refusesAReorderedResultOfOtherDimensions() {
     MemoryInput.assertRefused(
-        () -> readTable(createPoints("center,id,point_count,x,y,z\n0,a,3,1,2,3\n"), POINTS, CANDIDATE_COLUMNS),
+        () ->
+            readTable(
+                createPoints("center,id,point_count,x,y,z\n0,a,3,1,2,3\n"),
+                POINTS,
+                CANDIDATE_COLUMNS),
         ErrorCode.INPUT_MALFORMED,
         "must have the 2 coordinates");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void readsOptionalColumnsThatOnlySomeParquetPartsHave(boolean reversed, @TempDir Path directory) throws Exception {
+  void readsOptionalColumnsThatOnlySomeParquetPartsHave(boolean reversed, @TempDir Path directory)
+      throws Exception {
     String position = "1.5::DOUBLE AS x, 2.5::DOUBLE AS y";
-    byte[] older = DuckDb.exportParquet(directory, "SELECT 'a' AS id, 7 AS capacity, " + position, "");
-    byte[] newer = DuckDb.exportParquet(directory, "SELECT true AS \"Fixed\", 'b' AS id, 'z' AS owner, " + position, "");
-    MemoryInput table = new MemoryInput(InputShape.POINTS, reversed ? newer : older, reversed ? older : newer);
+    byte[] older =
+        DuckDb.exportParquet(directory, "SELECT 'a' AS id, 7 AS capacity, " + position, "");
+    byte[] newer =
+        DuckDb.exportParquet(
+            directory, "SELECT true AS \"Fixed\", 'b' AS id, 'z' AS owner, " + position, "");
+    MemoryInput table =
+        new MemoryInput(InputShape.POINTS, reversed ? newer : older, reversed ? older : newer);
     assertThat(readTable(table, POINTS, CANDIDATE_COLUMNS))
-        .containsExactlyInAnyOrder(List.of(1.5, 2.5, "a", 7.0, ""), List.of(1.5, 2.5, "b", Double.NaN, "true"));
+        .containsExactlyInAnyOrder(
+            List.of(1.5, 2.5, "a", 7.0, ""), List.of(1.5, 2.5, "b", Double.NaN, "true"));
   }
 
   @Test
   void namesAnOptionalColumnThatOnlyALaterTextPartHas() {
     MemoryInput.assertRefused(
-        () -> readTable(createPoints("id,x,y\na,1,2\n", "id,x,y,fixed\nb,1,2,true\n"), POINTS, CANDIDATE_COLUMNS),
+        () ->
+            readTable(
+                createPoints("id,x,y\na,1,2\n", "id,x,y,fixed\nb,1,2,true\n"),
+                POINTS,
+                CANDIDATE_COLUMNS),
         ErrorCode.INPUT_MALFORMED,
         "the first part does not store \"fixed\"");
   }
@@ -222,7 +236,8 @@ class SideTableTest {
   @Test
   void keepsTheByteOrderMarkOfAPreviousName() {
     MemoryInput edges = createEdges("source,target\nams,fra\n");
-    List<SideColumn> links = List.of(SideColumn.createVertex("source"), SideColumn.createVertex("target"));
+    List<SideColumn> links =
+        List.of(SideColumn.createVertex("source"), SideColumn.createVertex("target"));
     String text = "source,target,weight\n\uFEFFams,fra,1\n";
     MemoryInput table = createPoints(text);
     assertThat(table.readRows(table.inspectSideInput(edges, "previous", links), 1 << 20))

@@ -235,9 +235,20 @@ final class SiteChecker {
             "The changes have the row %s, which is no change".formatted(row));
       }
     }
-    checkKeptSites(
-        Objects.requireNonNull(rowsByChange.get("removed")).values(),
-        Objects.requireNonNull(rowsByChange.get("added")).values());
+    NavigableMap<Long, List<Object>> keptRows = Objects.requireNonNull(rowsByChange.get("removed"));
+    checkKeptSites(keptRows.values(), Objects.requireNonNull(rowsByChange.get("added")).values());
+    keptRows
+        .headMap((long) centers.size())
+        .forEach(
+            (index, site) -> {
+              List<Object> center = centers.get(index.intValue());
+              if (!List.of(center.getLast(), center.subList(0, dimensionCount))
+                  .contains(identifySite(site))) {
+                throw new InvalidResultException(
+                    "The previous site %s is kept, but is no longer center %d"
+                        .formatted(site, index));
+              }
+            });
   }
 
   private static NavigableMap<Long, List<Object>> indexRows(List<List<Object>> rows) {

@@ -96,6 +96,7 @@ class PreviousResultTest {
         "0,1,0,4,a 1,1,0,0,a|removed,1,7,0,z added,1,1,0,a|repeats one",
         "0,2,0,3,d 1,9,0,1,b|removed,1,7,0,z|lacks the fixed candidate a",
         "0,1,0,3,a 1,9,0,1,b|added,1,9,0,b|as removed",
+        "0,9,0,1,b 1,1,0,3,a|removed,1,7,0,z added,0,9,0,b|no longer center 0",
         "0,1,0,3,a 1,9,0,1,b|removed,1,7,0,z|do not list 1 added",
         "0,1,0,3,a 1,9,0,1,b|removed,0,1,0,a added,0,1,0,a|is no change"
       })

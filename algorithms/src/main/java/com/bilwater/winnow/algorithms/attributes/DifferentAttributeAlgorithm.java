@@ -46,7 +46,7 @@ public final class DifferentAttributeAlgorithm extends DelegatingAlgorithm {
               "Matching: a table with the column id and the attributes of each vertex."),
           Parameter.createValue(
               DIFFERENT,
-              Parameter.Type.TEXT,
+              Parameter.Type.LIST,
               "COLUMN[,COLUMN]",
               "Matching: pair only vertices that differ in all of these attributes."));
 

@@ -1,9 +1,9 @@
 package com.bilwater.winnow.algorithms.names;
 
-import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.Ipv4Parser;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -44,7 +44,9 @@ record CollectSideNamesTask(DictionaryPlan plan, SideNames side) implements Name
       for (int column = 0; column < columns.size(); column++) {
         if (addresses[column][row] == Ipv4Addresses.NO_ADDRESS) {
           StringColumn ids = columns.get(column);
-          names.getStrings(0).setValue(nameCount++, ids.getBytes(), ids.getOffset(row), ids.getLength(row));
+          names
+              .getStrings(0)
+              .setValue(nameCount++, ids.getBytes(), ids.getOffset(row), ids.getLength(row));
         }
       }
       if (row + 1 == rows.getRowCount() || nameCount + columns.size() > names.getCapacity()) {

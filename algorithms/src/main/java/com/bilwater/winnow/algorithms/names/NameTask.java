@@ -7,7 +7,7 @@ import com.bilwater.winnow.core.round.TaskContext;
 /** The arguments and the code of one task of a {@link NamedVertexAlgorithm}. */
 sealed interface NameTask
     permits CollectNamesTask,
- CollectSideNamesTask,
+        CollectSideNamesTask,
         DictionaryTask,
         GraphTask,
         RecountProgram.MergeTask,

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.names;
 
-import com.bilwater.winnow.algorithms.changes.LinkSearch;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Ipv4Addresses;
@@ -30,9 +29,9 @@ import java.util.stream.Collectors;
  *
  * <p>Loading has replaced the ids with integers; see {@link VertexIdEncoder}. If all are IPv4
  * addresses, nothing else is needed. Otherwise the first round also shuffles the distinct names,
- * those of side inputs included, by hash and compares those with equal hashes byte by byte, and one more round replaces the values of
- * each INT64 result column with their names. Among n names, two collide with probability n^2 /
- * 2^64. That costs another round, never a wrong result.
+ * those of side inputs included, by hash and compares those with equal hashes byte by byte, and one
+ * more round replaces the values of each INT64 result column with their names. Among n names, two
+ * collide with probability n^2 / 2^64. That costs another round, never a wrong result.
  *
  * <p>The wrapped algorithm has one input reader open at a time, unless each has a buffer of {@link
  * TaskContext#MIN_READ_BUFFER_BYTES}.

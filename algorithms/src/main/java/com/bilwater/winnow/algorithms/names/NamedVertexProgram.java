@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.names;
 
-import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -117,7 +116,8 @@ final class NamedVertexProgram implements JobProgram {
       tasks.add(plan.planTask(new CollectNamesTask(plan), split));
     }
     for (SideNames side : ids.sideNames()) {
-      List<Run> rows = sideRuns.stream().filter(run -> run.partition() == side.partition()).toList();
+      List<Run> rows =
+          sideRuns.stream().filter(run -> run.partition() == side.partition()).toList();
       int taskCount = plan.countSideTasks(Runs.countRecords(rows) * side.vertexColumns().size());
       for (List<Run> split : Runs.splitEvenly(rows, rows.isEmpty() ? 0 : taskCount)) {
         tasks.add(plan.planTask(new CollectSideNamesTask(plan, side), split));
@@ -206,9 +206,7 @@ final class NamedVertexProgram implements JobProgram {
         tasks.add(
             plan.planTask(
                 new ResolveNamesTask(
-                    plan.limitNames(idColumnCount * Runs.countRecords(slice)),
-                    types,
-                    slice.size()),
+                    plan.limitNames(idColumnCount * Runs.countRecords(slice)), types, slice.size()),
                 GraphProgram.concatenateRuns(slice, allNames)));
       }
       pendingTables.add(new PendingTable(table, fromTask, tasks.size()));

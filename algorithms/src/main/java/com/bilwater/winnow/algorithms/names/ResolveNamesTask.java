@@ -10,9 +10,7 @@ import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
-import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A map task that replaces the ids in a slice of a result table with names, keeping the row order.
@@ -24,8 +22,7 @@ import java.util.stream.IntStream;
  * @param types the table's column types; every INT64 column holds vertex ids
  * @param sliceRunCount the inputs that form the slice; the dictionary follows them
  */
-record ResolveNamesTask(
-    DictionaryPlan plan, List<ColumnType> types, int sliceRunCount)
+record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRunCount)
     implements NameTask {
   /** The slots and names of a batch stay in the CPU cache until they are copied. */
   private static final int BATCH_ROWS = 256;

@@ -127,7 +127,13 @@ class NamedVertexAlgorithmTest {
   }
 
   /** Runs a job. A hash of fewer than 63 bits must collide, which repeats the first round. */
-  static JobOutcome runLoaded(Algorithm algorithm, JobSpec spec, int hashBits, LoadedInput input, ClusterLimits limits, long layoutSeed) {
+  static JobOutcome runLoaded(
+      Algorithm algorithm,
+      JobSpec spec,
+      int hashBits,
+      LoadedInput input,
+      ClusterLimits limits,
+      long layoutSeed) {
     JobPlan plan = Admission.admitJob(algorithm, spec, input.statistics(), limits);
     if (hashBits < NameHash.BIT_COUNT) {
       int discardedIndex = plan.rounds().getFirst().name().equals("count vertices") ? 1 : 0;

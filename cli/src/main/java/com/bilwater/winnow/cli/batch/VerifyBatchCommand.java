@@ -5,6 +5,7 @@ import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.job.Verification;
 import com.bilwater.winnow.cli.options.BatchManifest;
 import com.bilwater.winnow.cli.output.BatchOutput;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -47,22 +48,23 @@ public final class VerifyBatchCommand implements Callable<Integer> {
 
   @Mixin private final OutputOptions output = new OutputOptions();
 
+  private Path getResultFile(JobSpec job) {
+    return resultDirectory.resolve(BatchOutput.formatFileName(job, outputFormat));
+  }
+
   @Override
   public Integer call() throws IOException {
+    List<JobSpec> jobs = BatchManifest.readJobs(manifestFile);
+    jobs.forEach(job -> Verification.requireSeparatePrevious(job, getResultFile(job)));
     List<Verification> verifications = new ArrayList<>();
     ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_JOB_COUNT);
     try {
       List<CompletableFuture<Verification>> futures =
-          BatchManifest.readJobs(manifestFile).stream()
+          jobs.stream()
               .map(
                   job ->
                       CompletableFuture.supplyAsync(
-                          () ->
-                              Verification.verifyJob(
-                                  job,
-                                  resultDirectory.resolve(
-                                      BatchOutput.formatFileName(job, outputFormat))),
-                          executor))
+                          () -> Verification.verifyJob(job, getResultFile(job)), executor))
               .toList();
       for (CompletableFuture<Verification> future : futures) {
         verifications.add(future.join());

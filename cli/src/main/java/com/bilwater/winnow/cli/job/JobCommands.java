@@ -88,7 +88,8 @@ public final class JobCommands {
             status,
             status.result().tables().stream()
                 .map(table -> ResultFiles.getTableFile(outputFile, table.name()))
-                .toList());
+                .toList(),
+            /* primary= */ true);
         ResultFiles.downloadTables(client, status, outputFile, inputs);
       }
       JobText.printJob(status, output);

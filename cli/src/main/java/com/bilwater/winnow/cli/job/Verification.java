@@ -1,8 +1,10 @@
 package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.cli.console.TextTable;
+import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.cli.options.Algorithms;
 import com.bilwater.winnow.cli.output.ResultFiles;
+import com.bilwater.winnow.client.download.InputMatcher;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
@@ -22,6 +24,18 @@ import org.jspecify.annotations.Nullable;
  * @param error a counterexample, or why a file could not be read; null if the result is valid
  */
 public record Verification(String name, @Nullable String error, JsonObject statistics) {
+  /** Throws if {@code resultFile} has replaced the previous result that its check requires. */
+  public static void requireSeparatePrevious(JobSpec job, Path resultFile) {
+    String previous = job.getSideInputs().get(JobSpec.PREVIOUS_SIDE_INPUT);
+    if (previous != null
+        && InputMatcher.createWithTimeout(previous)
+            .canSelect(InputMatcher.listAliases(resultFile.toString()))) {
+      throw new UsageException(
+          "Job '%s' cannot be verified, because its previous result %s is now the result itself; pass a copy from before the job as previous"
+              .formatted(job.name(), previous));
+    }
+  }
+
   public static Verification verifyJob(JobSpec job, Path resultFile) {
     try {
       InputStore store = InputStores.createUnrestricted(System.getenv());

@@ -3,6 +3,7 @@ package com.bilwater.winnow.cli.job;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.options.JobArguments;
+import com.bilwater.winnow.core.job.JobSpec;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -43,7 +44,9 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Verification verification = Verification.verifyJob(job.createSpec(Path.of("")), resultFile);
+    JobSpec spec = job.createSpec(Path.of(""));
+    Verification.requireSeparatePrevious(spec, resultFile);
+    Verification verification = Verification.verifyJob(spec, resultFile);
     output.printResult(verification.toJson(), verification::formatText);
     return verification.isValid() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
   }

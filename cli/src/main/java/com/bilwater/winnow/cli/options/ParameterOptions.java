@@ -34,6 +34,7 @@ final class ParameterOptions {
                     case INTEGER -> Long.class;
                     case NUMBER -> Double.class;
                     case TEXT, TABLE -> String.class;
+                    case LIST -> String[].class;
                   })
               .build();
       (parameter.type() == Parameter.Type.TABLE ? optionsBySideInput : optionsByParameter)
@@ -62,7 +63,8 @@ final class ParameterOptions {
         (name, option) -> {
           Object value = option.getValue();
           if (value != null && !value.equals(false)) {
-            parameters.put(name, value.toString());
+            parameters.put(
+                name, value instanceof String[] texts ? String.join(",", texts) : value.toString());
           }
         });
     return parameters;

@@ -145,6 +145,15 @@ class LocalOutputTest {
   }
 
   @Test
+  void replacesAPreviousResultOnlyWithThePrimaryTable() throws Exception {
+    Path file = Files.writeString(getFile("forest.csv"), "earlier");
+    assertThat(cluster.runCommand("submit msf --input DIR/input --previous " + file)).isZero();
+    WinnowClient client = cluster.createClient();
+    assertThatThrownBy(() -> client.downloadTable(client.getJob("1"), "changes", file))
+        .hasMessageContaining("is an input of job 1");
+  }
+
+  @Test
   void replacesTheJobsOwnPreviousResult() throws IOException {
     Files.writeString(getFile("forest.csv"), "earlier");
     assertThat(runBatch("1", FOREST + ", 'previous': 'out/forest.csv'")).isZero();

@@ -28,4 +28,20 @@ class ParameterOptionsTest {
         .containsExactly(
             Map.of("k", "3", "list_assignments", "true"), Map.of("max_weight", "5.0"), Map.of());
   }
+
+  @Test
+  void joinsTheArrayOfAListParameter(@TempDir Path directory) throws IOException {
+    Path manifest =
+        Files.writeString(
+            directory.resolve("night.json"),
+            """
+            {"jobs": [
+              {"name": "a", "type": "matching", "input": "x", "different": ["city", "provider"]},
+              {"name": "b", "type": "matching", "input": "x", "different": "rack,zone"},
+              {"name": "c", "type": "matching", "input": "x"}]}
+            """);
+    assertThat(BatchManifest.readJobs(manifest).stream().map(JobSpec::parameters))
+        .containsExactly(
+            Map.of("different", "city,provider"), Map.of("different", "rack,zone"), Map.of());
+  }
 }

@@ -183,13 +183,14 @@ public final class InputMatcher {
   }
 
   /**
-   * Throws {@code INVALID_PARAMETER} if an input of {@code job} other than an earlier result
-   * selects one of {@code outputFiles}, or if its main input may have done so through a link that
-   * was replaced since.
+   * Throws {@code INVALID_PARAMETER} if an input of {@code job} selects one of {@code outputFiles},
+   * or if its main input may have done so through a link that was replaced since. Where one of them
+   * is the {@code primary} table, an earlier result is not checked.
    */
-  public static void requireOutsideInput(JobStatus job, List<Path> outputFiles) throws IOException {
+  public static void requireOutsideInput(JobStatus job, List<Path> outputFiles, boolean primary)
+      throws IOException {
     for (String input :
-        JobSpec.listProtectedLocations(job.inputLocation(), job.sideInputLocations())) {
+        JobSpec.listProtectedLocations(job.inputLocation(), job.sideInputLocations(), primary)) {
       InputMatcher matcher = createWithTimeout(input);
       for (Path file : outputFiles) {
         if (matcher.canSelect(listAliases(file.toString()))) {

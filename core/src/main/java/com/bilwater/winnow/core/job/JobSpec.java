@@ -101,12 +101,13 @@ public record JobSpec(
     return name.equals(DEFAULT_SIDE_INPUT) || name.equals(PREVIOUS_SIDE_INPUT);
   }
 
-  /** Returns {@code input}, and the locations of the side inputs that are no earlier result. */
-  public static List<String> listProtectedLocations(String input, Map<String, String> sideInputs) {
+  /** Returns the locations of the inputs that a table, {@code primary} or not, may not replace. */
+  public static List<String> listProtectedLocations(
+      String input, Map<String, String> sideInputs, boolean primary) {
     return Stream.concat(
             Stream.of(input),
             sideInputs.entrySet().stream()
-                .filter(side -> !isEarlierResult(side.getKey()))
+                .filter(side -> !primary || !isEarlierResult(side.getKey()))
                 .map(Map.Entry::getValue))
         .toList();
   }

@@ -28,6 +28,8 @@ public record Parameter(
     INTEGER,
     NUMBER,
     TEXT,
+    /** Comma-separated texts. A repeated option, or an array in a manifest, appends to them. */
+    LIST,
     /** The location of a side input. */
     TABLE
   }

@@ -340,12 +340,13 @@ public final class TextInspector {
       List<String> values = listPresentValues(records, field);
       fields.add(
           new SourceField(
-              header.get(field).name(),
-              classifyField(value, values),
-              header.get(field).index(),
-              () ->
-                  "%s has the value %s"
-                      .formatted(text.describeLine(offset), InputErrors.quoteText(value))).withSample(values));
+                  header.get(field).name(),
+                  classifyField(value, values),
+                  header.get(field).index(),
+                  () ->
+                      "%s has the value %s"
+                          .formatted(text.describeLine(offset), InputErrors.quoteText(value)))
+              .withSample(values));
     }
     return fields;
   }
@@ -360,9 +361,9 @@ public final class TextInspector {
 
   private static List<String> listPresentValues(List<Row> records, int field) {
     return records.stream()
-            .map(row -> row.getField(field))
-            .filter(value -> !SourceField.isMissing(value))
-            .toList();
+        .map(row -> row.getField(field))
+        .filter(value -> !SourceField.isMissing(value))
+        .toList();
   }
 
   private SourceField.Kind classifyField(String firstValue, List<String> values) {

@@ -164,17 +164,18 @@ final class FieldDescriptions {
           largeIntegers[fields.size()] ? SourceField.Kind.LARGE_INTEGER : SourceField.Kind.NUMBER;
       fields.add(
           new SourceField(
-              column.name(),
-              numeric ? numberKind : SourceField.Kind.TEXT,
-              system.isEmpty()
-                  ? unitsByName.getOrDefault(column.name(), "")
-                  : SourceField.SYSTEM_UNIT + system,
-              column.isUuid(),
-              indexNames.contains(column.name()) || footer.isDropped(column),
-              numeric ? valueCount : 1,
-              structure,
-              false,
-              () -> column.describeType() + (valueCount > 0 ? "" : lengthProblem)).withSample(listTextBounds(fields.size())));
+                  column.name(),
+                  numeric ? numberKind : SourceField.Kind.TEXT,
+                  system.isEmpty()
+                      ? unitsByName.getOrDefault(column.name(), "")
+                      : SourceField.SYSTEM_UNIT + system,
+                  column.isUuid(),
+                  indexNames.contains(column.name()) || footer.isDropped(column),
+                  numeric ? valueCount : 1,
+                  structure,
+                  false,
+                  () -> column.describeType() + (valueCount > 0 ? "" : lengthProblem))
+              .withSample(listTextBounds(fields.size())));
     }
     return fields;
   }

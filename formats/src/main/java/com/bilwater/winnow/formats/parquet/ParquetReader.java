@@ -1,6 +1,5 @@
 package com.bilwater.winnow.formats.parquet;
 
-import java.util.stream.IntStream;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.SideColumn;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Reads Parquet in an off-heap workspace whose size is independent of the row groups. The heap
@@ -118,14 +118,16 @@ public final class ParquetReader {
   }
 
   /** Returns {@code selection} with the optional columns that this file has. */
-  public ColumnSelection adaptOptionalColumns(ColumnSelection selection, Supplier<MemorySegment> workspace) {
+  public ColumnSelection adaptOptionalColumns(
+      ColumnSelection selection, Supplier<MemorySegment> workspace) {
     InputSchema schema = selection.schema();
     if (IntStream.range(0, schema.columns().size()).noneMatch(schema::isOptional)) {
       return selection;
     }
     try (MetadataPermit permit = new MetadataPermit()) {
       ParquetFooter footer = new ParquetFooter(file, permit, rows.table());
-      return selection.adaptOptionalColumns(new FieldDescriptions(footer, workspace).listFields(_ -> 1));
+      return selection.adaptOptionalColumns(
+          new FieldDescriptions(footer, workspace).listFields(_ -> 1));
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }

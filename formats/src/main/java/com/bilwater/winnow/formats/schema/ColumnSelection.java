@@ -163,7 +163,12 @@ public record ColumnSelection(
         indexes,
         names,
         keys,
-        new Evidence(types, evidence.indexFields(), false, evidence.idTypeInferred(), evidence.ruleVersion()));
+        new Evidence(
+            types,
+            evidence.indexFields(),
+            false,
+            evidence.idTypeInferred(),
+            evidence.ruleVersion()));
   }
 
   private String normalizeType(String type) {

@@ -177,7 +177,9 @@ final class EdgeResolver {
   private boolean isAnnotation(SourceField field) {
     return field.kind() == SourceField.Kind.TEXT
         && (ColumnRole.ANNOTATION.matchesName(field.name())
-            || (field.words() && !ColumnRole.WEIGHT.resemblesName(field.name()) && !hasGeneratedNames()));
+            || (field.words()
+                && !ColumnRole.WEIGHT.resemblesName(field.name())
+                && !hasGeneratedNames()));
   }
 
   private static boolean mayBeWeight(SourceField field) {

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.formats.schema;
 
-import java.util.regex.Pattern;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.SideColumn;
@@ -10,6 +9,7 @@ import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -218,7 +218,9 @@ final class SideInputResolver {
     return fields;
   }
 
-  /** A result has its coordinates between its first column and the count, unless it is reordered. */
+  /**
+   * A result has its coordinates between its first column and the count, unless it is reordered.
+   */
   private List<Integer> listResultCoordinates(List<Integer> fields, List<Integer> countFields) {
     int countIndex = countFields.isEmpty() ? fields.size() : fields.indexOf(countFields.getLast());
     List<Integer> leading = table.filterNames(fields.subList(1, countIndex), this::mayBeCoordinate);

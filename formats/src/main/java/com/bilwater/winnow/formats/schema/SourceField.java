@@ -1,7 +1,7 @@
 package com.bilwater.winnow.formats.schema;
 
-import java.util.List;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 

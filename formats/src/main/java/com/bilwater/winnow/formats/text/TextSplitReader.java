@@ -1,14 +1,13 @@
 package com.bilwater.winnow.formats.text;
 
-import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.data.SideDeclaration;
-import com.bilwater.winnow.core.statistics.InputSchema;
-import java.nio.charset.StandardCharsets;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.schema.ColumnMismatchException;
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.ColumnSelection;

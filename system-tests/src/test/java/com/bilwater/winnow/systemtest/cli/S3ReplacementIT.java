@@ -158,6 +158,16 @@ class S3ReplacementIT {
   }
 
   @Test
+  void refusesAnExtraTableThatIsItsPreviousResult() throws Exception {
+    writeObject("edges.csv", "source,target\n1,2\n");
+    writeObject(COMPONENTS, "source,target\n1,2\n");
+    String command =
+        "submit msf --list-components --input %sedges.csv --previous %s --output %s"
+            .formatted(prefixUrl, prefixUrl + COMPONENTS, prefixUrl + PRIMARY);
+    assertThat(runWinnow(ExitStatus.REFUSED, command, Map.of())).contains("outside the input");
+  }
+
+  @Test
   void replacesNoTableUnlessAllAreUploaded() throws Exception {
     runJob(0, "first --list-components");
     server.setFaultSelector(

@@ -46,7 +46,9 @@ public final class OutputCheckPhase implements Phase {
   }
 
   private static void requireOutsideInput(JobSpec spec, String location) {
-    for (String input : JobSpec.listProtectedLocations(spec.input(), spec.getSideInputs())) {
+    boolean primary = location.equals(spec.output());
+    for (String input :
+        JobSpec.listProtectedLocations(spec.input(), spec.getSideInputs(), primary)) {
       ParameterChecks.requireValid(
           !InputSelection.canSelect(input, location),
           "output",
