@@ -17,8 +17,9 @@ import picocli.CommandLine.Mixin;
     footer = {
       "%nIt reads every replica of every result, accepted input and manifest, and replaces the"
           + " damaged ones. It exits with status 0 only if all results have their full replication,"
-          + " and every accepted job has its input on 2 machines. Otherwise it lists the jobs that"
-          + " are under-replicated or lost."
+          + " and every accepted job has its input on as many machines as it was accepted with,"
+          + " each in two zones if several are up. Otherwise it lists the jobs that are"
+          + " under-replicated or lost."
     })
 public final class ClusterCheckCommand implements Callable<Integer> {
   private static final int POLL_MILLIS = 250;
@@ -65,7 +66,7 @@ public final class ClusterCheckCommand implements Callable<Integer> {
                     check.damagedReplicaCount()));
     if (!check.underReplicatedJobIds().isEmpty()) {
       text.append(
-          "Under-replicated, until more workers are up and have disk space: jobs %s\n"
+          "Under-replicated, until more workers are up and have disk space, in a second zone if there is one: jobs %s\n"
               .formatted(String.join(", ", check.underReplicatedJobIds())));
     }
     if (!check.lostJobIds().isEmpty()) {

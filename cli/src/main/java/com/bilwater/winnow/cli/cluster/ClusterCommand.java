@@ -145,7 +145,8 @@ public final class ClusterCommand {
       description = "Move work and blocks off workers, and wait until they can be stopped.",
       footer = {
         "%nA worker is DRAINED when no result or unfinished job has a block on it, it runs nothing,"
-            + " and every job from before the drain has finished.",
+            + " and every job from before the drain has finished, except one that was still waiting"
+            + " for its input and reads no worker:// path.",
         "%nA draining worker gets no new work, also after a restart, with three exceptions. It"
             + " loads its own worker:// parts until it is removed. A job from before the drain uses"
             + " it after 3 s without enough workers or disk space. It hosts the drivers of accepted"

@@ -35,7 +35,7 @@ public enum Metric {
           + " runs."),
   WORKERS(Source.LEADER, "Workers by state.", "state"),
   DEGRADED_WORKER(Source.LEADER, "1 for each worker that is DEGRADED.", "worker"),
-  BROKEN_PATHS(Source.LEADER, "Pairs of racks or of workers that cannot reach each other."),
+  BROKEN_PATHS(Source.LEADER, "Pairs of zones, racks or workers that cannot reach each other."),
   MAX_HEARTBEAT_AGE_SECONDS(Source.LEADER, "The longest silence of a worker that is not down."),
   UNDER_REPLICATED_BLOCKS(
       Source.LEADER,

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of the holders of a result whose export takes a minute or more. */
 class ExportReplicaTest extends ScriptedScenario {
@@ -101,6 +102,14 @@ class ExportReplicaTest extends ScriptedScenario {
           worker.disk.restoreSnapshot(List.of());
           faults.setWorkerMode(worker, WorkerEntry.Mode.REMOVED);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The files of the stopped worker fill the cap of the only other machine",
+      withExceptions = AssertionError.class)
+  void addsASecondReplicaWhileAWorkerWithInputStaysStopped() {
+    assertSecondReplicaBesideStoppedWorker(true, _ -> {});
   }
 
   private void assertSecondReplicaBesideStoppedWorker(
