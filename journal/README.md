@@ -214,6 +214,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | File | Subject |
 |---|---|
 | [worker-memory](worker-memory.md) | The division of a worker's memory budget |
+| [heap-account](heap-account.md) | One account for a node's heap, whose levels cannot deadlock |
 | [worker-overhead](worker-overhead.md) | A worker's CPU time outside tasks |
 | [jit-warm-up](jit-warm-up.md) | The cost of JIT compilation, and the warm-up |
 | [node-transport](node-transport.md) | Connections between nodes within a small heap |
