@@ -309,6 +309,9 @@ class Client:
                     # The job is loading another listing.
                     raise upload.failure
                 job = self._await_acceptance(job, request, upload, poll)
+                if job.is_waiting_for_input and upload:
+                    # A load that has returned the job to its wait would do so again for the same files.
+                    waiting_offer = upload.offer
                 continue
             job = self._poll_next_status(job, "accepted", poll)
             # The workers may have found the marker first, and the side files may have changed before it.

@@ -10,6 +10,8 @@
 The terms of a part's splits add up by XOR, and the driver compares them before the acceptance (`SealVerifier`). A difference refuses the job, or returns it to its wait.
 Uploads and remote reads take the same path. A Parquet split owns whole row groups, so no task reads another's bytes. Seals of the first format stay valid.
 
+The first version let a client offer the same files again at once. A waiting job then loaded them twice a second, and was refused when the right part arrived during a load. Clients now wait for a change.
+
 A checksum of the Parquet footer alone was rejected: plain columns with other values can have the same sizes and statistics.
 
 **Tests.** `RangeChecksumTest`, `SealTest`, `SourceScenarioTest.comparesALoadedPartWithItsSealedChecksum`, `SealedInputIT`, `test_seal.py`, and the tester's script.

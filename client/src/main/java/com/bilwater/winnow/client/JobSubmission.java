@@ -130,6 +130,8 @@ final class JobSubmission {
               && offer != null
               && (offer.files().isEmpty() || offer.equals(waitingOffer));
       if (status.isWaitingForInput() || (offerFromWait && isUploadRequired(status))) {
+        // A load that has returned the job to its wait would do so again for the same files.
+        waitingOffer = status.isWaitingForInput() ? offer : waitingOffer;
         offer = offers.findOffer();
         if (offer != null && !offer.equals(waitingOffer)) {
           boolean waiting = client.sendSubmission(request.withUpload(offer)).isWaitingForInput();

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
@@ -105,6 +106,29 @@ class SealedInputIT {
     assertRefused(startNight("sealed", "", "--input-version 9"), "the sealed 5 bytes of");
     assertThat(runWinnow(ExitStatus.REFUSED, "inspect msf --input sealed --input-version 9"))
         .contains("the sealed 5 bytes of");
+  }
+
+  @Test
+  void waitsForTheSealedContentOfAnUploadedPart() throws Exception {
+    writeFile("copied/part-0.csv", "1,2\n");
+    runWinnow(0, "seal copied --input-version 9");
+    writeFile("copied/part-0.csv", "1,3\n");
+    Execution job =
+        startWinnow(
+            "run msf --input copied --input-version 9 --upload --wait-for-input 5m --output"
+                + " copied.csv");
+    CommandRunner.waitUntil(() -> job.readStderr().contains("the sealed content of"));
+    writeFile("copied/.part-0.csv", "1,2\n");
+    Files.move(
+        directory.resolve("copied/.part-0.csv"),
+        directory.resolve("copied/part-0.csv"),
+        StandardCopyOption.ATOMIC_MOVE);
+
+    job.expectExit(0);
+    assertThat(Files.readAllLines(directory.resolve("copied.csv")))
+        .last()
+        .asString()
+        .startsWith("1,2");
   }
 
   @Test

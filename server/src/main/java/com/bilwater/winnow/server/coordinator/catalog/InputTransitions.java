@@ -108,11 +108,11 @@ final class InputTransitions {
         : job;
   }
 
-  /** Keeps the offer from the wait when a driver returns the job to its wait for input. */
+  /** Keeps the side files of the offer when a driver returns the job to its wait for input. */
   static JobEntry retainSideOffer(JobEntry previous, JobEntry job) {
     UploadOffer offer = previous.execution().upload();
-    return job.isWaitingForInput() && offer != null && offer.files().isEmpty()
-        ? job.withInput(null, offer)
+    return job.isWaitingForInput() && offer != null
+        ? job.withInput(null, offer.withoutFiles())
         : job;
   }
 
