@@ -5,6 +5,7 @@ import static com.bilwater.winnow.core.io.DurableFiles.syncPath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
@@ -194,12 +195,28 @@ final class LogDirectory {
     for (Path path : listDirectory(segmentDirectory)) {
       LogSegmentPath segmentPath = LogSegmentPath.matchLogSegment(path);
       if (segmentPath != null) {
+        if (SegmentFile.isOpen(path)) {
+          rewriteSegment(path);
+        }
         segments.add(SegmentFile.recoverFile(segmentPath, replicated));
       }
     }
     segments.removeIf(segment -> segment.entries().isEmpty());
     segments.sort(Comparator.comparingLong(SegmentFile::getFirstIndex));
     return segments;
+  }
+
+  /**
+   * Replaces an open segment with a synced copy. Linux marks the pages of a failed fsync as clean,
+   * so they stay readable although no later fsync writes them. Ratis closes a segment only after a
+   * successful fsync.
+   */
+  private void rewriteSegment(Path segment) throws IOException {
+    Path copy = segmentDirectory.resolve("incomplete-segment");
+    Files.deleteIfExists(copy);
+    // Files.copy could share the unwritten blocks through a reflink.
+    syncPath(Files.write(copy, Files.readAllBytes(segment)));
+    Files.move(copy, segment, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Syncs the segments' directory if it has changed. Only Ratis's log thread calls this. */

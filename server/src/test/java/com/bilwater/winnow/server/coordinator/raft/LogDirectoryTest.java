@@ -99,6 +99,22 @@ class LogDirectoryTest {
   }
 
   @Test
+  void keepsEntriesThatAFailedFsyncLeftOnlyInThePageCache() throws Exception {
+    Path originalFile =
+        Files.createLink(directory.resolve("original"), resolvePath("current/log_inprogress_9"));
+    try (var member = new ScriptedMember(directory)) {
+      member.appendEntries(4, 4, 12, 13, -1);
+    }
+
+    // A reboot reveals the sectors that the first process failed to write.
+    byte[] content = Files.readAllBytes(originalFile);
+    Arrays.fill(content, 2560, 3072, (byte) 0);
+    Files.write(originalFile, content);
+
+    assertRecovery(4, 13);
+  }
+
+  @Test
   void refusesAMissingSegment() throws Exception {
     Files.delete(resolvePath("current/log_3-5"));
     assertThrows(IOException.class, () -> new ScriptedMember(directory));
