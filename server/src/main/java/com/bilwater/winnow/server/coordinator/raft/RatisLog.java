@@ -485,9 +485,10 @@ public final class RatisLog implements ReplicatedLog {
         }
         MemberView view = createView();
         recentEntry = view.local().lastEntry();
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
         LogPosition flushedEntry = getFlushedEntry();
         gate.applyTransition(
-            view, current -> Optional.of(RestartProtocol.advanceState(current, flushedEntry)));
+            view, current -> Optional.of(RestartProtocol.advanceState(current, flushedEntry, commitIndex)));
         List<MemberReport> peers = monitor.getReports();
         lock.runIfUnlocked(() -> electionTrigger.startElectionIfNeeded(createReport(peers), peers));
         flushMonitor.observeLog(division.getRaftLog().getFlushIndex(), getLastEntry().index());

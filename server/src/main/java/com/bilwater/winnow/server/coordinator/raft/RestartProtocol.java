@@ -19,8 +19,7 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>n/2 + 1 caught-up peers. Any quorum that included this member included one of them.
- *   <li>All members, if every directory is complete and has one identity, or all logs are empty.
- *       Any quorum includes a member whose disk is not old.
+ *   <li>All members, if every directory is complete and has one identity. Any quorum includes a member whose disk is not old.
  *   <li>The participants of an {@link IdentitySwitch}, once all of them have switched.
  * </ol>
  *
@@ -30,6 +29,9 @@ import java.util.stream.Stream;
  * <p>A switch has two phases, so that a crash cannot split its participants. Each stores the next
  * identity, and uses it once all have reported it or a peer uses it. Every other directory is then
  * foreign, and so are older images of the participants' own.
+ *
+ * <p>A first start is a switch of all members, which makes their directories complete. So every
+ * directory is complete before the first election, and no later restart needs an operator.
  */
 final class RestartProtocol {
   private RestartProtocol() {}
@@ -39,10 +41,11 @@ final class RestartProtocol {
    * it uses or reports the state.
    *
    * @param flushedEntry the last entry of the local log that is on disk
+   * @param commitIndex an index up to which the local log is known to be committed
    * @throws IllegalStateException if a majority has another log
    * @throws ConfigurationRejectedException if a restored backup would replace a peer's log
    */
-  static GateState advanceState(MemberView previous, LogPosition flushedEntry) {
+  static GateState advanceState(MemberView previous, LogPosition flushedEntry, long commitIndex) {
     MemberView view =
         previous.withGate(previous.local().gate().withProcessIds(previous.getProcessIds()));
     view = view.withGate(updateCommand(view));
@@ -52,12 +55,19 @@ final class RestartProtocol {
     }
     requireNoForeignMajority(view);
     GateState state = view.local().gate();
+    // Until a command has committed, a leader may truncate the log to its entry 0.
+    if (flushedEntry.hasCommands() && commitIndex > 0) {
+      state = state.withStored(state.stored().withFirstStart(false));
+    }
     if (state.caughtUp()) {
       return state;
     }
     Optional<List<MemberSummary>> reports = findSufficientReports(view);
     if (reports.isPresent()) {
       state = takeFloors(state, reports.get());
+    } else if (view.findAllMembers().filter(RestartProtocol::isFirstStart).isPresent()) {
+      List<MemberSummary> members = view.listMembers();
+      return beginSwitch(view, members, new LogIdentity(deriveLogId(members), 0, false), true);
     }
     return state.hasFloor() && flushedEntry.compareTo(state.getEntryFloor()) >= 0
         ? state.markCaughtUp()
@@ -67,6 +77,11 @@ final class RestartProtocol {
   /** Returns the state in which the local member, one of {@code participants}, begins a switch. */
   static GateState beginSwitch(
       MemberView view, List<MemberSummary> participants, LogIdentity nextIdentity) {
+    return beginSwitch(view, participants, nextIdentity, false);
+  }
+
+  private static GateState beginSwitch(
+      MemberView view, List<MemberSummary> participants, LogIdentity nextIdentity, boolean firstStart) {
     GateState state = view.local().gate();
     IdentitySwitch active = state.getActiveCommand();
     List<Integer> indexes = participants.stream().map(MemberSummary::memberIndex).toList();
@@ -81,6 +96,7 @@ final class RestartProtocol {
             latestSequence + 1,
             nextIdentity,
             participants.stream().map(IdentitySwitch.Participant::fromSummary).toList(),
+            firstStart,
             false));
   }
 
@@ -106,9 +122,10 @@ final class RestartProtocol {
   }
 
   private static GateState adoptCommand(GateState state, IdentitySwitch command) {
+    StoredState stored = state.stored().withNextIdentity(command.nextIdentity());
     return state
         .withCommand(command)
-        .withStored(state.stored().withNextIdentity(command.nextIdentity()));
+        .withStored(command.firstStart() ? stored.withFirstStart(true) : stored);
   }
 
   /** Phase 2. A peer's use of the identity shows that all participants completed phase 1. */
@@ -142,16 +159,29 @@ final class RestartProtocol {
                 .formatted(RaftConfiguration.getNodeId(peer.memberIndex())));
       }
     }
-    // The process ids are random, and members that restore the same backup derive the same sum.
     return view.findAllMembers()
         .map(
             members ->
                 beginSwitch(
                     view,
                     members,
-                    LogIdentity.createRecovered(
-                        members.stream().mapToLong(MemberSummary::processId).sum())))
+                    LogIdentity.createRecovered(deriveLogId(members))))
         .orElse(view.local().gate());
+  }
+
+  /** The process ids are random, and members that begin the same switch derive the same sum. */
+  private static long deriveLogId(List<MemberSummary> members) {
+    return members.stream().mapToLong(MemberSummary::processId).sum();
+  }
+
+  /** Returns whether none of {@code members}, which are all members, has or awaits a command. */
+  static boolean isFirstStart(List<MemberSummary> members) {
+    return members.stream()
+        .noneMatch(
+            member ->
+                member.lastEntry().hasCommands()
+                    || member.gate().getEntryFloor().hasCommands()
+                    || member.gate().getIdentity().restoring());
   }
 
   private static void requireNoForeignMajority(MemberView view) {
@@ -185,8 +215,7 @@ final class RestartProtocol {
   /** Returns whether {@code members}, which are all members, suffice without an operator. */
   static boolean permitsRestart(List<MemberSummary> members) {
     long logId = members.getFirst().getLogId();
-    return members.stream().noneMatch(MemberSummary::isIdentityFixed)
-        || members.stream()
+    return members.stream()
             .allMatch(
                 member ->
                     member.isComplete()
@@ -215,6 +244,6 @@ final class RestartProtocol {
     long term = reports.stream().mapToLong(MemberSummary::term).max().orElseThrow();
     GateState next = state.withFloor(floor).withStored(state.stored().raiseTermFloor(term));
     // Floors are valid for one log only.
-    return holder.isIdentityFixed() ? next.bindIdentity(holder.gate().getIdentity()) : next;
+    return next.bindIdentity(holder.gate().getIdentity());
   }
 }

@@ -43,7 +43,7 @@ class GatedRpcTest {
     var local = new MemberSummary(0, 1, 0, LogPosition.EMPTY, gate.getState());
     gate.applyTransition(
         new MemberView(1, local, List.of()),
-        view -> Optional.of(RestartProtocol.advanceState(view, LogPosition.EMPTY)));
+        view -> Optional.of(RestartProtocol.advanceState(view, LogPosition.EMPTY, 0)));
     List<String> calls = new CopyOnWriteArrayList<>();
     var release = new CountDownLatch(1);
     var server =

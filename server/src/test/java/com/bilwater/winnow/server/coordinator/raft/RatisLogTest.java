@@ -34,15 +34,24 @@ class RatisLogTest {
   void recoversFromWholeClusterRestart(int memberCount) throws Exception {
     int[] members = IntStream.range(0, memberCount).toArray();
     try (var cluster = new RaftCluster(directory, memberCount, 16)) {
-      // A member that has never caught up counts as an empty disk, which requires an operator.
-      cluster.commitValues(0, 1);
-      cluster.waitForValueCount(1);
-      cluster.commitValues(1, 40);
+      cluster.commitValues(0, 40);
       cluster.stopMembers(members);
       cluster.startMembers(members);
       assertEquals(40, cluster.getValueCount(cluster.waitForLeader()));
       cluster.commitValues(40, 41);
       cluster.waitForValueCount(41);
+    }
+  }
+
+  @Test
+  void restartsANewClusterWhoseThirdMemberHasReceivedNoEntry() throws Exception {
+    try (var cluster = new RaftCluster(directory, 3, NO_SNAPSHOTS)) {
+      cluster.blockReplication(2);
+      cluster.commitValues(0, 1);
+      cluster.stopMembers(0, 1, 2);
+      cluster.healNetwork();
+      cluster.startMembers(0, 1, 2);
+      cluster.waitForEqualStates(1);
     }
   }
 

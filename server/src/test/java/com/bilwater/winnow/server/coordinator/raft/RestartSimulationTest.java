@@ -49,6 +49,14 @@ class RestartSimulationTest {
     IntStream.range(0, SEED_COUNT).forEach(seed -> new Run(memberCount, seed, false).runSchedule());
   }
 
+  @ParameterizedTest(name = "memberCount={0}")
+  @ValueSource(ints = {1, 3, 5})
+  void aFirstStartNeedsNoOperatorAfterRestartsAtAnyStep(int memberCount) {
+    for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
+      new Run(memberCount, seed, false).runFirstStart();
+    }
+  }
+
   private static final class Run {
     private final long seed;
     private final boolean diskFaults;
@@ -66,6 +74,7 @@ class RestartSimulationTest {
     private final Map<Long, Long> parentByLogId = new HashMap<>();
 
     private long nextValue = 100;
+    private boolean commandsEnabled = true;
 
     Run(int memberCount, long seed, boolean diskFaults) {
       this.seed = seed;
@@ -86,6 +95,20 @@ class RestartSimulationTest {
       }
     }
 
+    void runFirstStart() {
+      members.startMembers(Disk.EMPTY, indexes);
+      commandsEnabled = false;
+      IntStream.range(0, random.nextInt(STEP_COUNT / 4)).forEach(_ -> takeStep());
+      members.restartMembers(IntStream.of(indexes).filter(_ -> random.nextInt(4) > 0).toArray());
+      members.exchangeReports(indexes);
+      int leader =
+          members.findElectableMember(indexes).orElseThrow(() -> new AssertionError("Seed " + seed));
+      assertThat(members.listVoters(leader, Long.MAX_VALUE, indexes))
+          .as("the voters of seed %d", seed)
+          .hasSize(indexes.length);
+      requireAllCommits(members.getMember(leader));
+    }
+
     private void takeStep() {
       int index = random.nextInt(indexes.length);
       int action = random.nextInt(100);
@@ -96,7 +119,7 @@ class RestartSimulationTest {
       } else if (action < 60) {
         IntStream.of(drawIndexes(index)).forEach(peer -> members.probePeer(index, peer));
         members.advanceState(index);
-      } else if (action < 66) {
+      } else if (action < 66 && commandsEnabled) {
         runCommand(index);
       } else if (action < 68) {
         images.get(index).add(members.getMember(index).getDisk());
@@ -250,11 +273,14 @@ class RestartSimulationTest {
     private long appendAndReplicate(int leaderIndex, int unsentCount, int[] reachableIndexes) {
       Member leader = members.getMember(leaderIndex);
       List<Entry> log = leader.log.subList(0, leader.log.size() - unsentCount);
-      long holderCount =
+      List<Integer> holderIndexes =
           IntStream.of(reachableIndexes)
               .filter(index -> !log.isEmpty() && members.replicateLog(leaderIndex, index, log))
-              .count();
+              .boxed()
+              .toList();
+      long holderCount = holderIndexes.size();
       if (holderCount > indexes.length / 2 && log.getLast().term() == leader.term) {
+        holderIndexes.forEach(index -> members.getMember(index).commitIndex = log.size() - 1L);
         requireAllCommits(leader);
         commitsByLogId
             .computeIfAbsent(leader.gate.getIdentity().id(), _ -> new HashSet<>())

@@ -49,6 +49,7 @@ final class SimulatedMembers {
     GateState gate;
     List<Entry> log;
     long term;
+    long commitIndex;
     boolean leader;
     @Nullable String exitMessage;
 
@@ -132,7 +133,7 @@ final class SimulatedMembers {
     Member member = getMember(index);
     try {
       member.gate =
-          RestartProtocol.advanceState(createView(index), member.getDisk().getLastEntry());
+          RestartProtocol.advanceState(createView(index), member.getDisk().getLastEntry(), member.commitIndex);
     } catch (IllegalStateException exception) {
       member.exitMessage = exception.getMessage();
     }
