@@ -23,6 +23,7 @@ import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CatalogStateMachine;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorHealthAnnouncer;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.coordinator.service.PeerAddresses;
 import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
 import com.bilwater.winnow.server.coordinator.service.PeerMessage;
 import com.bilwater.winnow.server.http.HttpEndpoint;
@@ -78,6 +79,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final ReplicatedLog log;
   private final CoordinatorService service;
   private final CoordinatorHealthAnnouncer announcer;
+  private final PeerAddresses peerAddresses;
   private final PeerDirectory peers;
   private final RequestRelay relay;
 
@@ -129,11 +131,12 @@ public final class CoordinatorNode implements AutoCloseable {
         resources.add(RpcClient.create(Message.class, credentials, options));
     relay = new RequestRelay(directClient);
     RoutingWorkerClient workerClient = new RoutingWorkerClient(directClient);
+    peerAddresses = new PeerAddresses(raftAddresses);
     RaftNetwork network =
         (target, request, timeout) ->
             ((PeerMessage.RaftFrame)
                     peerClient.call(
-                        raftAddresses.get(target), new PeerMessage.RaftFrame(request), timeout))
+                        peerAddresses.getAddress(target), new PeerMessage.RaftFrame(request), timeout))
                 .bytes();
     Path backupFile = configuration.backupFile();
     raftConfiguration =
@@ -164,7 +167,7 @@ public final class CoordinatorNode implements AutoCloseable {
     peers =
         resources.add(
             new PeerDirectory(
-                raftAddresses, index, log, peerClient, this::describeNode, this::observePeer));
+                peerAddresses, index, log, peerClient, this::describeNode, this::observePeer));
 
     workerClient.setFollowerSource(peers::listPeerAddresses);
     new CoordinatorApi(endpoint, service, peers, log, credentials)
@@ -246,6 +249,9 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private PeerMessage handlePeerRequest(PeerMessage request) throws IOException {
+    if (request instanceof PeerMessage.DescribeNode(int senderIndex, List<String> addresses)) {
+      peerAddresses.recordAnnouncement(senderIndex, addresses);
+    }
     return request instanceof PeerMessage.RaftFrame(byte[] bytes)
         ? new PeerMessage.RaftFrame(log.handleMessage(bytes))
         : describeNode();

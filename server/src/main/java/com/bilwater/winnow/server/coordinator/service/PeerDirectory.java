@@ -22,7 +22,7 @@ public final class PeerDirectory implements AutoCloseable {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
-  private final List<String> raftAddresses;
+  private final PeerAddresses addresses;
   private final int localIndex;
   private final ReplicatedLog log;
   private final RpcClient<PeerMessage> client;
@@ -34,20 +34,20 @@ public final class PeerDirectory implements AutoCloseable {
 
   /** Starts polling, and passes each peer's description and index to {@code peerListener}. */
   public PeerDirectory(
-      List<String> raftAddresses,
+      PeerAddresses addresses,
       int localIndex,
       ReplicatedLog log,
       RpcClient<PeerMessage> client,
       Supplier<PeerMessage.NodeDescription> localDescription,
       ObjIntConsumer<PeerMessage.NodeDescription> peerListener) {
     this.peerListener = peerListener;
-    this.raftAddresses = raftAddresses;
+    this.addresses = addresses;
     this.localIndex = localIndex;
     this.log = log;
     this.client = client;
     this.localDescription = localDescription;
     pollers =
-        IntStream.range(0, raftAddresses.size())
+        IntStream.range(0, addresses.getConfiguredAddresses().size())
             .filter(index -> index != localIndex)
             .mapToObj(
                 index -> NodeRuntime.getCurrent().startVirtualThread(() -> pollUntilClosed(index)))
@@ -72,7 +72,7 @@ public final class PeerDirectory implements AutoCloseable {
               ? localDescription.get()
               : (PeerMessage.NodeDescription)
                   client.call(
-                      raftAddresses.get(index), new PeerMessage.DescribeNode(), REFRESH_INTERVAL);
+                      addresses.getAddress(index), new PeerMessage.DescribeNode(localIndex, addresses.getConfiguredAddresses()), REFRESH_INTERVAL);
       descriptions.put(index, description);
       answeringIndexes.add(index);
       if (index != localIndex) {
@@ -81,6 +81,7 @@ public final class PeerDirectory implements AutoCloseable {
       return true;
     } catch (TransportException _) {
       answeringIndexes.remove(index);
+      addresses.recordFailure(index);
       return false;
     }
   }

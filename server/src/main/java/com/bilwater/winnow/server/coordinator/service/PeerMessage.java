@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.service;
 
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A request or reply on the Raft port. */
@@ -9,8 +10,12 @@ public sealed interface PeerMessage {
   @SuppressWarnings("ArrayRecordComponent")
   record RaftFrame(byte[] bytes) implements PeerMessage {}
 
-  /** Asks for the receiver's {@link NodeDescription}. */
-  record DescribeNode() implements PeerMessage {}
+  /**
+   * Asks for the receiver's {@link NodeDescription}.
+   *
+   * @param raftAddresses the sender's list of coordinators, which has its own current address
+   */
+  record DescribeNode(int senderIndex, List<String> raftAddresses) implements PeerMessage {}
 
   /**
    * Where a coordinator serves workers and clients, and what the cluster status shows of it.

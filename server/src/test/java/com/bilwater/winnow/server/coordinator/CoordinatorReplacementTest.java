@@ -1,0 +1,33 @@
+package com.bilwater.winnow.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CoordinatorReplacementTest {
+  @TempDir Path directory;
+
+  @Test
+  void aReplacementAtANewAddressCatchesUpBeforeTheOthersRestart() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 3, false)) {
+      cluster.waitForLeader();
+      try (var reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        cluster.raftAddresses.set(2, "127.0.0.1:" + reservation.getLocalPort());
+      }
+      cluster.nodes.remove(2).close();
+      cluster.startWithEmptyDisk(2);
+
+      for (int index = 0; index < 2; index++) {
+        cluster.waitForLeader();
+        cluster.nodes.remove(index).close();
+        cluster.startNode(index, CoordinatorCluster.SETTINGS, null);
+      }
+
+      assertThat(cluster.waitForLeader()).isBetween(0, 2);
+    }
+  }
+}
