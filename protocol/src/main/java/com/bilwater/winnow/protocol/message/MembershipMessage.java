@@ -9,6 +9,12 @@ public sealed interface MembershipMessage extends Message {
   /** The reply of a coordinator that does not lead, to any request. */
   record NotLeader(@Nullable String leaderAddress) implements MembershipMessage {}
 
+  /**
+   * The leader's request that a worker store at least {@code version}, which a heartbeat's reply
+   * supplies. The reply is {@link Message.Ack} after the fsync.
+   */
+  record StoreCatalogVersion(long version) implements MembershipMessage {}
+
   /** Asks a coordinator whether it leads. The reply is {@link Message.Ack} or {@link NotLeader}. */
   record FindLeader() implements MembershipMessage {}
 

@@ -459,6 +459,10 @@ public final class WorkerNode implements AutoCloseable {
           membership.awaitRegistration();
           yield storage.handleRequest(message);
         }
+        case MembershipMessage.StoreCatalogVersion(long version) -> {
+          catalogPosition.storeVersion(version, membership::requestHeartbeat);
+          yield new Message.Ack();
+        }
         case AdoptionMessage.TakeOver takeOver -> handleTakeOver(takeOver);
         case AdoptionMessage.GetOutputRecords query ->
             tasks.getOutputRecords().getOutputRecords(query);

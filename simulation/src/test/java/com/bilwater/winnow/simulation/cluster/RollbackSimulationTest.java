@@ -35,6 +35,65 @@ class RollbackSimulationTest {
     Seeds.runSeeds(4, RollbackSimulationTest::runScenario);
   }
 
+  @Test
+  void detectsTheLossOfASubmissionThatPrecedesAPowerLoss() {
+    Seeds.runSeeds(
+        4,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          int entryCount = cluster.getConsensus().countEntries();
+          submitJob(cluster, "lost").parseBody(JobStatus.class);
+
+          cluster.getNodes().forEach(node -> node.getMachine().losePower());
+          cluster.getConsensus().truncateLog(entryCount);
+          for (SimulatedNode<?> node : cluster.getNodes()) {
+            node.startProcess();
+          }
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+
+          assertThat(submitJob(cluster, "new").getText()).contains("have lost data");
+        });
+  }
+
+  @Test
+  void confirmsASubmissionOnlyWhileHalfOfTheWorkersCanStoreIt() {
+    Seeds.runSeeds(
+        2,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = cluster.getWorkers();
+          workers.subList(0, 2).forEach(worker -> worker.getMachine().losePower());
+          submitJob(cluster, "half").parseBody(JobStatus.class);
+
+          workers.get(2).getMachine().losePower();
+          assertThat(submitJob(cluster, "undetected").isSuccessful()).isFalse();
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          assertThat(submitJob(cluster, "down").getText()).contains("but 3 are down");
+          assertThat(cluster.getClient().callLeader("GET", "/v1/jobs", null).getText())
+              .contains("half");
+
+          workers.get(2).startProcess();
+          assertThat(ClusterSimulationTest.requireDigest(cluster.runJob("up", SPEC))).isNotEmpty();
+        });
+  }
+
+  private static SimulatedCluster createIdleCluster(Simulation simulation) throws Exception {
+    var cluster =
+        new SimulatedCluster(
+            simulation,
+            new SimulatedCluster.Layout(3, 4, 0, 0, Map.of(), Duration.ZERO, RelayLimits.DEFAULTS),
+            _ -> INPUTS);
+    cluster.runJob("kept", SPEC);
+    NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+    return cluster;
+  }
+
+  private static ApiClient.Response submitJob(SimulatedCluster cluster, String requestId) {
+    return cluster
+        .getClient()
+        .callCoordinator("POST", "/v1/jobs", new SubmitRequest(requestId, SPEC, null));
+  }
+
   private static void runScenario(Simulation simulation) throws Exception {
     RandomGenerator random = simulation.getRandom();
     NodeRuntime runtime = NodeRuntime.getCurrent();

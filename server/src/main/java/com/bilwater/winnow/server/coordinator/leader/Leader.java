@@ -16,6 +16,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.fleet.IdentityGuard;
+import com.bilwater.winnow.server.coordinator.fleet.WitnessQuorum;
 import com.bilwater.winnow.server.coordinator.jobs.CrashCounter;
 import com.bilwater.winnow.server.coordinator.jobs.DriverPlacement;
 import com.bilwater.winnow.server.coordinator.jobs.DriverSupervisor;
@@ -61,6 +62,7 @@ public final class Leader {
   private final WorkerRequestHandler requestHandler;
   private final JobReporter reporter;
   private final FleetView fleet;
+  private final WitnessQuorum witnesses;
 
   public Leader(
       Catalog catalog,
@@ -102,6 +104,7 @@ public final class Leader {
             new IdentityGuard(catalog.getWorkers(), environment, detector));
     reporter = new JobReporter(catalog, supervisor, inputs);
     fleet = new FleetView(catalog, detector, supervisor, repairs);
+    witnesses = new WitnessQuorum(catalog.getWorkers(), environment, detector);
   }
 
   /** Performs the periodic work, in O(workers + jobs) time plus as much for each new driver. */
@@ -186,6 +189,10 @@ public final class Leader {
 
   public FleetView getFleet() {
     return fleet;
+  }
+
+  public WitnessQuorum getWitnesses() {
+    return witnesses;
   }
 
   public ReplicaAudit getAudit() {

@@ -17,6 +17,7 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.coordinator.fleet.WitnessQuorum;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
 import com.bilwater.winnow.server.coordinator.leader.LeaderSettings;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
@@ -145,8 +146,28 @@ public final class CoordinatorService implements AutoCloseable {
 
   /**
    * Like {@link #callLeader}, and the state includes every change acknowledged before this call.
+   * The witnesses store that state's version first, unless most of them cannot.
    */
   public <T> T readLinearizable(Function<Leader, T> query) {
+    T result = readAsLeader(query);
+    waitForWitnesses();
+    return result;
+  }
+
+  private void waitForWitnesses() {
+    long version = getLastVersion();
+    waitUntil(
+        current -> continuity.isLossDetected() || current.getWitnesses().pollWitnesses(version),
+        Duration.ofMillis(2 * WitnessQuorum.SLOW_CALL_MILLIS));
+    // The wait also ends with the term, and the successor then repeats it.
+    var _ = getLastVersion();
+  }
+
+  private long getLastVersion() {
+    return callLeader(_ -> catalog.getVersions().lastVersion());
+  }
+
+  private <T> T readAsLeader(Function<Leader, T> query) {
     try {
       if (log.confirmLeadership()) {
         return callLeader(query);
@@ -170,11 +191,32 @@ public final class CoordinatorService implements AutoCloseable {
 
   /** Waits until {@code record} is applied, and throws its rejection, if any. */
   public void commitRecord(CatalogRecord record) {
-    commitChange((current, onApplied) -> current.appendRecord(record, onApplied));
+    applyChange((current, onApplied) -> current.appendRecord(record, onApplied));
+    waitForWitnesses();
   }
 
-  /** Waits for a change that the leader appends, and throws its rejection, if any. */
+  /**
+   * Waits for a submission that the leader appends, and throws its rejection, if any. It returns
+   * only once the {@link WitnessQuorum} can reveal the submission's loss.
+   */
   public void commitChange(BiConsumer<Leader, Consumer<@Nullable Reason>> change) {
+    applyChange(
+        (current, onApplied) -> {
+          current.getWitnesses().requireLiveQuorum();
+          change.accept(current, onApplied);
+        });
+    long version = getLastVersion();
+    waitUntil(
+        current -> current.getWitnesses().pollQuorum(version),
+        Duration.ofMillis(WitnessQuorum.CALL_TIMEOUT_MILLIS));
+    callLeader(
+        current -> {
+          current.getWitnesses().requireStoredVersion(version);
+          return true;
+        });
+  }
+
+  private void applyChange(BiConsumer<Leader, Consumer<@Nullable Reason>> change) {
     Optional<Reason> rejection =
         runOperation(
             (current, onResult) ->
@@ -231,7 +273,7 @@ public final class CoordinatorService implements AutoCloseable {
   public Message handleWorkerRequest(Message message) {
     Message request = Message.ForCatalog.unwrapRequest(message);
     if (request instanceof CatalogMessage.GetResult) {
-      readLinearizable(_ -> true);
+      readAsLeader(_ -> true);
     }
     Message reply =
         runOperation(
@@ -242,7 +284,7 @@ public final class CoordinatorService implements AutoCloseable {
                     .ifPresentOrElse(onReply, () -> current.handleRequest(request, onReply)));
     // A deposed leader lacks the changes of its successor, so it would reject healthy workers.
     return request instanceof MembershipMessage.RegisterWorker && reply instanceof Message.Failure
-        ? readLinearizable(_ -> reply)
+        ? readAsLeader(_ -> reply)
         : reply;
   }
 
@@ -294,7 +336,7 @@ public final class CoordinatorService implements AutoCloseable {
 
   /** Accepts a loss that workers have shown to the leader. Returns whether there was one. */
   public boolean acceptLoss() {
-    Optional<CatalogRecord> record = readLinearizable(_ -> continuity.acceptLoss());
+    Optional<CatalogRecord> record = readAsLeader(_ -> continuity.acceptLoss());
     record.ifPresent(this::commitRecord);
     return record.isPresent();
   }

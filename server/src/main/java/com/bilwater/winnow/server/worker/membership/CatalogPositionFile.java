@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -28,6 +29,8 @@ public final class CatalogPositionFile implements AutoCloseable {
   /** How long a version that is not required may stay in memory. */
   private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(30);
 
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
+
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Path file;
   private final DirectoryGuard guard;
@@ -41,6 +44,7 @@ public final class CatalogPositionFile implements AutoCloseable {
   private volatile long storedVersion;
   private volatile long upgradeId;
   private volatile boolean closed;
+  private volatile CountDownLatch nextAdvance = new CountDownLatch(1);
   private long firstSeenVersion;
 
   /** Reads the file. Without one the id is 0, that of the catalogs from before release 3.0.0. */
@@ -97,6 +101,28 @@ public final class CatalogPositionFile implements AutoCloseable {
       upgradeId = newUpgradeId;
       version = newVersion;
       writeRequests.release();
+      CountDownLatch advance = nextAdvance;
+      nextAdvance = new CountDownLatch(1);
+      advance.countDown();
+    }
+  }
+
+  /**
+   * Returns once at least {@code requiredVersion} is on disk. Only a heartbeat raises the version,
+   * because its leader has checked the previous one.
+   */
+  public void storeVersion(long requiredVersion, Runnable heartbeatRequest)
+      throws IOException, InterruptedException {
+    for (CountDownLatch advance = nextAdvance; version < requiredVersion; advance = nextAdvance) {
+      heartbeatRequest.run();
+      if (!runtime.awaitLatch(advance, HEARTBEAT_TIMEOUT)) {
+        break;
+      }
+    }
+    writeVersion();
+    if (storedVersion < requiredVersion) {
+      throw new IOException(
+          "%s has version %d instead of %d".formatted(file, storedVersion, requiredVersion));
     }
   }
 
