@@ -99,6 +99,28 @@ class ForeignBlockTest extends StorageFixture {
     assertThat(foreignHolder.listBlocks()).isEqualTo(foreignBlocks);
   }
 
+  @ParameterizedTest(name = "restarted={0}")
+  @ValueSource(booleans = {false, true})
+  void migratesFilesThatAnotherCatalogHasDisplacedOnEveryHolder(boolean restarted) throws Exception {
+    for (BlockInfo block : blocks) {
+      assertThat(storeBlock(foreignHolder, block, holder).stored()).isTrue();
+    }
+    if (restarted) {
+      foreignHolder.restartStorage(Long.MAX_VALUE);
+    }
+
+    foreignHolder.getStorage().attachCatalog(7_000);
+    foreignHolder.getStorage().scanFiles();
+
+    assertThat(findChecksums(describeResult(createTable(foreignBlocks, 1)), foreignHolder))
+        .isEqualTo(
+            foreignBlocks.stream()
+                .collect(Collectors.toMap(BlockInfo::blockId, BlockInfo::checksum)));
+    foreignHolder.getStorage().attachCatalog(8_000);
+    foreignHolder.getStorage().scanFiles();
+    assertThat(foreignHolder.listBlocks()).isEqualTo(blocks);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void findsTheMinorityThatReproducesTheDigest(boolean input) throws Exception {

@@ -480,6 +480,30 @@ public final class BlockStore {
           .forEach(block -> block.setConfirmed(false));
     }
     releaseQuarantinedFiles(_ -> true);
+    removeDisplacingFiles().forEach(directory::quarantineFile);
+  }
+
+  /**
+   * Removes the files that another catalog wrote beside a file of the same block. They would hide
+   * that file from a catalog that does not know the block's checksum yet.
+   */
+  private synchronized List<StoredBlock> removeDisplacingFiles() {
+    CatalogTags tags = directory.getTags();
+    Set<BlockKey> displacedKeys =
+        getUnreadableBlocks().stream()
+            .filter(block -> !tags.isForeign(block))
+            .map(StoredBlock::getKey)
+            .collect(Collectors.toSet());
+    List<StoredBlock> displacingBlocks =
+        Stream.concat(getBlocks().stream(), getUnreadableBlocks().stream())
+            .filter(block -> tags.isForeign(block) && displacedKeys.contains(block.getKey()))
+            .toList();
+    for (StoredBlock block : displacingBlocks) {
+      JobBlocks job = getJob(block.getKey().jobId());
+      job.blocks.remove(block.getKey().blockId(), block);
+      job.unreadableBlocksByFileNumber.remove(block.getFileNumber(), block);
+    }
+    return displacingBlocks;
   }
 
   /** Leaves the files to the next {@link FileScanner} pass. */

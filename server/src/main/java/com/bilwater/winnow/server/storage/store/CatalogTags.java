@@ -43,4 +43,9 @@ final class CatalogTags {
     long tag = block.getFileNumber() / SEQUENCE_LIMIT;
     return tag == currentTag || tag == DEFAULT_TAG || block.isConfirmed();
   }
+
+  /** Returns whether a file that is not owned has the tag of another catalog. */
+  boolean isForeign(StoredBlock block) {
+    return block.getFileNumber() >= SEQUENCE_LIMIT && !isOwned(block);
+  }
 }
