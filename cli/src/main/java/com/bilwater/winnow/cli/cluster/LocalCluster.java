@@ -9,6 +9,7 @@ import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.ResumeOutcome;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -40,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(290);
   private static final Duration OUTAGE_REPORT_DELAY = Duration.ofSeconds(15);
+  private static final Duration OPERATOR_WAIT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+  private static final String RECOVERY_COMMAND = "winnow cluster recover";
   private static final long MAX_COORDINATOR_MEMORY_BYTES = 1L << 30;
   private static final int POLL_MILLIS = 25;
 
@@ -264,7 +267,8 @@ public final class LocalCluster {
   /**
    * Waits until there is a leader that reports the current processes of {@code nodes} as up.
    *
-   * @param outageListener receives each distinct cause of a long wait, which may need an operator
+   * @param outageListener receives each distinct cause of a long wait
+   * @throws WinnowException {@code CLUSTER_UNAVAILABLE} if a resume or a recovery is needed
    */
   void awaitReadiness(List<LocalNode> nodes, Consumer<String> outageListener)
       throws IOException, InterruptedException {
@@ -273,11 +277,15 @@ public final class LocalCluster {
     long startNanos = System.nanoTime();
     Set<LocalNode> pendingNodes = new LinkedHashSet<>(nodes);
     Set<String> reportedOutages = new HashSet<>();
+    long progressNanos = startNanos;
     while (true) {
       Set<Long> readyPids = Set.of();
       String outage = "";
       try {
         readyPids = fetchReadyPids(client);
+        if (System.nanoTime() - startNanos > OPERATOR_WAIT_TIMEOUT.toNanos()) {
+          requireNoCatalogLoss(client);
+        }
       } catch (WinnowException e) {
         if (e.getCode() != ErrorCode.CLUSTER_UNAVAILABLE) {
           throw e;
@@ -302,6 +310,12 @@ public final class LocalCluster {
       if (pendingNodes.isEmpty()) {
         return;
       }
+      if (isRestoring() || !needsOperator(outage)) {
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > OPERATOR_WAIT_TIMEOUT.toNanos()) {
+        throw new WinnowException(
+            ErrorCode.CLUSTER_UNAVAILABLE, "The nodes are running, but not ready" + outage);
+      }
       if (System.nanoTime() - startNanos > timeout.toNanos()) {
         throw new WinnowException(
             ErrorCode.CLUSTER_UNAVAILABLE,
@@ -313,6 +327,23 @@ public final class LocalCluster {
                     outage));
       }
       Thread.sleep(POLL_MILLIS + pendingNodes.size());
+    }
+  }
+
+  /** A coordinator that cannot be reached may still be starting. */
+  private static boolean needsOperator(String outage) {
+    return (outage.contains(ResumeOutcome.WAITING_STATE) || outage.contains(RECOVERY_COMMAND))
+        && !outage.contains("cannot be reached");
+  }
+
+  /** The status does not show that the leader rejects workers, but this request does. */
+  private static void requireNoCatalogLoss(WinnowClient client) throws InterruptedException {
+    try {
+      var _ = client.getReplicaCheck();
+    } catch (WinnowException e) {
+      if (e.getReason().message().contains(RECOVERY_COMMAND)) {
+        throw e;
+      }
     }
   }
 

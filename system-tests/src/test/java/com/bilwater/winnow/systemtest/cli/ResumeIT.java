@@ -91,23 +91,19 @@ class ResumeIT {
   }
 
   @Test
-  void clusterUpPrintsTheCommandForWhichItWaits() throws Exception {
+  void clusterUpExitsWithTheCommandThatTheClusterNeeds() throws Exception {
     CommandRunner runner = new CommandRunner(directory);
     try {
       runner.runWinnow(
           0, "cluster up cluster --workers 2 --coordinators 3 --worker-option warm-up=false");
       runner.runWinnow(0, "cluster down cluster");
       Files.move(directory.resolve("cluster/data/coordinator-2"), directory.resolve("lost"));
-      Execution start = runner.startProgram(CommandRunner.WINNOW, "cluster up cluster", Map.of());
-      processes.add(start.process());
 
-      CommandRunner.waitUntil(
-          () -> start.readStderr().contains("'winnow cluster resume --without 2'"));
+      assertThat(runner.runWinnow(5, "cluster up cluster").readStderr())
+          .contains("running, but not ready", "'winnow cluster resume --without 2'");
       runner.runWinnow(0, "cluster resume --without 2 --cluster cluster");
-
-      start.expectExit(0);
+      runner.runWinnow(0, "cluster up cluster");
     } finally {
-      processes.forEach(Process::destroyForcibly);
       runner.runWinnow(0, "cluster down cluster");
     }
   }
