@@ -494,6 +494,12 @@ class WebPageIT {
         .forEach(node -> ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly());
     CommandRunner.waitUntil(
         () -> client.listJobs("last").stream().allMatch(JobStatus::isResultLost));
+    // A submission is confirmed only while half of the members are up.
+    for (ClusterStatus.Node node : client.getClusterStatus().nodes()) {
+      if (node.role().equals("worker")) {
+        runner.runWinnow(0, "cluster remove " + node.id() + " --cluster cluster");
+      }
+    }
     JobStatus previous = client.listJobs("last").getFirst();
     startJob(
         "idle/" + previous.name(),
