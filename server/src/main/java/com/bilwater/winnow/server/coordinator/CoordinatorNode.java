@@ -136,7 +136,9 @@ public final class CoordinatorNode implements AutoCloseable {
         (target, request, timeout) ->
             ((PeerMessage.RaftFrame)
                     peerClient.call(
-                        peerAddresses.getAddress(target), new PeerMessage.RaftFrame(request), timeout))
+                        peerAddresses.getAddress(target),
+                        new PeerMessage.RaftFrame(request),
+                        timeout))
                 .bytes();
     Path backupFile = configuration.backupFile();
     raftConfiguration =

@@ -368,7 +368,7 @@ class CatalogHistoryTest {
       Files.writeString(replacement.resolve("catalog-id"), "7 9\n");
 
       replaceDirectory(directory.resolve("worker"), replacement);
-      submitJob(cluster);
+      cluster.callApi("POST", "/v1/cluster/confirm-workers", "", 204);
 
       assertThatThrownBy(worker::awaitTermination).hasMessageContaining("was replaced");
       assertThat(directory.resolve("worker/catalog-id")).hasContent("7 9");

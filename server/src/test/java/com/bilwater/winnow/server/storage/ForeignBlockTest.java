@@ -101,7 +101,8 @@ class ForeignBlockTest extends StorageFixture {
 
   @ParameterizedTest(name = "restarted={0}")
   @ValueSource(booleans = {false, true})
-  void migratesFilesThatAnotherCatalogHasDisplacedOnEveryHolder(boolean restarted) throws Exception {
+  void migratesFilesThatAnotherCatalogHasDisplacedOnEveryHolder(boolean restarted)
+      throws Exception {
     for (BlockInfo block : blocks) {
       assertThat(storeBlock(foreignHolder, block, holder).stored()).isTrue();
     }

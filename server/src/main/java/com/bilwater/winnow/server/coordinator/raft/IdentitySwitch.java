@@ -6,8 +6,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A command, of an operator or a first start, that some processes take their floors from each other alone, under a new
- * identity. It spreads with the members' reports, and ends with any of those processes.
+ * A command, of an operator or a first start, that some processes take their floors from each other
+ * alone, under a new identity. It spreads with the members' reports, and ends with any of those
+ * processes.
  *
  * @param sequence exceeds that of every command which its issuer knew
  * @param participants in the order of their indexes
@@ -15,7 +16,11 @@ import java.util.stream.Stream;
  * @param cancelled whether the member that reports it has seen that it cannot take effect
  */
 record IdentitySwitch(
-    int sequence, LogIdentity nextIdentity, List<Participant> participants, boolean firstStart, boolean cancelled) {
+    int sequence,
+    LogIdentity nextIdentity,
+    List<Participant> participants,
+    boolean firstStart,
+    boolean cancelled) {
   /** A member gives up a command only for a later one, so concurrent commands converge. */
   static final Comparator<IdentitySwitch> ORDER =
       Comparator.comparingInt(IdentitySwitch::sequence)

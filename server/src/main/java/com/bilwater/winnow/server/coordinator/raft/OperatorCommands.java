@@ -18,7 +18,8 @@ final class OperatorCommands {
   static boolean isStalled(MemberView view) {
     List<MemberSummary> members = view.listMembers();
     boolean restartable =
-        members.size() == view.memberCount() && (RestartProtocol.permitsRestart(members) || RestartProtocol.isFirstStart(members));
+        members.size() == view.memberCount()
+            && (RestartProtocol.permitsRestart(members) || RestartProtocol.isFirstStart(members));
     return !restartable
         && members.stream()
             .filter(candidate -> candidate.gate().caughtUp())

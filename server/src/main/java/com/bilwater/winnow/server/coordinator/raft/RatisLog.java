@@ -488,7 +488,9 @@ public final class RatisLog implements ReplicatedLog {
         long commitIndex = division.getRaftLog().getLastCommittedIndex();
         LogPosition flushedEntry = getFlushedEntry();
         gate.applyTransition(
-            view, current -> Optional.of(RestartProtocol.advanceState(current, flushedEntry, commitIndex)));
+            view,
+            current ->
+                Optional.of(RestartProtocol.advanceState(current, flushedEntry, commitIndex)));
         List<MemberReport> peers = monitor.getReports();
         lock.runIfUnlocked(() -> electionTrigger.startElectionIfNeeded(createReport(peers), peers));
         flushMonitor.observeLog(division.getRaftLog().getFlushIndex(), getLastEntry().index());

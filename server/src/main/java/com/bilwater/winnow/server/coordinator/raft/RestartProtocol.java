@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>n/2 + 1 caught-up peers. Any quorum that included this member included one of them.
- *   <li>All members, if every directory is complete and has one identity. Any quorum includes a member whose disk is not old.
+ *   <li>All members, if every directory is complete and has one identity. Any quorum includes a
+ *       member whose disk is not old.
  *   <li>The participants of an {@link IdentitySwitch}, once all of them have switched.
  * </ol>
  *
@@ -81,7 +82,10 @@ final class RestartProtocol {
   }
 
   private static GateState beginSwitch(
-      MemberView view, List<MemberSummary> participants, LogIdentity nextIdentity, boolean firstStart) {
+      MemberView view,
+      List<MemberSummary> participants,
+      LogIdentity nextIdentity,
+      boolean firstStart) {
     GateState state = view.local().gate();
     IdentitySwitch active = state.getActiveCommand();
     List<Integer> indexes = participants.stream().map(MemberSummary::memberIndex).toList();
@@ -162,10 +166,7 @@ final class RestartProtocol {
     return view.findAllMembers()
         .map(
             members ->
-                beginSwitch(
-                    view,
-                    members,
-                    LogIdentity.createRecovered(deriveLogId(members))))
+                beginSwitch(view, members, LogIdentity.createRecovered(deriveLogId(members))))
         .orElse(view.local().gate());
   }
 
@@ -216,11 +217,11 @@ final class RestartProtocol {
   static boolean permitsRestart(List<MemberSummary> members) {
     long logId = members.getFirst().getLogId();
     return members.stream()
-            .allMatch(
-                member ->
-                    member.isComplete()
-                        && member.getLogId() == logId
-                        && member.gate().stored().omittedIndex() == null);
+        .allMatch(
+            member ->
+                member.isComplete()
+                    && member.getLogId() == logId
+                    && member.gate().stored().omittedIndex() == null);
   }
 
   private static Optional<List<MemberSummary>> findSwitchedParticipants(MemberView view) {

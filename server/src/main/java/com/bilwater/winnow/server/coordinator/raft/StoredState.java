@@ -51,7 +51,8 @@ record StoredState(
   }
 
   StoredState withFirstStart(boolean newFirstStart) {
-    return new StoredState(identity, nextIdentity, incomplete, termFloor, omittedIndex, newFirstStart);
+    return new StoredState(
+        identity, nextIdentity, incomplete, termFloor, omittedIndex, newFirstStart);
   }
 
   StoredState raiseTermFloor(long term) {

@@ -72,7 +72,9 @@ public final class PeerDirectory implements AutoCloseable {
               ? localDescription.get()
               : (PeerMessage.NodeDescription)
                   client.call(
-                      addresses.getAddress(index), new PeerMessage.DescribeNode(localIndex, addresses.getConfiguredAddresses()), REFRESH_INTERVAL);
+                      addresses.getAddress(index),
+                      new PeerMessage.DescribeNode(localIndex, addresses.getConfiguredAddresses()),
+                      REFRESH_INTERVAL);
       descriptions.put(index, description);
       answeringIndexes.add(index);
       if (index != localIndex) {

@@ -42,7 +42,8 @@ class GateFileTest {
       throws IOException {
     writeRelease3Files(directory, recoveryCount, omissionPending);
     var expected =
-        new StoredState(new LogIdentity(LOG_ID, recoveryId, false), null, false, 0, omittedIndex, false);
+        new StoredState(
+            new LogIdentity(LOG_ID, recoveryId, false), null, false, 0, omittedIndex, false);
 
     assertThat(GateFile.loadState(directory, LAST_ENTRY)).isEqualTo(expected);
 

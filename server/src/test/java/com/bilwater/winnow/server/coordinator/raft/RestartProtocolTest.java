@@ -319,7 +319,8 @@ class RestartProtocolTest {
     members.probePeers(3, 0);
     // Only member 2 gets the last report of member 3, and its disk is slow to store the switch.
     members.probePeer(2, 3);
-    GateState switched = RestartProtocol.advanceState(members.createView(2), COMMON.getLastEntry(), 0);
+    GateState switched =
+        RestartProtocol.advanceState(members.createView(2), COMMON.getLastEntry(), 0);
     assertThat(switched.getIdentity()).isNotEqualTo(SimulatedMembers.IDENTITY);
     IntStream.range(0, 3).forEach(index -> members.getMember(index).replies.clear());
     members.probePeers(1, 0, 2);
@@ -441,7 +442,8 @@ class RestartProtocolTest {
   void aPendingOmissionOfRelease3RequiresAResumeWithoutThatMember() {
     members.startMembers(COMMON, ALL);
     members.startMembers(
-        new Disk(new StoredState(SimulatedMembers.IDENTITY, null, false, 0, 4, false), COMMON.log(), 1),
+        new Disk(
+            new StoredState(SimulatedMembers.IDENTITY, null, false, 0, 4, false), COMMON.log(), 1),
         1);
     members.exchangeReports(ALL);
     assertThat(members.findElectableMember(ALL)).isEmpty();

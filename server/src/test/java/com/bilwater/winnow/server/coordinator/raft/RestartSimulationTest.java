@@ -102,7 +102,9 @@ class RestartSimulationTest {
       members.restartMembers(IntStream.of(indexes).filter(_ -> random.nextInt(4) > 0).toArray());
       members.exchangeReports(indexes);
       int leader =
-          members.findElectableMember(indexes).orElseThrow(() -> new AssertionError("Seed " + seed));
+          members
+              .findElectableMember(indexes)
+              .orElseThrow(() -> new AssertionError("Seed " + seed));
       assertThat(members.listVoters(leader, Long.MAX_VALUE, indexes))
           .as("the voters of seed %d", seed)
           .hasSize(indexes.length);

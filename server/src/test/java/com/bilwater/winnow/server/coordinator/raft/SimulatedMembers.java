@@ -133,7 +133,8 @@ final class SimulatedMembers {
     Member member = getMember(index);
     try {
       member.gate =
-          RestartProtocol.advanceState(createView(index), member.getDisk().getLastEntry(), member.commitIndex);
+          RestartProtocol.advanceState(
+              createView(index), member.getDisk().getLastEntry(), member.commitIndex);
     } catch (IllegalStateException exception) {
       member.exitMessage = exception.getMessage();
     }
