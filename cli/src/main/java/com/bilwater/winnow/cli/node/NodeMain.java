@@ -35,6 +35,8 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
+    Thread.setDefaultUncaughtExceptionHandler(
+        new ThreadFailureHandler(() -> Runtime.getRuntime().halt(ExitStatus.FAILURE)));
     if (System.getenv(EXIT_WITH_PARENT_VARIABLE) != null) {
       Thread.ofPlatform().name("parent-monitor").daemon().start(NodeMain::haltAtEndOfInput);
     }

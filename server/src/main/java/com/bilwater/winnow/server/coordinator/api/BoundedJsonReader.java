@@ -116,9 +116,12 @@ final class BoundedJsonReader extends JsonReader {
         ErrorCode.INPUT_LIMIT_EXCEEDED, "The request body exceeds the limit of " + limit);
   }
 
-  /** Gson calls this only for a member without a corresponding record component. */
+  /** Gson calls this only for a member without a corresponding record component. The API ignores the contents of {@code unfinished_export}. */
   @Override
-  public void skipValue() {
-    throw new JsonParseException("Unknown member " + getPath());
+  public void skipValue() throws IOException {
+    if (!inUpload || !getPath().contains(".upload.unfinished_export.")) {
+      throw new JsonParseException("Unknown member " + getPath());
+    }
+    super.skipValue();
   }
 }

@@ -44,6 +44,8 @@ public record JobEntry(
     @Nullable Outcome outcome,
     List<JobEvent> events,
     @Nullable Export export) {
+  private static final String FIRST_STEP = "waiting for the input or a driver";
+
   /** The order in which waiting jobs get resources: by priority, and then by age. */
   public static final Comparator<JobEntry> QUEUE_ORDER =
       Comparator.comparingInt((JobEntry job) -> job.submission().spec().priority())
@@ -269,7 +271,7 @@ public record JobEntry(
     return JobTimeline.decodeTimeline(execution.counters().timeline())
         .extendTo(
             assignedMillis - submission.time().wallMillis(),
-            first ? "waiting for the input or a driver" : "until driver " + driver.epoch(),
+            first ? FIRST_STEP : "until driver " + driver.epoch(),
             first ? Activity.QUEUEING : Activity.RECOVERING);
   }
 
@@ -277,18 +279,22 @@ public record JobEntry(
   public JobExplanation explainTime(long nowMillis) {
     long submittedMillis = submission.time().wallMillis();
     JobTimeline timeline = execution.counters().timeline();
-    JobTimeline.Contents contents =
-        outcome == null
-            ? getTimelineUntilDriver()
-                .extendTo(
-                    nowMillis - submittedMillis,
-                    "since the last commit",
-                    execution.acceptance() == null ? Activity.LOADING : Activity.COMPUTING)
-            : JobTimeline.decodeTimeline(timeline)
-                .extendTo(
-                    outcome.time().wallMillis() - submittedMillis,
-                    timeline == null ? "not recorded" : "ending",
-                    Activity.PUBLISHING);
+    long elapsedMillis = (outcome == null ? nowMillis : outcome.time().wallMillis()) - submittedMillis;
+    JobTimeline.Contents contents;
+    if (outcome != null && outcome.result() != null) {
+      contents =
+          JobTimeline.decodeTimeline(timeline)
+              .extendTo(elapsedMillis, timeline == null ? "not recorded" : "ending", Activity.PUBLISHING);
+    } else if (driver.epoch() == 0) {
+      contents = getTimelineUntilDriver().extendTo(elapsedMillis, FIRST_STEP, Activity.QUEUEING);
+    } else {
+      contents =
+          getTimelineUntilDriver()
+              .extendTo(
+                  elapsedMillis,
+                  outcome == null ? "since the last commit" : "ending",
+                  execution.acceptance() == null ? Activity.LOADING : Activity.COMPUTING);
+    }
     return new JobExplanation(
         Long.toString(id),
         submission.spec().name(),

@@ -22,6 +22,16 @@ class BoundedJsonReaderTest {
   }
 
   @Test
+  void ignoresOnlyTheMembersOfAnUnfinishedExport() {
+    String text = "{'upload': {'unfinished_export': {'modification_millis': 5, 'input_absent': false}}}";
+
+    assertThat(parseJson(text, Submission.class).upload())
+        .isNotNull();
+    assertThatThrownBy(() -> parseJson("{'upload': {'files': [{'unfinished_export': 1}]}}", Submission.class))
+        .hasMessageContaining("Unknown member");
+  }
+
+  @Test
   void rejectsALongStringAnywhere() {
     for (String template : List.of("{'job': {'name': '%s'}}", "{'upload': {'%s': 1}}")) {
       assertThatThrownBy(

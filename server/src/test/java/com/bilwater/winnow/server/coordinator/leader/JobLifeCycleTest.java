@@ -17,6 +17,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobExplanation;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -272,6 +273,21 @@ class JobLifeCycleTest {
           new CatalogMessage.FailJob(cluster.getLease(jobId), reason, JobCounters.ZERO, true));
     }
     assertEquals(JobState.LOADING, cluster.getStatus(jobId).state());
+  }
+
+  @Test
+  void explainsAJobThatWasCancelledWithoutADriverAsQueueing() {
+    LeaderHarness cluster = new LeaderHarness();
+    long jobId = cluster.submitJob("");
+    cluster.advanceTime(5_000);
+
+    cluster.commitRecord(new CatalogRecord.EndJob(jobId, new Reason(ErrorCode.CANCELLED, "")));
+
+    assertEquals(
+        List.of(JobExplanation.Activity.QUEUEING),
+        cluster.catalog.getJob(jobId).explainTime(0).steps().stream()
+            .map(JobExplanation.Step::activity)
+            .toList());
   }
 
   @Test
