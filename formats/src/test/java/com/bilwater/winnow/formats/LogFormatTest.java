@@ -154,6 +154,13 @@ class LogFormatTest {
                 .addConditions("c-ip != other")
                 .readRows())
         .hasSize(300);
+    assertThat(
+            createEdges(FIELDS + rows)
+                .setOption("columns", "date,x-edge-location")
+                .setOption("null-markers", "text")
+                .addConditions("c-ip != other")
+                .readRows())
+        .hasSize(301);
     assertThat(createEdges("day src dst rtt\n" + rows).readRows().getLast())
         .containsExactly("FRA2", "-", 2.0);
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.RowCondition;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.nio.charset.StandardCharsets;
@@ -121,6 +123,23 @@ class RowConditionTest {
     createParquetProbes()
         .addConditions(condition)
         .assertRefused(ErrorCode.INVALID_PARAMETER, "does not fit the type of its column");
+  }
+
+  @Test
+  void selectsTheRowsOfAConditionThatRelease4HasStored() {
+    MemoryInput input = createProbes("NULL", "12/20/2026");
+    InputLayout layout = input.inspectInput();
+    RowCondition condition =
+        new RowCondition("x", RowCondition.Operator.AT_LEAST, "01/08/2027", false, false, 0);
+    InputLayout stored =
+        new InputLayout(
+            layout.selection(),
+            layout.text(),
+            layout.signature(),
+            true,
+            new RowSelection(List.of(condition), null, null));
+
+    assertThat(input.readRows(stored, 1 << 20)).hasSize(2);
   }
 
   @Test
@@ -278,6 +297,13 @@ class RowConditionTest {
           x < 5                     | 4                        | timeout
           x = 5                     | 5                        | 5a
           x < m                     | abc                      | paris
+          x >= edge-10              | fra-7                    | core-700
+          x != true                 | off                      | on
+          x = 10Gbps                | 10Gbps                   | 10Mbps
+          x != 1m                   | 1h                       | 1m
+          x = 1/0/1                 | 1/0/1                    | 1/0/2.100
+          x != 0                    | 5%                       | 0
+          x > 2027/01/08 02:00 +01  | 2027/01/08 03:00 +01     | 2027/01/08 01:00 +01
           x = 5a                    | 5a                       | 5
           """)
   void comparesText(String condition, String accepted, String rejected) {
@@ -325,6 +351,17 @@ class RowConditionTest {
           x > 2                    | true
           x != 1                   | t
           x != t                   | T
+          x >= "Fri, 08 Jan 2027"  | Sun, 20 Dec 2026
+          x >= Jan 8 00:00:00      | Feb 1 00:00:00
+          x >= [08/Jan/2027:00:00  | [20/Dec/2026:00:00
+          x >= Q1 2027             | Q4 2026
+          x >= 1Q2027              | 4Q2026
+          x < PT5S                 | PT10S
+          x > 20270108T0200+0000   | 20270108T0300+0900
+          x != 1,200               | 1200
+          x = 0,5                  | 0,50
+          x != 1s                  | 1000ms
+          x != 0.5                 | 50%
           """)
   void refusesANumberOrTimeInAnotherNotation(String condition, String value) {
     createProbes(value, value)

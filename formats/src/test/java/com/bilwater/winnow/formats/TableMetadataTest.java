@@ -110,6 +110,22 @@ class TableMetadataTest {
   }
 
   @Test
+  void ignoresTheValueOfARemovedDeltaPartition() throws Exception {
+    Path table =
+        writeDeltaTable(
+            "part.parquet",
+            "FORMAT parquet",
+            "{name: src, type: long}, {name: dst, type: long}, {name: day, type: string}, {name:"
+                + " loss, type: double}",
+            "{partitionColumns: [day, loss]}",
+            "{day: '2027-01-08', loss: inf}");
+    writeCommit(table, 1, "{remove: {path: old.parquet, partitionValues: {day: '01/09/2027'}}}");
+
+    assertThat(readRows(table, selectColumns("src,dst", "day >= 2027-01-08", "loss > 1")))
+        .hasSize(1);
+  }
+
+  @Test
   void resolvesDeltaColumnsByFieldIdInThatMode() throws Exception {
     String field =
         "{name: %s, type: long, metadata: {'delta.columnMapping.id': %d,"

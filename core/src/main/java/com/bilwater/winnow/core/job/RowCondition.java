@@ -11,9 +11,16 @@ import java.util.stream.Stream;
  *
  * @param quoted whether {@code value} was in quotes, so that it is no number in a column of text
  * @param declaredText whether {@code text} preceded the quotes, so that only bytes are compared
+ * @param ruleVersion 0 in the jobs that release 4.0.0 has stored
  */
 public record RowCondition(
-    String column, Operator operator, String value, boolean quoted, boolean declaredText) {
+    String column,
+    Operator operator,
+    String value,
+    boolean quoted,
+    boolean declaredText,
+    int ruleVersion) {
+  private static final int RULE_VERSION = 1;
   private static final Pattern SYNTAX =
       Pattern.compile(
           "(?s)\\s*+(?:\"([^\"]++)\"\\s*+|([^=!<>\"]++))(<=|>=|!=|=|<|>)\\s*+((?i:text)\\s++(?=['\"]))?(?:'([^']++)'\\s*+|\"([^\"]++)\"\\s*+|([^=!<>'\"]++))");
@@ -55,6 +62,18 @@ public record RowCondition(
         case AT_LEAST -> maxOrder >= 0;
       };
     }
+  }
+
+  public RowCondition(
+      String column, Operator operator, String value, boolean quoted, boolean declaredText) {
+    this(column, operator, value, quoted, declaredText, RULE_VERSION);
+  }
+
+  /**
+   * Returns whether a reload must select the rows as release 4.0.0 did, to reproduce its digest.
+   */
+  public boolean hasLegacyRules() {
+    return ruleVersion == 0;
   }
 
   /** Parses {@code COLUMN OP VALUE}, or refuses the job. */

@@ -1,6 +1,8 @@
 package com.bilwater.winnow.formats.parquet;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
+import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.SourceField;
@@ -122,10 +124,19 @@ final class FieldDescriptions {
     }
     List<SourceField> allFields = new ArrayList<>(fields);
     allFields.add(new SourceField(name, SourceField.Kind.NUMBER, true, () -> RANGE_INDEX));
-    if (new ColumnResolver(location, request, allFields, ", of which the last is " + RANGE_INDEX)
-        .resolveColumns()
-        .fieldIndexes()
-        .contains(fields.size())) {
+    List<Integer> selectedFields;
+    try {
+      selectedFields =
+          new ColumnResolver(location, request, allFields, ", of which the last is " + RANGE_INDEX)
+              .resolveColumns()
+              .fieldIndexes();
+    } catch (WinnowException ambiguity) {
+      if (ColumnRole.isEdgeRoleName(name)) {
+        throw ambiguity;
+      }
+      return;
+    }
+    if (selectedFields.contains(fields.size())) {
       throw InputErrors.createMalformed(
           location, "column %s is %s".formatted(InputErrors.quoteText(name), RANGE_INDEX));
     }

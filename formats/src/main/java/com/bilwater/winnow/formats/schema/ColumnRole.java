@@ -113,6 +113,10 @@ public enum ColumnRole {
         || IDENTIFIER.resemblesName(name);
   }
 
+  public static boolean isEdgeRoleName(String name) {
+    return Stream.of(SOURCE, TARGET, WEIGHT).anyMatch(role -> role.matchesName(name));
+  }
+
   /** Returns whether {@code name} has a word such as latency or rtt. */
   static boolean isLatency(String name) {
     List<String> words = splitWords(name);

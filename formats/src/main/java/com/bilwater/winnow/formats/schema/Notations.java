@@ -6,7 +6,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,7 @@ final class Notations {
   private static final int MAX_BOOLEAN_LENGTH = 5;
   private static final String YEAR = "(?:19|20)[0-9]{2}";
   private static final String MONTH =
-      "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\\.?";
+      "(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)(?![a-z])\\.?";
   private static final String DAY = "[0-9]{1,2}";
 
   private static final Pattern ISO_TIME =
@@ -26,7 +28,7 @@ final class Notations {
               + " ?(?:UTC|(Z|[+-][0-9:]{2,5}))?)?");
   private static final Pattern TIME =
       Pattern.compile(
-          "(?is)(?:YEAR([/.-])(?:DAY|MONTH)\\1DAY|DAY([/.-])DAY\\2YEAR|DAY/DAY/DAY|DAY[/. -]MONTH[/ -](?:YEAR|DAY)|MONTH +DAY,? +YEAR)(?![0-9]).*|DAY:[0-9]{2}(?::[0-9.]{2,12})?(?: ?[ap]m)?"
+          "(?is)(?:YEAR([/.-])(?:DAY|MONTH)\\1DAY|DAY([/.-])DAY\\2YEAR|(?:0?[1-9]|[1-3][0-9])/(?:0?[1-9]|[1-3][0-9])/[0-9]{2}|DAY[/. -]MONTH[/ -](?:YEAR|DAY)|MONTH +DAY,? +YEAR)(?![0-9]).*|DAY:[0-9]{2}(?::[0-9.]{2,12})?(?: ?[ap]m)?"
               .replace("YEAR", YEAR)
               .replace("MONTH", MONTH)
               .replace("DAY", DAY));
@@ -36,7 +38,7 @@ final class Notations {
   /** A sign, or a group of digits or letters that outweighs an earlier one. */
   private static final Pattern IRREGULAR_ORDER =
       Pattern.compile(
-          "(?is)[+-].*|DAY([/.-])(?:DAY\\1[0-9]|YEAR).*|DAY/DAY|.*(?:MONTH|[ap]m$).*"
+          "(?is)[+-].*|DAY([/.-])(?:DAY\\1[0-9]|YEAR).*|DAY/DAY|.*(?:MONTH|[ap]m$|(?:[qh][1-4]|[1-4][qh])\\W?YEAR).*"
               .replace("YEAR", YEAR)
               .replace("MONTH", MONTH)
               .replace("DAY", DAY));
@@ -44,6 +46,20 @@ final class Notations {
   private static final Pattern QUANTITY =
       Pattern.compile(
           "(?i)(\\p{Sc}?)([+-]?[0-9]*\\.?[0-9]+)\\p{Zs}?(|%|\\p{Sc}|[nu\\u00b5\\u03bcm]?s|secs?|min|h|[kc]?m|mi|[kmgt]i?b|[kmg]?bps|dbm?)");
+  private static final Pattern ZONE =
+      Pattern.compile("(?:[0-9]{2}:[0-9]{2}|T[0-9]{4})[0-9:.]* ?([+-][0-9:]{2,5})$");
+  private static final Map<String, Long> NANOSECONDS_BY_UNIT =
+      Map.of(
+          "ns", 1L,
+          "us", 1_000L,
+          "\u00b5s", 1_000L,
+          "ms", 1_000_000L,
+          "s", 1_000_000_000L,
+          "sec", 1_000_000_000L,
+          "secs", 1_000_000_000L,
+          "m", 60_000_000_000L,
+          "min", 60_000_000_000L,
+          "h", 3_600_000_000_000L);
   private static final Pattern COMPACT_TIME = Pattern.compile("[0-9]{6,19}(?:T[0-9]+Z?)?");
   private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![0-9])0+(?=[0-9])");
   private static final Pattern WHOLE_YEAR = Pattern.compile("\\b" + YEAR + "\\b");
@@ -51,7 +67,26 @@ final class Notations {
   private static final Pattern WORD = Pattern.compile("\\p{L}{3,}");
 
   /** A number with its unit, which is empty for a plain number. */
-  record Quantity(BigDecimal number, String unit) {}
+  record Quantity(BigDecimal number, String unit) {
+    /** Returns whether a quantity of another unit, or without one, may have the same value. */
+    boolean mayEqual(Quantity other) {
+      Long scale = NANOSECONDS_BY_UNIT.get(unit);
+      Long otherScale = NANOSECONDS_BY_UNIT.get(other.unit);
+      if (scale != null && otherScale != null) {
+        return number
+                .multiply(BigDecimal.valueOf(scale))
+                .compareTo(other.number.multiply(BigDecimal.valueOf(otherScale)))
+            == 0;
+      }
+      return (unit.isEmpty() || other.unit.isEmpty() || unit.equalsIgnoreCase(other.unit))
+          && (number.compareTo(other.number) == 0
+              || getFraction().compareTo(other.getFraction()) == 0);
+    }
+
+    private BigDecimal getFraction() {
+      return unit.equals("%") ? number.movePointLeft(2) : number;
+    }
+  }
 
   private Notations() {}
 
@@ -100,8 +135,8 @@ final class Notations {
   /** Returns the value of a boolean in any common notation, or null. */
   static @Nullable Boolean parseBoolean(String text) {
     return switch (text.length() > MAX_BOOLEAN_LENGTH ? "" : text.toLowerCase(Locale.ROOT)) {
-      case "true", "t", "yes", "y", "1", "1.0" -> true;
-      case "false", "f", "no", "n", "0", "0.0" -> false;
+      case "true", "t", "yes", "y", "on", "1", "1.0" -> true;
+      case "false", "f", "no", "n", "off", "0", "0.0" -> false;
       default -> null;
     };
   }
@@ -130,6 +165,43 @@ final class Notations {
     }
     return !getTimePattern(first).equals(getTimePattern(second))
         || removeLeadingZeros(first).equalsIgnoreCase(removeLeadingZeros(second));
+  }
+
+  /** Returns whether two numbers have equal digits, apart from separators and outer zeros. */
+  static boolean mayBeEqualNumbers(String first, String second) {
+    return DigitGrouping.isNumeric(first)
+        && DigitGrouping.isNumeric(second)
+        && getSignificantDigits(first).equals(getSignificantDigits(second));
+  }
+
+  private static String getSignificantDigits(String text) {
+    return text.replaceAll("[^0-9]", "").replaceAll("^0+|0+$", "");
+  }
+
+  /** Returns the offset from UTC at the end of a time, or the empty string. */
+  static String findZone(String text) {
+    Matcher zone = ZONE.matcher(text);
+    return zone.find() ? zone.group(1) : "";
+  }
+
+  static boolean hasDigit(String text) {
+    return DIGITS.matcher(text).find();
+  }
+
+  /**
+   * Compares the lengths of the groups of digits in which two texts first differ, as in {@code r10}
+   * and {@code r9}. Returns 0 if they first differ elsewhere.
+   */
+  static int compareFirstNumbers(String first, String second) {
+    int start = Arrays.mismatch(first.toCharArray(), second.toCharArray());
+    while (start > 0 && Character.isDigit(first.charAt(start - 1))) {
+      start--;
+    }
+    Matcher firstDigits = DIGITS.matcher(first).region(Math.max(0, start), first.length());
+    Matcher secondDigits = DIGITS.matcher(second).region(Math.max(0, start), second.length());
+    return firstDigits.lookingAt() && secondDigits.lookingAt()
+        ? Integer.compare(firstDigits.group().length(), secondDigits.group().length())
+        : 0;
   }
 
   private static String getTimePattern(String text) {

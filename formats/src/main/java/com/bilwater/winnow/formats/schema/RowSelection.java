@@ -27,6 +27,11 @@ public record RowSelection(
     List<RowCondition> conditions, @Nullable TableSnapshot table, NullMarkers nullMarkers) {
   public static final RowSelection ALL = new RowSelection(List.of(), null, NullMarkers.DETECT);
 
+  public RowSelection {
+    // The layouts of release 4.0.0 lack this component, and read every word as text.
+    nullMarkers = Objects.requireNonNullElse(nullMarkers, NullMarkers.TEXT);
+  }
+
   /**
    * A condition on the 0-based {@code field} of a file.
    *

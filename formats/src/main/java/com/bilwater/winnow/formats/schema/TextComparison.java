@@ -39,6 +39,10 @@ final class TextComparison {
   private final double number;
   private final boolean resemblesNumber;
   private final boolean hasRegularOrder;
+  private final String zone;
+
+  /** Whether an order is tested against an unquoted word with digits, such as {@code r10}. */
+  private final boolean isNumberedWord;
 
   /** Whether no value can be equal to the literal, or be in order with it, except by its bytes. */
   private final boolean comparesOnlyBytes;
@@ -54,14 +58,21 @@ final class TextComparison {
     numbers = new NumberParser(decimalPoint);
     literal = value.getBytes(StandardCharsets.UTF_8);
     testsOrder = condition.operator().acceptsOrder(-1) != condition.operator().acceptsOrder(1);
-    boolean interpreted = !condition.declaredText();
+    boolean interpreted =
+        !condition.declaredText()
+            && !(condition.hasLegacyRules()
+                && Notations.parseSeconds(value) == null
+                && (condition.quoted() || !Notations.isBooleanWord(value)));
     truth = interpreted ? Notations.parseBoolean(value) : null;
     seconds = interpreted ? Notations.parseSeconds(value) : null;
     quantity = testsOrder || !condition.quoted() ? Notations.parseQuantity(value) : null;
     decimal = condition.quoted() ? null : Notations.parseDecimal(value);
     number = decimal == null ? Double.NaN : decimal.doubleValue();
-    resemblesNumber = Notations.resemblesNumber(value);
     hasRegularOrder = Notations.hasRegularOrder(value);
+    zone = Notations.findZone(value);
+    boolean ordersDigits = testsOrder && Notations.hasDigit(value);
+    resemblesNumber = Notations.resemblesNumber(value) || (ordersDigits && !hasRegularOrder);
+    isNumberedWord = ordersDigits && !resemblesNumber && !condition.quoted();
     comparesOnlyBytes = !interpreted || (!testsOrder && truth == null && !resemblesNumber);
   }
 
@@ -77,7 +88,7 @@ final class TextComparison {
     if (Arrays.equals(min, max)) {
       return matchesValue(min, 0, min.length);
     }
-    return (!condition.declaredText() && (resemblesNumber || truth != null))
+    return (!condition.declaredText() && (resemblesNumber || isNumberedWord || truth != null))
         || condition
             .operator()
             .acceptsRange(compareBytes(min, 0, min.length), compareBytes(max, 0, max.length));
@@ -125,11 +136,13 @@ final class TextComparison {
     if (truth != null) {
       return false;
     }
-    if (!resemblesNumber) {
+    if (!resemblesNumber && !isNumberedWord) {
       return bytes[start] >= 'A';
     }
     return end - start == literal.length
-        && (seconds == null ? hasRegularOrder || !testsOrder : literal.length == DATE_LENGTH)
+        && (seconds == null
+            ? (hasRegularOrder && zone.isEmpty()) || !testsOrder
+            : literal.length == DATE_LENGTH)
         && Notations.hasEqualShape(literal, bytes, start, end);
   }
 
@@ -170,6 +183,10 @@ final class TextComparison {
                   || (testsOrder && !condition.quoted())))) {
         throw createMismatch(text, "give a value of the column's type");
       }
+      int numberOrder = isNumberedWord ? Notations.compareFirstNumbers(text, condition.value()) : 0;
+      if (numberOrder != 0 && acceptsOrder(numberOrder) != acceptsOrder(byteOrder)) {
+        throw createMismatch(text, "pad their numbers to one length");
+      }
       return acceptsOrder(byteOrder);
     }
     return acceptsOrder(
@@ -193,15 +210,16 @@ final class TextComparison {
         }
         return order;
       }
-      if (testsOrder || order == 0) {
+      if (testsOrder || other.mayEqual(quantity)) {
         throw createMismatch(text, NOTATION_REMEDY);
       }
     }
     boolean comparable =
         testsOrder
-            ? (hasRegularOrder && hasEqualShape)
-                || (condition.quoted() && !Notations.resemblesNumber(text))
-            : !Notations.mayBeEqualTimes(condition.value(), text);
+            ? (hasRegularOrder && hasEqualShape && (zone.isEmpty() || text.endsWith(zone)))
+                || (condition.quoted() && hasRegularOrder && !Notations.resemblesNumber(text))
+            : !Notations.mayBeEqualTimes(condition.value(), text)
+                && (condition.quoted() || !Notations.mayBeEqualNumbers(condition.value(), text));
     if (!comparable) {
       throw createMismatch(text, NOTATION_REMEDY);
     }
@@ -217,10 +235,11 @@ final class TextComparison {
               + " comma");
     }
     Quantity other = Notations.parseQuantity(text);
-    if (Notations.isBooleanWord(text)
-        || (testsOrder && Notations.resemblesNumber(text))
-        || (other != null && (other.unit().equals("%") || other.number().compareTo(decimal) == 0))
-        || Notations.mayBeEqualTimes(condition.value(), text)) {
+    if (!condition.hasLegacyRules()
+        && (Notations.isBooleanWord(text)
+            || (testsOrder && Notations.resemblesNumber(text))
+            || (other != null && quantity != null && other.mayEqual(quantity))
+            || Notations.mayBeEqualTimes(condition.value(), text))) {
       throw createMismatch(text, NOTATION_REMEDY);
     }
     return condition.operator() == RowCondition.Operator.NOT_EQUAL;

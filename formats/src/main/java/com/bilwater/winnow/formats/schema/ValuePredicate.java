@@ -183,8 +183,10 @@ public final class ValuePredicate {
       byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
       return matchesText(bytes, 0, bytes.length);
     }
-    if (isFloatingPoint() && value.matches("NaN|[+-]?Infinity")) {
-      return matchesNumber(Double.parseDouble(value));
+    if (isFloatingPoint() && value.matches("(?i)nan|[+-]?inf(inity)?")) {
+      return !value.equalsIgnoreCase("nan")
+          && matchesNumber(
+              value.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
     }
     BigDecimal parsed = parseValue(value);
     if (parsed == null) {

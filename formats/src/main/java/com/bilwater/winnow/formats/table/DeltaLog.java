@@ -5,6 +5,7 @@ import static com.bilwater.winnow.formats.table.JsonMembers.listElements;
 import static com.bilwater.winnow.formats.table.JsonMembers.requireMember;
 import static com.bilwater.winnow.formats.table.JsonMembers.requireString;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.formats.parquet.StringLeafReader;
@@ -236,7 +237,16 @@ final class DeltaLog {
   /** A removal need not have the partition values of its file. */
   private boolean mayMatchAction(JsonElement file) {
     Map<String, String> values = JsonMembers.readStrings(file, "partitionValues");
-    return values.isEmpty() || matchesPartition(values);
+    return values.isEmpty() || mayMatchPartition(values);
+  }
+
+  /** A value that a condition refuses must not refuse the job unless its file is live. */
+  private boolean mayMatchPartition(Map<String, String> valuesByStoredName) {
+    try {
+      return matchesPartition(valuesByStoredName);
+    } catch (WinnowException _) {
+      return true;
+    }
   }
 
   private boolean matchesPartition(Map<String, String> valuesByStoredName) {
@@ -360,7 +370,7 @@ final class DeltaLog {
     if (getSchema().isPartitioned() && !getSchema().getColumns().getTests().isEmpty()) {
       leaves.visitMaps(
           PARTITION_VALUES,
-          (values, row) -> rejectedRows.set(Math.toIntExact(row), !matchesPartition(values)));
+          (values, row) -> rejectedRows.set(Math.toIntExact(row), !mayMatchPartition(values)));
     }
     Map<Long, String> pathsByRow = new HashMap<>();
     leaves.visitValues(
@@ -377,6 +387,7 @@ final class DeltaLog {
           PARTITION_VALUES,
           (values, row) ->
               Optional.ofNullable(pathsByRow.get(row))
+                  .filter(_ -> matchesPartition(values))
                   .ifPresent(path -> addPartition(resolvePath(files.getRoot(), path), values)));
     }
     Set<Long> vectorRows = new HashSet<>();

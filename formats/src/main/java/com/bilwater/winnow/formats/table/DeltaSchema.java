@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The {@code metaData} action of a Delta table. */
@@ -131,6 +132,7 @@ final class DeltaSchema {
   }
 
   TableSnapshot createSnapshot(long version) {
-    return columns.createSnapshot(Long.toString(version), namesByFieldId, namesByStoredName, true);
+    return columns.createSnapshot(
+        Long.toString(version), namesByFieldId, namesByStoredName, Set.copyOf(partitionColumns));
   }
 }

@@ -31,6 +31,7 @@ final class IcebergSchema {
   private final TableColumns columns = new TableColumns();
   private final Map<Integer, String> namesByFieldId = new TreeMap<>();
   private final Map<String, Long> fieldIdsByName = new HashMap<>();
+  private final Set<String> omittedNames = new HashSet<>();
   private final Set<String> namesWithDefaults = new HashSet<>();
 
   /** Reads {@code schema}, or refuses a condition that does not fit it. */
@@ -84,13 +85,9 @@ final class IcebergSchema {
     }
     Map<String, String> valuesByName = new HashMap<>();
     for (int index = 0; index < values.size(); index++) {
-      JsonElement field = specification.get(index);
-      String name =
-          requireString(field, "transform").equals("identity")
-              ? namesByFieldId.get(requireMember(field, "source-id").getAsInt())
-              : null;
+      String name = findIdentityColumn(specification.get(index));
       if (name != null) {
-        columns.addPartitionColumn(name);
+
         String text = formatValue(values.get(index), columns.getType(name));
         if (text != null) {
           valuesByName.put(name, text);
@@ -98,6 +95,23 @@ final class IcebergSchema {
       }
     }
     return valuesByName;
+  }
+
+  private @Nullable String findIdentityColumn(JsonElement partitionField) {
+    return requireString(partitionField, "transform").equals("identity")
+        ? namesByFieldId.get(requireMember(partitionField, "source-id").getAsInt())
+        : null;
+  }
+
+  /** Records the identity columns that the metrics of a selected file do not show to be stored. */
+  void recordOmittedColumns(List<JsonElement> specification, Map<?, ?> dataFile) {
+    for (JsonElement field : specification) {
+      String name = findIdentityColumn(field);
+      if (name != null
+          && findMetric(dataFile.get("column_sizes"), fieldIdsByName.get(name)) == null) {
+        omittedNames.add(name);
+      }
+    }
   }
 
   /** Returns null for a type whose values are bytes, such as a decimal. */
@@ -135,14 +149,16 @@ final class IcebergSchema {
   }
 
   private static byte[] findBound(@Nullable Object bounds, Long fieldId) {
-    for (Object element : bounds instanceof List<?> entries ? entries : List.of()) {
-      if (element instanceof Map<?, ?> entry
-          && fieldId.equals(entry.get("key"))
-          && entry.get("value") instanceof byte[] value) {
-        return value;
+    return findMetric(bounds, fieldId) instanceof byte[] value ? value : new byte[0];
+  }
+
+  private static @Nullable Object findMetric(@Nullable Object metrics, @Nullable Long fieldId) {
+    for (Object element : metrics instanceof List<?> entries ? entries : List.of()) {
+      if (element instanceof Map<?, ?> entry && Objects.equals(fieldId, entry.get("key"))) {
+        return entry.get("value");
       }
     }
-    return new byte[0];
+    return null;
   }
 
   /**
@@ -155,7 +171,8 @@ final class IcebergSchema {
         .values()
         .forEach(name -> namesByStoredName.put(name.toLowerCase(Locale.ROOT), name));
     nameMapping.forEach(field -> addMapping(field, "", namesByStoredName));
-    return columns.createSnapshot(id, namesByFieldId, namesByStoredName, !nameMapping.isEmpty());
+    return columns.createSnapshot(
+        id, namesByFieldId, namesByStoredName, nameMapping.isEmpty() ? Set.of() : omittedNames);
   }
 
   private void addMapping(JsonElement field, String prefix, Map<String, String> namesByStoredName) {

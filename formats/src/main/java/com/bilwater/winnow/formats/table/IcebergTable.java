@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.FileSelection;
+import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.stores.listing.TableFormats;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.google.gson.JsonElement;
@@ -155,10 +156,12 @@ final class IcebergTable {
                         : InputErrors.createInvalidParameter(
                             "%s has no snapshot %s; its current one is %s"
                                 .formatted(metadataLocation, id, currentId)));
+    // Release 4.0.0 applied the conditions of the current snapshot to the table's schema.
+    boolean legacy = selection.conditions().stream().anyMatch(RowCondition::hasLegacyRules);
     Optional<String> ownSchemaId = findMember(snapshot, "schema-id").map(JsonElement::getAsString);
     Optional<String> schemaId =
         (ids.length > 1 ? Optional.of(ids[1]) : ownSchemaId)
-            .filter(_ -> selection.snapshotId() != null)
+            .filter(_ -> selection.snapshotId() != null && !(legacy && id.equals(currentId)))
             .or(() -> findMember(header, "current-schema-id").map(JsonElement::getAsString));
     IcebergSchema schema =
         new IcebergSchema(readSchema(schemaId.orElse(null)), files, selection.conditions());
@@ -245,7 +248,8 @@ final class IcebergTable {
               + " rewrite_position_delete_files (rewrite-all=true)");
     }
     Map<String, String> partition =
-        schema.convertPartition(specification, requireField(file, "partition", Map.class));
+        schema.convertPartition(
+            specification, file.get("partition") instanceof Map<?, ?> values ? values : Map.of());
     if (!schema.getColumns().matchesPartition(partition) || !schema.mayMatchFile(file)) {
       return;
     }
@@ -255,6 +259,7 @@ final class IcebergTable {
     }
     String location = resolveUri(path);
     schema.getColumns().addFile(location, partition);
+    schema.recordOmittedColumns(specification, file);
     files.addDataFile(location, requireField(file, "file_size_in_bytes", Long.class));
   }
 

@@ -6,6 +6,7 @@ import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.schema.ValuePredicate;
 import com.bilwater.winnow.formats.schema.ValuePredicate.Kind;
+import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -90,13 +91,12 @@ final class TableColumns {
         .allMatch(
             test -> {
               String value = valuesByName.get(test.name());
+              if (value != null && getType(test.name()).equals("binary")) {
+                throw InputErrors.createInvalidParameter(
+                    test.condition().formatOption() + " cannot be applied to a binary partition");
+              }
               return value == null || test.predicate().matchesText(value);
             });
-  }
-
-  /** Records that the files of a partition specification may lack the column {@code name}. */
-  void addPartitionColumn(String name) {
-    valueCountsByName.putIfAbsent(name, 0L);
   }
 
   /** Records the known partition values of a selected file. */
@@ -115,18 +115,19 @@ final class TableColumns {
   /**
    * Creates the snapshot of the selected files.
    *
-   * @param mayOmitPartitions false if each file stores the columns by which it is partitioned
+   * @param omittedNames the columns that a file may lack although it is partitioned by them
    */
   TableSnapshot createSnapshot(
       String id,
       Map<Integer, String> namesByFieldId,
       Map<String, String> namesByStoredName,
-      boolean mayOmitPartitions) {
+      Set<String> omittedNames) {
     Map<String, TableSnapshot.Partition> partitions = new TreeMap<>();
+    omittedNames.forEach(name -> valueCountsByName.putIfAbsent(name, 0L));
     valueCountsByName.forEach(
         (name, valueCount) -> {
           boolean known = valueCount == fileCount;
-          if (known || mayOmitPartitions) {
+          if (known || omittedNames.contains(name)) {
             partitions.put(
                 name,
                 new TableSnapshot.Partition(known, known && !namesWithoutDirectory.contains(name)));

@@ -99,7 +99,8 @@ final class RowFilter {
       int start = startOffsets.applyAsInt(entry.field());
       int end = endOffsets.applyAsInt(entry.field());
       NullMarkers reading = nullMarkers.classifyField(values, start, end);
-      if (reading == NullMarkers.NULL || dialect.isNull(values, start, end)) {
+      if (reading == NullMarkers.NULL
+          || (nullMarkers != NullMarkers.TEXT && dialect.isNull(values, start, end))) {
         return true;
       }
       if (reading == NullMarkers.DETECT) {

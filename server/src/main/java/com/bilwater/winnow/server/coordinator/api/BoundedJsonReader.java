@@ -116,7 +116,10 @@ final class BoundedJsonReader extends JsonReader {
         ErrorCode.INPUT_LIMIT_EXCEEDED, "The request body exceeds the limit of " + limit);
   }
 
-  /** Gson calls this only for a member without a corresponding record component. The API ignores the contents of {@code unfinished_export}. */
+  /**
+   * Gson calls this only for a member without a corresponding record component. The API ignores the
+   * contents of {@code unfinished_export}.
+   */
   @Override
   public void skipValue() throws IOException {
     if (!inUpload || !getPath().contains(".upload.unfinished_export.")) {

@@ -279,12 +279,14 @@ public record JobEntry(
   public JobExplanation explainTime(long nowMillis) {
     long submittedMillis = submission.time().wallMillis();
     JobTimeline timeline = execution.counters().timeline();
-    long elapsedMillis = (outcome == null ? nowMillis : outcome.time().wallMillis()) - submittedMillis;
+    long elapsedMillis =
+        (outcome == null ? nowMillis : outcome.time().wallMillis()) - submittedMillis;
     JobTimeline.Contents contents;
     if (outcome != null && outcome.result() != null) {
       contents =
           JobTimeline.decodeTimeline(timeline)
-              .extendTo(elapsedMillis, timeline == null ? "not recorded" : "ending", Activity.PUBLISHING);
+              .extendTo(
+                  elapsedMillis, timeline == null ? "not recorded" : "ending", Activity.PUBLISHING);
     } else if (driver.epoch() == 0) {
       contents = getTimelineUntilDriver().extendTo(elapsedMillis, FIRST_STEP, Activity.QUEUEING);
     } else {

@@ -23,11 +23,12 @@ class BoundedJsonReaderTest {
 
   @Test
   void ignoresOnlyTheMembersOfAnUnfinishedExport() {
-    String text = "{'upload': {'unfinished_export': {'modification_millis': 5, 'input_absent': false}}}";
+    String text =
+        "{'upload': {'unfinished_export': {'modification_millis': 5, 'input_absent': false}}}";
 
-    assertThat(parseJson(text, Submission.class).upload())
-        .isNotNull();
-    assertThatThrownBy(() -> parseJson("{'upload': {'files': [{'unfinished_export': 1}]}}", Submission.class))
+    assertThat(parseJson(text, Submission.class).upload()).isNotNull();
+    assertThatThrownBy(
+            () -> parseJson("{'upload': {'files': [{'unfinished_export': 1}]}}", Submission.class))
         .hasMessageContaining("Unknown member");
   }
 
