@@ -118,7 +118,10 @@ public final class JobDriver {
   }
 
   private void runTick() {
-    if (job.context.getWaitMillis() > Timeouts.ISOLATED_DRIVER_MILLIS
+    job.context.updateWaitClock();
+    if (job.context.getWaitSubject() != null
+        && job.context.getWaitMillis() + job.context.getLeaderOutageMillis()
+            > Timeouts.ISOLATED_DRIVER_MILLIS
         && job.workers.isMajorityUnreachable()) {
       job.context.stopDriver("losing contact with most healthy workers");
       return;

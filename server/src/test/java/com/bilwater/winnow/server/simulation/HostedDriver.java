@@ -120,6 +120,11 @@ final class HostedDriver implements DriverEnvironment {
   }
 
   @Override
+  public boolean isLeaderReachable() {
+    return host.leaderReachable;
+  }
+
+  @Override
   public DriverHeap getDriverHeap() {
     return host.driverHeap;
   }

@@ -46,6 +46,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   final ListingBudget listingBudget = new ListingBudget(1 << 20);
   VersionedView view = VersionedView.EMPTY;
   int slowdownFactor = 1;
+  boolean leaderReachable;
   private final Map<Long, Integer> acceptedEpochs = new HashMap<>();
   private final HeldJobSelector heldJobs;
   private long heartbeatSequence;
@@ -277,6 +278,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
             heldJobs.selectJobs(),
             health.createReport()),
         message -> {
+          leaderReachable = message instanceof MembershipMessage.HeartbeatReply;
           if (message instanceof MembershipMessage.HeartbeatReply reply) {
             if (reply.view() != null) {
               view = view.applyUpdate(reply.view());

@@ -58,6 +58,8 @@ final class WorkEvaluator {
         Arrays.fill(values, job.input.checksumByAddress.applyAsLong(worker.address));
         yield TaskResult.createSummary(TaskWork.Checksums.class, new TaskWork.Checksums(values));
       }
+      case TaskWork.InspectInput inspect when needsUnreachablePart(inspect) ->
+          throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, "No holder answers");
       case TaskWork.InspectInput inspect ->
           TaskResult.createSummary(
               TaskWork.InspectionSummary.class,
@@ -134,6 +136,14 @@ final class WorkEvaluator {
               TaskWork.TableDigest.class,
               new TaskWork.TableDigest(Long.toHexString(readRuns(table.runs())), 0));
     };
+  }
+
+  /** An inspection reads further parts only if the first has no rows. */
+  private static boolean needsUnreachablePart(TaskWork.InspectInput inspect) {
+    return inspect.files().stream()
+        .dropWhile(source -> source.file().location().equals(SimulatedInput.EMPTY_PART_LOCATION))
+        .limit(1)
+        .anyMatch(source -> source.remoteCopies() != null && source.remoteCopies().isEmpty());
   }
 
   private TaskWork.RecordCount countRecords(TaskWork.CountRecords count) {

@@ -64,6 +64,7 @@ public final class DriverContext {
 
   private final Runnable advanceAction;
   private final long originMillis;
+  private final WaitClock waitClock = new WaitClock();
   private final Set<String> rerunWorkerIds = new LinkedHashSet<>();
   private Function<WinnowException, Optional<Reason>> failureHandler =
       exception -> Optional.of(exception.getReason());
@@ -77,11 +78,15 @@ public final class DriverContext {
   private boolean replanRequested;
   private @Nullable Reason waitReason;
   private long waitReportedMillis;
-  private long waitStartMillis;
   private long lastDiskFailureMillis = -1;
 
-  /** The time of the first disk failure since the last progress, or -1. */
+  /** On the wait clock. */
+  private long waitStartMillis;
+
+  /** The wait clock's time at the first disk failure since the last progress, or -1. */
   private long firstDiskFailureMillis = -1;
+
+  private long diskStallMillis;
 
   public DriverContext(
       JobAssignment assignment,
@@ -106,6 +111,23 @@ public final class DriverContext {
   /** Returns the time since the driver was created. */
   public long getTimeMillis() {
     return environment.getTimeMillis() - originMillis;
+  }
+
+  /** Returns the time against which the wait timeout is measured; see {@link WaitClock}. */
+  public long getWaitClockMillis() {
+    return waitClock.getTimeMillis(getTimeMillis());
+  }
+
+  public void updateWaitClock() {
+    waitClock.recordLeaderState(getTimeMillis(), environment.isLeaderReachable());
+  }
+
+  public boolean isWaitClockPaused() {
+    return waitClock.isPaused();
+  }
+
+  public long getLeaderOutageMillis() {
+    return waitClock.getOutageMillis();
   }
 
   /** Returns an id or sequence number above all that this or an earlier driver has created. */
@@ -383,7 +405,7 @@ public final class DriverContext {
    * continued without progress for the wait timeout.
    */
   public void reportWait(ErrorCode code, String subject) {
-    long now = getTimeMillis();
+    long now = getWaitClockMillis();
     if (getWaitSubject() == null) {
       waitStartMillis = now;
     } else if (waitReason != null
@@ -392,7 +414,7 @@ public final class DriverContext {
       return;
     }
     waitReason = new Reason(code, subject);
-    waitReportedMillis = now;
+    waitReportedMillis = getTimeMillis();
     if (now - waitStartMillis > settings.waitTimeoutMillis()) {
       throw new WinnowException(
           code, "Waited %d s for %s".formatted(settings.waitTimeoutMillis() / 1000, subject));
@@ -407,13 +429,13 @@ public final class DriverContext {
     reportWait(code, subject);
     if (subject.equals(getWaitSubject())) {
       waitStartMillis =
-          Math.max(waitStartMillis, getTimeMillis() - settings.waitTimeoutMillis() * 2 / 3);
+          Math.max(waitStartMillis, getWaitClockMillis() - settings.waitTimeoutMillis() * 2 / 3);
     }
   }
 
   /** Returns for how long the job has been waiting without progress. */
   public long getWaitMillis() {
-    return getWaitSubject() == null ? 0 : getTimeMillis() - waitStartMillis;
+    return getWaitSubject() == null ? 0 : getWaitClockMillis() - waitStartMillis;
   }
 
   /**
@@ -439,7 +461,7 @@ public final class DriverContext {
   }
 
   public void restartWaitTimeout() {
-    waitStartMillis = getTimeMillis();
+    waitStartMillis = getWaitClockMillis();
   }
 
   /** Records a write that failed because the disk of {@code worker} is full. */
@@ -448,8 +470,9 @@ public final class DriverContext {
     diskFailureCount++;
     lastDiskFailureMillis = getTimeMillis();
     if (firstDiskFailureMillis < 0) {
-      firstDiskFailureMillis = lastDiskFailureMillis;
+      firstDiskFailureMillis = getWaitClockMillis();
     }
+    diskStallMillis = getWaitClockMillis() - firstDiskFailureMillis;
   }
 
   /**
@@ -469,7 +492,7 @@ public final class DriverContext {
 
   /** Returns for how long full disks have been failing writes without any progress of the job. */
   public long getDiskStallMillis() {
-    return firstDiskFailureMillis < 0 ? 0 : lastDiskFailureMillis - firstDiskFailureMillis;
+    return firstDiskFailureMillis < 0 ? 0 : diskStallMillis;
   }
 
   /** Returns what the job was waiting for within the last second. */

@@ -24,6 +24,9 @@ public interface DriverEnvironment {
   /** Returns a view that is no older than the driver's assignment. */
   ClusterView getClusterView();
 
+  /** Returns whether a leader has accepted the host's last heartbeat. */
+  boolean isLeaderReachable();
+
   /** Returns the budget that the host's drivers share. Stopping a driver releases its part. */
   ListingBudget getListingBudget();
 

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.input;
 
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.statistics.SketchOptions;
@@ -17,13 +18,11 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +34,17 @@ import org.jspecify.annotations.Nullable;
  * a listing after acceptance. The source may have been deleted or changed since, so a reload counts
  * only if it reproduces the digest of the accepted task. It stores only the lost blocks' records,
  * so the input takes no more space than was planned. The log still names the accepted blocks.
+ *
+ * <p>The source may also return, so it is listed again for as long as the job waits.
  */
 public final class InputReloader implements InputRecovery {
+  private static final long MAX_RETRY_DELAY_MILLIS = 5000;
+
   /** The source of an accepted load task. */
   private record TaskSource(LoadedSource source, SourceExtent extent) {}
 
   /** A task that stores the records of {@code lostBlocks} of {@code acceptedTask}, in order. */
-  private record Reload(Task acceptedTask, Task task, List<Block> lostBlocks) {
+  private record Reload(Task acceptedTask, Task task, List<Block> lostBlocks, int sourceHash) {
     boolean hasFailed() {
       return task.getFailure() != null
           || (task.isFinished() && task.getOutput().digest() != acceptedTask.getOutput().digest());
@@ -55,6 +58,20 @@ public final class InputReloader implements InputRecovery {
   /** The position of a lost block's records in the output of a reload. */
   private record Replacement(Reload reload, OutputKind kind, long offset) {}
 
+  /** The failed tries to reload one task. */
+  private static final class Failures {
+    String message = "";
+
+    /** The hash of the last file ranges that had other records, which are not read again. */
+    @Nullable Integer changedSourceHash;
+
+    /**
+     * The wait clock's time from which no reload starts. A reload's writes restart the job's wait
+     * timeout, so reloads that keep failing need a timeout of their own.
+     */
+    long deadlineMillis = Long.MAX_VALUE;
+  }
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final JobStorage storage;
@@ -65,11 +82,8 @@ public final class InputReloader implements InputRecovery {
   /** The tasks that wait for a listing of their source. */
   private final Set<Task> requestedTasks = new LinkedHashSet<>();
 
-  /** The tasks whose source the last listing lacked, or whose reload has failed. */
-  private final Set<Task> abandonedTasks = new HashSet<>();
-
-  /** The silent workers that listings skipped. Their return justifies another one. */
-  private final Set<WorkerState> unlistedWorkers = new HashSet<>();
+  private final Map<Task, Failures> failuresByTask = new HashMap<>();
+  private long nextListingMillis;
 
   /** By task index; empty until the input is accepted. */
   private List<TaskSource> taskSources = List.of();
@@ -135,10 +149,43 @@ public final class InputReloader implements InputRecovery {
         && getLocation(task) != null
         && reloads.stream()
             .noneMatch(reload -> reload.acceptedTask().equals(task) && !isUsable(reload))
-        && !abandonedTasks.contains(task)
         && requestedTasks.add(task)) {
       context.requestAdvance();
     }
+  }
+
+  @Override
+  public @Nullable String findFailureMessage(Task task) {
+    Failures failures = failuresByTask.get(task);
+    return failures == null ? null : failures.message;
+  }
+
+  private Failures recordFailure(Task task, String message) {
+    delayListing();
+    Failures failures = failuresByTask.computeIfAbsent(task, _ -> new Failures());
+    failures.message = message;
+    return failures;
+  }
+
+  private void delayListing() {
+    nextListingMillis =
+        context.getTimeMillis()
+            + Math.min(MAX_RETRY_DELAY_MILLIS, context.settings.waitTimeoutMillis() / 4);
+  }
+
+  private void recordFailedReload(Reload reload) {
+    Reason reason = reload.task().getFailure();
+    Failures failures =
+        recordFailure(
+            reload.acceptedTask(),
+            reason == null
+                ? "It has other records than at the job's acceptance"
+                : reason.message());
+    failures.changedSourceHash = reason == null ? reload.sourceHash() : null;
+    failures.deadlineMillis =
+        Math.min(
+            failures.deadlineMillis,
+            context.getWaitClockMillis() + context.settings.waitTimeoutMillis());
   }
 
   private @Nullable String getLocation(Task task) {
@@ -175,27 +222,29 @@ public final class InputReloader implements InputRecovery {
    * Starts the requested reloads, and discards those that have failed, are lost or are unneeded.
    */
   public void checkReloads() {
-    if (unlistedWorkers.removeIf(WorkerState::isHealthy)) {
-      abandonedTasks.clear();
-    }
-    requestedTasks.removeIf(
-        task ->
-            task.getStreams().values().stream().flatMap(List::stream).noneMatch(this::needsReload));
+    requestedTasks.removeIf(task -> streamBlocks(task).noneMatch(this::needsReload));
+    failuresByTask.keySet().removeIf(task -> streamBlocks(task).allMatch(Block::isAvailable));
     if (requestedTasks.isEmpty()) {
       stopListing();
-    } else {
+    } else if (locator != null || context.getTimeMillis() >= nextListingMillis) {
       advanceListing();
     }
     for (Reload reload : List.copyOf(reloads)) {
       if (reload.hasFailed()) {
-        abandonedTasks.add(reload.acceptedTask());
+        recordFailedReload(reload);
         discardReload(reload);
       } else if (reload.task().isFinished()
           ? !isUsable(reload)
           : !reload.isNeeded() || hasLostHolders(reload.task())) {
         discardReload(reload);
+      } else if (reload.task().isFinished()) {
+        failuresByTask.remove(reload.acceptedTask());
       }
     }
+  }
+
+  private static Stream<Block> streamBlocks(Task task) {
+    return task.getStreams().values().stream().flatMap(List::stream);
   }
 
   private static boolean hasLostHolders(Task reload) {
@@ -219,10 +268,12 @@ public final class InputReloader implements InputRecovery {
               ListingPurpose.RELOAD);
     }
     SourceSet sources;
+    String failureMessage = "A file is missing or has become shorter";
     try {
       sources = locator.findSources();
     } catch (WinnowException failure) {
       context.logEvent("cannot list its source for a reload: " + failure.getMessage());
+      failureMessage = failure.getReason().message();
       sources = SourceSet.createShared(List.of(), null);
     }
     if (sources == null) {
@@ -233,25 +284,28 @@ public final class InputReloader implements InputRecovery {
       if (taskSources.get(task.index).source().equals(listedSource)) {
         requestedTasks.remove(task);
         TaskSource taskSource = taskSources.get(task.index);
-        startReload(
-            task,
-            taskSource.source(),
-            taskSource.extent().findRanges(sources, partIndexes),
-            locator.getAccess());
+        List<SourceSet.FileRange> ranges = taskSource.extent().findRanges(sources, partIndexes);
+        if (ranges.isEmpty()) {
+          recordFailure(task, failureMessage);
+        } else if (canRetryReload(task, ranges)) {
+          startReload(task, taskSource.source(), ranges, locator.getAccess());
+        } else {
+          delayListing();
+        }
       }
     }
-    locator.getSkippedWorkers().stream()
-        .filter(Predicate.not(WorkerState::isHealthy))
-        .forEach(unlistedWorkers::add);
     stopListing();
+  }
+
+  private boolean canRetryReload(Task task, List<SourceSet.FileRange> ranges) {
+    Failures failures = failuresByTask.get(task);
+    return failures == null
+        || (context.getWaitClockMillis() < failures.deadlineMillis
+            && !Objects.equals(failures.changedSourceHash, ranges.hashCode()));
   }
 
   private void startReload(
       Task task, LoadedSource source, List<SourceSet.FileRange> ranges, SourceAccess access) {
-    if (ranges.isEmpty()) {
-      abandonedTasks.add(task);
-      return;
-    }
     SourceTask.Source readSource =
         SourceTask.Source.describeRanges(ranges, Long.MAX_VALUE, null, access);
     context.logEvent(task.getLabel() + " is reloaded because its output is unavailable");
@@ -271,12 +325,12 @@ public final class InputReloader implements InputRecovery {
                     skippedRanges),
             _ -> {});
     stage.tasks.add(reloadTask);
-    Reload reload = new Reload(task, reloadTask, new ArrayList<>());
+    Reload reload = new Reload(task, reloadTask, new ArrayList<>(), ranges.hashCode());
     task.getStreams()
         .keySet()
         .forEach(kind -> skippedRanges.addAll(assignLostBlocks(reload, kind)));
     reloads.add(reload);
-    scheduler.submitRepetition(reloadTask);
+    scheduler.submitInputRecovery(reloadTask);
   }
 
   /** Assigns the lost blocks of one stream to {@code reload}, and returns the others' ranges. */

@@ -295,7 +295,9 @@ final class ListingRequests {
       @Nullable MarkerIdentity marker,
       List<String> linkTargets) {
     requests.remove(worker);
-    context.recordProgress();
+    if (!query.work().reload()) {
+      context.recordProgress();
+    }
     consumer.addParts(worker, files, marker, linkTargets);
   }
 
@@ -305,7 +307,7 @@ final class ListingRequests {
     String workerId = worker.getInfo().id();
     context.logEvent("listing failed on %s with %s".formatted(workerId, reason.code()));
     if (request.failureCount++ == 0) {
-      request.firstFailureMillis = now;
+      request.firstFailureMillis = context.getWaitClockMillis();
     }
     request.inputTimeout = reason.code() == ErrorCode.INPUT_UNRESPONSIVE ? reason : null;
     request.nextCallMillis = now + RetryPolicy.getBackoffMillis(request.failureCount);
@@ -313,7 +315,8 @@ final class ListingRequests {
     if (maxFailureCount == 1) {
       request.failure = SourceAccess.addWorkerIds(reason, List.of(worker));
     } else if (request.failureCount >= maxFailureCount
-        || now - request.firstFailureMillis >= context.settings.waitTimeoutMillis()) {
+        || context.getWaitClockMillis() - request.firstFailureMillis
+            >= context.settings.waitTimeoutMillis()) {
       request.failure =
           new Reason(
               reason.code(),

@@ -381,6 +381,7 @@ public final class SourceLoader {
             describeSource(List.of(new SourceSet.FileRange(parts.getFirst(), 0, 0)), 0),
             worker -> createInspectionWork(parts, worker),
             null);
+    task.setOptionalParts(parts);
     inspectionKey = deriveInspectionKey();
     task.setWorkKey(inspectionKey);
     stage.tasks.add(task);

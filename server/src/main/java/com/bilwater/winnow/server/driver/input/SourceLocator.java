@@ -193,7 +193,11 @@ public final class SourceLocator {
               new SourceTask.Source(0, List.of(), List.of(), null, listingAccess),
               _ -> work,
               null));
-      scheduler.submitStage(stage);
+      if (purpose == ListingPurpose.RELOAD) {
+        scheduler.submitInputRecovery(stage.tasks.getFirst());
+      } else {
+        scheduler.submitStage(stage);
+      }
     }
   }
 

@@ -63,6 +63,10 @@ public final class SourceTask extends Task {
   private @Nullable TaskKey workKey;
   private double minRowBytes = MIN_TYPICAL_ROW_BYTES;
   private Source source;
+
+  /** The parts beyond {@link #source} that an attempt may read from their holders. */
+  private List<SourceSet.FileRange> optionalRanges = List.of();
+
   private Function<WorkerState, TaskWork> workFactory;
   private final @Nullable Consumer<byte[]> summaryConsumer;
 
@@ -117,6 +121,11 @@ public final class SourceTask extends Task {
   /** Takes the mean size of the rows that were counted. Other splits may have shorter ones. */
   void setRowBytes(double rowBytes) {
     minRowBytes = rowBytes / ROW_BYTES_MARGIN;
+  }
+
+  /** Makes the task wait for the holders of {@code parts} once it has failed to reach a worker. */
+  void setOptionalParts(List<SourcePart> parts) {
+    optionalRanges = parts.stream().map(part -> new SourceSet.FileRange(part, 0, 0)).toList();
   }
 
   /** Lets a successor driver adopt the output; see {@link #computeWorkKey}. */
@@ -174,9 +183,11 @@ public final class SourceTask extends Task {
     if (source.upload() != null) {
       return source.upload().isComplete();
     }
-    return !source.holders().isEmpty()
-        || source.access() == null
-        || source.access().checkHolders(source.ranges());
+    SourceAccess access = source.access();
+    return access == null
+        || ((!source.holders().isEmpty() || access.checkHolders(source.ranges()))
+            && (!hasFailedWith(ErrorCode.CLUSTER_UNAVAILABLE)
+                || access.checkHolders(optionalRanges)));
   }
 
   @Override

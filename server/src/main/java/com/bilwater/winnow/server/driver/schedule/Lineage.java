@@ -131,10 +131,13 @@ public final class Lineage {
   }
 
   public List<BlockRange> getRanges(Run run) {
+    return reloader.replaceLostRanges(getStoredRanges(run));
+  }
+
+  private List<BlockRange> getStoredRanges(Run run) {
     Task producer = getProducer(run);
-    return reloader.replaceLostRanges(
-        BlockRange.sliceStream(
-            producer.getBlocks(run.kind()), run.offset() - producer.baseOffset, run.recordCount()));
+    return BlockRange.sliceStream(
+        producer.getBlocks(run.kind()), run.offset() - producer.baseOffset, run.recordCount());
   }
 
   public Set<Block> getBlocks(List<Run> runs) {
@@ -161,11 +164,22 @@ public final class Lineage {
     return runs.stream().anyMatch(run -> getProducer(run).outputReplaced);
   }
 
-  /** Omits the holders of unavailable blocks, for each of which a reader would wait a timeout. */
+  /**
+   * Locates the runs that may have moved. It omits the holders of unavailable blocks, for each of
+   * which a reader would wait a timeout.
+   */
   List<TaskWork.LocatedRun> locateRecomputedRuns(List<Run> runs) {
     return locateRuns(
-        runs.stream().filter(run -> getProducer(run).rerunRequested).toList(),
+        runs.stream().filter(this::mayHaveMoved).toList(),
         block -> block.isAvailable() ? block.getAddresses() : List.of());
+  }
+
+  /** A run of a silent worker may have been copied or reloaded instead of recomputed. */
+  private boolean mayHaveMoved(Run run) {
+    return getProducer(run).rerunRequested
+        || getStoredRanges(run).stream()
+            .flatMap(range -> range.block().listWorkers().stream())
+            .anyMatch(worker -> !worker.isResponsive());
   }
 
   private List<TaskWork.LocatedRun> locateRuns(
@@ -227,11 +241,13 @@ public final class Lineage {
     } else {
       reloader.requestReload(producer);
       List<String> ids = block.listWorkers().stream().map(worker -> worker.getInfo().id()).toList();
+      String failure = reloader.findFailureMessage(producer);
       context.reportWait(
           ErrorCode.INPUT_LOST,
           "a replica of input block "
               + block.getId()
-              + (ids.isEmpty() ? "" : ", last seen on " + ids));
+              + (ids.isEmpty() ? "" : ", last seen on " + ids)
+              + (failure == null ? "" : ", or for its source: " + failure));
     }
     return false;
   }

@@ -2,47 +2,59 @@ package com.bilwater.winnow.server.driver.schedule;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 
-/** Decides how often a task is retried. Each failure uses up a share of a fixed budget. */
+/**
+ * Decides how often a task is retried. Each failure uses up a share of a fixed budget. Failures
+ * with an external cause end a task only once they have also continued for the wait timeout.
+ */
 public final class RetryPolicy {
   /** A task waits for disk space after this many consecutive failures on full disks. */
   static final int MIN_DISK_FAILURES = 5;
 
   private static final int FAILURE_BUDGET = 120;
 
+  private static final int MAX_EXTERNAL_WEIGHT = 1;
+
   private static final long MAX_BACKOFF_MILLIS = 2000;
+
+  /** An attempt that has made progress for this long separates two periods of failures. */
+  private static final long MIN_PRODUCTIVE_MILLIS = 5000;
 
   private RetryPolicy() {}
 
-  /** Delays the next attempt of {@code task}, or sets its failure once the budget is used up. */
+  /**
+   * Delays the next attempt of the task of {@code attempt}, or sets the task's failure.
+   *
+   * @param runMillis for how long the attempt has run
+   */
   static void recordFailure(
-      Task task,
-      WorkerState worker,
-      Reason reason,
-      long now,
-      long waitTimeoutMillis,
-      long diskStallMillis) {
+      DriverContext context, TaskAttempt attempt, Reason reason, long runMillis) {
+    Task task = attempt.task;
+    WorkerState worker = attempt.worker;
+    long timeoutMillis = context.settings.waitTimeoutMillis();
     int weight = getFailureWeight(reason.code());
+    boolean external = weight <= MAX_EXTERNAL_WEIGHT;
     task.inputTimeout = reason.code() == ErrorCode.INPUT_UNRESPONSIVE ? reason : null;
-    if (weight == 0) {
-      task.firstThrottledMillis = Math.min(task.firstThrottledMillis, now);
-      task.failureWeight +=
-          now - task.firstThrottledMillis >= waitTimeoutMillis ? FAILURE_BUDGET : 0;
+    task.externalFailure = external ? reason : null;
+    if (external) {
+      updateFailingTime(attempt, runMillis, context.getWaitClockMillis());
     }
     task.addFailedWorker(worker);
     task.diskFailureCount =
         reason.code() == ErrorCode.INSUFFICIENT_DISK ? task.diskFailureCount + 1 : 0;
-    if (task.diskFailureCount >= MIN_DISK_FAILURES && diskStallMillis > waitTimeoutMillis) {
-      task.failureWeight += FAILURE_BUDGET;
-    }
     task.accessFailure = task.tryOtherWorker(worker, reason.code()) ? reason : null;
     if (task.accessFailure != null) {
       return;
     }
-    task.failureWeight += weight;
-    task.nextLaunchMillis = now + getBackoffMillis(task.getFailedWorkers().size());
-    if (task.failureWeight >= FAILURE_BUDGET) {
+    task.failureWeight += external && context.isWaitClockPaused() ? 0 : weight;
+    task.nextLaunchMillis =
+        context.getTimeMillis() + getBackoffMillis(task.getFailedWorkers().size());
+    boolean budgetExhausted = weight == 0 || task.failureWeight >= FAILURE_BUDGET;
+    if ((budgetExhausted && (!external || task.failingMillis >= timeoutMillis))
+        || (task.diskFailureCount >= MIN_DISK_FAILURES
+            && context.getDiskStallMillis() > timeoutMillis)) {
       task.failure =
           weight == FAILURE_BUDGET
               ? task.describeFailure(reason)
@@ -55,6 +67,37 @@ public final class RetryPolicy {
                           worker.getInfo().id(),
                           reason.message()));
     }
+  }
+
+  /** Resets the history of {@code task}, so that a rerun has the whole budget and timeout. */
+  static void recordSuccess(Task task) {
+    task.inputTimeout = null;
+    task.accessFailure = null;
+    task.externalFailure = null;
+    task.diskFailureCount = 0;
+    task.failureWeight = 0;
+    task.lastExternalFailureMillis = -1;
+  }
+
+  /**
+   * Adds the failed attempt and its backoff to the task's failing time, but not a wait for a worker
+   * in between. A new period uses up a share of the budget, so the task ends in any case.
+   */
+  private static void updateFailingTime(TaskAttempt attempt, long runMillis, long waitClockMillis) {
+    Task task = attempt.task;
+    if (task.lastExternalFailureMillis < 0) {
+      task.failingMillis = 0;
+    } else if (attempt.getProductiveMillis() >= MIN_PRODUCTIVE_MILLIS
+        && task.failureWeight < FAILURE_BUDGET) {
+      task.failingMillis = 0;
+      task.failureWeight++;
+    } else {
+      task.failingMillis +=
+          Math.min(
+              waitClockMillis - task.lastExternalFailureMillis,
+              Math.max(0, runMillis) + 2 * MAX_BACKOFF_MILLIS);
+    }
+    task.lastExternalFailureMillis = waitClockMillis;
   }
 
   /** Returns how many failures with {@code code} use up the budget. */

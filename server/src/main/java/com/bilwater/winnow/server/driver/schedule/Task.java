@@ -85,7 +85,15 @@ public abstract class Task {
   /** The consecutive failures on full disks. */
   int diskFailureCount;
 
-  long firstThrottledMillis = Long.MAX_VALUE;
+  /** The last failure, if it had an external cause and no attempt has made progress since. */
+  @Nullable Reason externalFailure;
+
+  /** For how long its attempts have been failing for external causes. */
+  long failingMillis;
+
+  /** The wait clock's time at the last such failure, or -1. */
+  long lastExternalFailureMillis = -1;
+
   int localityGroup;
 
   /** The locality group of its largest input run, or -1. */
@@ -101,6 +109,9 @@ public abstract class Task {
 
   boolean rerunnable = true;
   boolean launched;
+
+  /** Whether it lists or reloads the source of a lost input block. */
+  boolean recoversInput;
 
   /** Whether its output has been unavailable, so that readers may have outdated locations. */
   boolean rerunRequested;
@@ -157,7 +168,7 @@ public abstract class Task {
     throw new IllegalStateException(getLabel() + " has no input " + run);
   }
 
-  /** Returns the inputs whose producers have been rerun, with their responsive holders. */
+  /** Returns the inputs that may have moved, with their responsive holders. */
   List<TaskWork.LocatedRun> locateRecomputedRuns() {
     return List.of();
   }
@@ -170,6 +181,16 @@ public abstract class Task {
   /** Returns whether no input has to be read from a degraded or unresponsive worker. */
   boolean hasReliableInputs() {
     return true;
+  }
+
+  /** Returns whether it restores a block, for which running attempts may be waiting. */
+  final boolean isRecovery() {
+    return recoversInput || !missingBlocks.isEmpty();
+  }
+
+  /** Returns whether it lists the source for a reload, and so belongs to no stage of the plan. */
+  final boolean isReloadListing() {
+    return recoversInput && !stage.writesBlocks;
   }
 
   /** Returns whether a rerun could put the output on a healthy worker. */
@@ -259,6 +280,11 @@ public abstract class Task {
   /** Returns whether the task is retried because its input does not respond. */
   public final boolean isInputUnresponsive() {
     return inputTimeout != null;
+  }
+
+  /** Returns whether its last attempt has failed with the external cause {@code code}. */
+  protected final boolean hasFailedWith(ErrorCode code) {
+    return externalFailure != null && externalFailure.code() == code;
   }
 
   public final @Nullable Reason getFailure() {

@@ -47,6 +47,10 @@ public final class TaskAttempt {
   long progress;
   long progressMillis;
   long statusMillis;
+
+  /** When a status first showed progress since an earlier one, or -1. */
+  long firstProgressMillis = -1;
+
   boolean cancelled;
 
   /** Whether an earlier driver started it. Its task does not count its failure. */
@@ -96,6 +100,11 @@ public final class TaskAttempt {
       case RUNNING -> runMillis + nowMillis - statusMillis;
       default -> 0;
     };
+  }
+
+  /** Returns the time between the first and the last status that showed progress. */
+  long getProductiveMillis() {
+    return firstProgressMillis < 0 ? 0 : progressMillis - firstProgressMillis;
   }
 
   /** Returns the records for which the machine is charged until the attempt ends. */

@@ -11,7 +11,6 @@ import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.OutputRecord;
-import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
@@ -65,8 +64,8 @@ public final class TaskScheduler {
   /** In this pass no worker is free for a task that buffers as many records. */
   private long blockedRecords;
 
-  /** Whether this pass has found no worker for a task that ran before. */
-  private boolean rerunBlocked;
+  /** Whether this pass has found no worker for a task that restores a block. */
+  private boolean recoveryBlocked;
 
   public TaskScheduler(DriverContext context, WorkerTable workers, JobStorage storage) {
     this.context = context;
@@ -173,9 +172,9 @@ public final class TaskScheduler {
     return activeTasks.contains(task);
   }
 
-  /** Runs a new task that repeats the work of another, and so counts as a rerun. */
-  public void submitRepetition(Task task) {
-    task.launched = true;
+  /** Runs a task that lists or reloads the source of a lost input block, ahead of other tasks. */
+  public void submitInputRecovery(Task task) {
+    task.recoversInput = true;
     activeTasks.add(task);
     startedTasks.add(task);
     context.requestAdvance();
@@ -223,6 +222,15 @@ public final class TaskScheduler {
             .anyMatch(task -> task.diskFailureCount >= RetryPolicy.MIN_DISK_FAILURES)) {
       return "workers with free disk space";
     }
+    for (Task task : startedTasks) {
+      // Lost blocks and full disks have waits of their own.
+      if (task.externalFailure != null
+          && !task.hasFailedWith(ErrorCode.BLOCK_UNAVAILABLE)
+          && !task.hasFailedWith(ErrorCode.INSUFFICIENT_DISK)) {
+        return "a retry of %s, after: %s"
+            .formatted(task.getLabel(), task.externalFailure.message());
+      }
+    }
     return isWaitingForCore() ? JobStatus.Progress.FREE_CORE : null;
   }
 
@@ -265,9 +273,11 @@ public final class TaskScheduler {
     lostOutputs.checkOutputs(activeTasks);
     speculation.checkInputs(startedTasks);
     blockedRecords = Long.MAX_VALUE;
-    rerunBlocked = false;
+    recoveryBlocked = false;
     readers.answerWaits();
-    for (Task task : List.copyOf(startedTasks)) {
+    List<Task> tasks = new ArrayList<>(startedTasks);
+    tasks.sort(Comparator.comparing(task -> !task.isRecovery()));
+    for (Task task : tasks) {
       advanceTask(task, maxStageIndex, now);
     }
     // Owners take their own tasks before those of others.
@@ -282,7 +292,7 @@ public final class TaskScheduler {
                 && stealing.isBehindOwners(task, owners)
                 && stealing.stealTask(task, owners, waitingCount)
                 && startedTasks.add(task));
-    Optional.ofNullable(readers.findObstacle(rerunBlocked, startedTasks))
+    Optional.ofNullable(readers.findObstacle(recoveryBlocked, startedTasks))
         .ifPresent(attempts::cancelAttempt);
     messenger.sendUpdates();
   }
@@ -323,7 +333,7 @@ public final class TaskScheduler {
     if (now < task.nextLaunchMillis) {
       return;
     }
-    if (task.stage.index > maxStageIndex) {
+    if (task.stage.index > maxStageIndex && !task.isReloadListing()) {
       // Requests the lost inputs, so that earlier stages are recomputed only once.
       task.prepareInputs();
       task.nextLaunchMillis = now + DriverContext.TICK_MILLIS;
@@ -346,7 +356,7 @@ public final class TaskScheduler {
         || task.getResources(placement.getCap()).bufferedRecords() < blockedRecords) {
       List<WorkerState> freeWorkers = stealing.findFreeWorkers(task);
       if (freeWorkers.isEmpty()) {
-        rerunBlocked |= task.launched;
+        recoveryBlocked |= task.isRecovery();
         blockedRecords =
             unrestricted ? task.getResources(placement.getCap()).bufferedRecords() : blockedRecords;
         reportMissingWorkers(task);
@@ -445,7 +455,7 @@ public final class TaskScheduler {
           attempt,
           Objects.requireNonNullElse(
               status.failure(), new Reason(ErrorCode.TASK_FAILED, "The worker restarted")),
-          status.replicaFailures());
+          status);
     }
     attempts.discardOutput(attempt, status.lastBlockId());
   }
@@ -456,6 +466,9 @@ public final class TaskScheduler {
       attempt.progressMillis = now;
       if (attempt.state == AttemptStatus.State.RUNNING && !attempt.cancelled) {
         attempt.task.inputTimeout = null;
+        attempt.task.externalFailure = null;
+        attempt.firstProgressMillis =
+            attempt.firstProgressMillis < 0 ? now : attempt.firstProgressMillis;
       }
     }
     // A late reply to a start does not show that the attempt has been queued for long.
@@ -469,13 +482,15 @@ public final class TaskScheduler {
     attempt.progress = status.progress();
     readers.applyWaits(attempt, status.waits());
     if (!attempt.cancelled && now - attempt.progressMillis > context.settings.waitTimeoutMillis()) {
+      // The wait for a lost input has its own timeout.
+      boolean excused = readers.isWaiting(attempt) || context.isWaitClockPaused();
       attempts.cancelAttempt(attempt);
-      if (!attempt.optional && !attempt.inherited) {
+      if (!attempt.optional && !attempt.inherited && !excused) {
         recordFailure(
             attempt,
             new Reason(
                 ErrorCode.TASK_FAILED, "No progress for " + (now - attempt.progressMillis) + " ms"),
-            List.of());
+            status);
       }
     }
   }
@@ -499,9 +514,7 @@ public final class TaskScheduler {
         attempt.worker,
         runMillis,
         context.getTimeMillis() - attempt.launchMillis - runMillis);
-    task.inputTimeout = null;
-    task.accessFailure = null;
-    task.diskFailureCount = 0;
+    RetryPolicy.recordSuccess(task);
     task.output = task.acceptOutput(output);
     task.outputWorker = attempt.worker;
     task.outputReplaced = !first;
@@ -526,24 +539,18 @@ public final class TaskScheduler {
       shuffleReplication.copyOutput(task);
     }
     withdrawTask(task);
-    context.recordProgress();
+    if (!task.isReloadListing()) {
+      context.recordProgress();
+    }
   }
 
-  private void recordFailure(
-      TaskAttempt attempt, Reason reason, List<ReplicaFailure> replicaFailures) {
+  private void recordFailure(TaskAttempt attempt, Reason reason, AttemptStatus status) {
     Task task = attempt.task;
-    long now = context.getTimeMillis();
     context.logEvent(
         "%s failed on %s with %s"
             .formatted(task.getLabel(), attempt.worker.getInfo().id(), reason.code()));
-    attempts.recordWriteFailures(attempt, reason.code(), replicaFailures);
-    RetryPolicy.recordFailure(
-        task,
-        attempt.worker,
-        reason,
-        now,
-        context.settings.waitTimeoutMillis(),
-        context.getDiskStallMillis());
+    attempts.recordWriteFailures(attempt, reason.code(), status.replicaFailures());
+    RetryPolicy.recordFailure(context, attempt, reason, status.runMillis());
     if (task.failure == null && reason.code() != ErrorCode.BLOCK_UNAVAILABLE) {
       context.recordRerunCause(task.stage.name, attempt.worker, "it failed with " + reason.code());
     } else if (task.failure == null) {
@@ -559,7 +566,12 @@ public final class TaskScheduler {
 
   /** Cancels the attempts and retires the output of the active stages after {@code stageIndex}. */
   public void discardTasksAfter(int stageIndex) {
-    for (Stage stage : activeTasks.stream().map(task -> task.stage).distinct().toList()) {
+    for (Stage stage :
+        activeTasks.stream()
+            .filter(task -> !task.isReloadListing())
+            .map(task -> task.stage)
+            .distinct()
+            .toList()) {
       if (stage.index > stageIndex) {
         stage.tasks.forEach(task -> List.copyOf(task.attempts).forEach(attempts::cancelAttempt));
         stage.getBlocks(OutputKind::isCapped).forEach(blocks::retireBlock);

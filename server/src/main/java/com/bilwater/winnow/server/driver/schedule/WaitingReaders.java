@@ -146,9 +146,9 @@ final class WaitingReaders {
    * Returns a reader to cancel, or null. A waiting reader keeps its core, memory and buffered
    * records, which a rerun may need.
    *
-   * @param rerunBlocked whether this pass has found no worker for a task that ran before
+   * @param recoveryBlocked whether this pass has found no worker for a task that restores a block
    */
-  @Nullable TaskAttempt findObstacle(boolean rerunBlocked, Collection<Task> startedTasks) {
+  @Nullable TaskAttempt findObstacle(boolean recoveryBlocked, Collection<Task> startedTasks) {
     List<TaskAttempt> waiting = readers.keySet().stream().filter(this::isWaiting).toList();
     Set<WorkerState> queueingWorkers = new HashSet<>();
     boolean running = waiting.isEmpty();
@@ -162,7 +162,7 @@ final class WaitingReaders {
       }
     }
     long now = context.getTimeMillis();
-    if (running || (!rerunBlocked && queueingWorkers.isEmpty())) {
+    if (running || (!recoveryBlocked && queueingWorkers.isEmpty())) {
       blockedSinceMillis = Long.MAX_VALUE;
       return null;
     }
@@ -171,7 +171,7 @@ final class WaitingReaders {
             waiting,
             Comparator.comparing((TaskAttempt attempt) -> queueingWorkers.contains(attempt.worker))
                 .thenComparingLong(attempt -> attempt.launchMillis));
-    boolean direct = rerunBlocked || queueingWorkers.contains(obstacle.worker);
+    boolean direct = recoveryBlocked || queueingWorkers.contains(obstacle.worker);
     blockedSinceMillis = Math.min(blockedSinceMillis, now);
     if (now - blockedSinceMillis < (direct ? MAX_BLOCKED_MILLIS : MAX_QUEUED_MILLIS)) {
       return null;

@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * when they are needed. Everything runs on the consumer's thread.
  *
  * <p>If no replica of a slice answers, the reader waits for the run's new location, and continues
- * there at its offset.
+ * there at its offset. The other readers of its session follow the locations that it has received,
+ * without a timeout of their own.
  */
 final class ChunkReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkReader.class);
@@ -102,6 +104,10 @@ final class ChunkReader implements AutoCloseable {
         Cursor cursor = cursors.peekFirst();
         if (cursor == null) {
           return null;
+        }
+        if (cursor.isOutdated()) {
+          reopenRuns(cursor, (_, _) -> {});
+          continue;
         }
         try {
           Chunk chunk = cursor.pollChunk(waitStartNanos);
@@ -173,12 +179,22 @@ final class ChunkReader implements AutoCloseable {
     if (failure.getCode() != ErrorCode.BLOCK_UNAVAILABLE) {
       throw failure;
     }
-    int runIndex = failed.source.runIndex();
+    long blockId = failed.source.slice().blockId();
+    reopenRuns(failed, (run, offset) -> session.awaitRelocation(run, offset, blockId, failure));
+  }
+
+  /**
+   * Continues at the position of {@code first} in the newest locations.
+   *
+   * @param locationWait gets the run and the offset in it, once no stream is open
+   */
+  private void reopenRuns(Cursor first, ObjLongConsumer<LocatedRun> locationWait) {
+    int runIndex = first.source.runIndex();
     LocatedRun run = runs.get(runIndex);
-    long offset = failed.getStreamOffset() - run.run().offset();
+    long offset = first.getStreamOffset() - run.run().offset();
     closeCursors();
     try {
-      session.awaitRelocation(run, offset, failed.source.slice().blockId(), failure);
+      locationWait.accept(run, offset);
     } finally {
       listSlices(runIndex, offset);
     }
@@ -255,6 +271,12 @@ final class ChunkReader implements AutoCloseable {
 
     long getStreamOffset() {
       return source.streamOffset() + nextRecord - slice.firstRecord();
+    }
+
+    /** Returns whether it would wait for a holder although its run has a newer location. */
+    boolean isOutdated() {
+      LocatedRun run = runs.get(source.runIndex());
+      return stream != null && !stream.hasAnswer() && !session.getLocation(run).equals(run);
     }
 
     boolean hasCredit() {

@@ -107,6 +107,15 @@ public final class ReplicaClient {
           cause);
     }
 
+    /**
+     * Returns whether {@code address}, which the first pass has chosen, has been found silent or
+     * degraded since, while the next holder has not.
+     */
+    boolean hasHealthierHolder(String address) {
+      String nextAddress = untriedAddresses.peek();
+      return pass == 0 && nextAddress != null && hasPenalty(address) && !hasPenalty(nextAddress);
+    }
+
     /** Returns the timeout for the holder that was chosen last. */
     Duration getTimeout() {
       return TIMEOUTS.get(pass);

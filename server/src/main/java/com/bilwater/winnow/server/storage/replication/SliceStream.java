@@ -130,6 +130,11 @@ public final class SliceStream implements AutoCloseable {
     return unansweredCredits.size() + answers.size();
   }
 
+  /** Returns whether pages have arrived that {@link #awaitAnswer} has not returned. */
+  public boolean hasAnswer() {
+    return !answers.isEmpty();
+  }
+
   /** Returns whether {@link #awaitAnswer} has returned the last pages. */
   public boolean isFinished() {
     return nextRecord >= endRecord && answers.isEmpty();
@@ -174,6 +179,12 @@ public final class SliceStream implements AutoCloseable {
   public @Nullable Answer awaitAnswer(long waitStartNanos, Duration maxWait) {
     pollEvents();
     if (answers.isEmpty() && transfer != null && !unansweredCredits.isEmpty()) {
+      if (failover.hasHealthierHolder(transfer.address)) {
+        // Otherwise each stream of a merge would wait for its own timeout, one after another.
+        abandonTransfer();
+        openTransfer();
+        return null;
+      }
       transfer.awaitEvent(maxWait);
       pollEvents();
       if (answers.isEmpty() && transfer != null && transfer.isOverdue(waitStartNanos)) {

@@ -244,6 +244,11 @@ public final class DriverHost implements AutoCloseable {
     }
 
     @Override
+    public boolean isLeaderReachable() {
+      return membership.isConnected();
+    }
+
+    @Override
     public DriverHeap getDriverHeap() {
       return driverHeap;
     }

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -435,13 +436,67 @@ class ReadSessionTest extends StorageFixture {
     assertThat(driver.waits).extracting(AttemptWait.ForRun::sequence).containsExactly(1, 2);
   }
 
-  /** Answers each wait with one location. */
+  @Test
+  void mergeFollowsTheLocationsThatOneOfItsReadersHasReceived() throws IOException {
+    TestNode lost = startNode();
+    TestNode silent = startNode();
+    TestNode rerun = startNode();
+    List<BlockInfo> rerunBlocks = writeBlocks(rerun, 200);
+    LocatedRun lostRun = locateRun(writeBlocks(lost, 200), 0, 100, lost);
+    LocatedRun silentRun = locateRun(writeBlocks(silent, 200), 100, 100, silent);
+    lost.close();
+    silent.pauseRequests();
+    ScriptedDriver driver =
+        new ScriptedDriver(
+            locateRun(rerunBlocks, 0, 100, rerun), locateRun(rerunBlocks, 100, 100, rerun));
+
+    try (ReadSession session = startNode().getStorage().openReadSession(LEASE.jobId(), driver)) {
+      RecordReader first = session.openRuns(List.of(lostRun), allocateBuffer(1 << 16), 100);
+      RecordReader second = session.openRuns(List.of(silentRun), allocateBuffer(1 << 16), 100);
+      assertRecords(first, List.of(lostRun), 100);
+      assertRecords(second, List.of(silentRun), 100);
+
+      assertThat(session.getReplicaFailures())
+          .extracting(ReplicaFailure::address)
+          .as("holders for which a reader has waited a timeout")
+          .doesNotContain(silent.getAddress());
+    }
+    silent.resumeRequests();
+  }
+
+  @Test
+  void leavesAHolderThatHasBecomeSuspectWithoutATimeout() throws IOException {
+    TestNode silent = startNode();
+    TestNode other = startNode();
+    TestNode reader = startNode();
+    List<BlockInfo> blocks = writeBlocks(silent, 100);
+    storeBlock(other, blocks.getFirst(), silent);
+    List<LocatedRun> runs = List.of(locateStream(blocks, silent, other));
+    silent.pauseRequests();
+
+    try (ReadSession session = openSession(reader)) {
+      RecordReader records = session.openRuns(runs, allocateBuffer(1 << 16), 100);
+      var failuresAtSwitch = new CompletableFuture<List<ReplicaFailure>>();
+      other.streamFilter =
+          stream -> {
+            failuresAtSwitch.complete(session.getReplicaFailures());
+            return stream;
+          };
+      reader.suspectAddresses.add(silent.getAddress());
+      assertRecords(records, runs, 100);
+
+      assertThat(failuresAtSwitch).isCompletedWithValue(List.of());
+    }
+    silent.resumeRequests();
+  }
+
+  /** Answers each wait with the same locations. */
   private static final class ScriptedDriver implements AttemptControl {
     final List<AttemptWait.ForRun> waits = new ArrayList<>();
-    private final LocatedRun location;
+    private final List<LocatedRun> locations;
 
-    ScriptedDriver(LocatedRun location) {
-      this.location = location;
+    ScriptedDriver(LocatedRun... locations) {
+      this.locations = List.of(locations);
     }
 
     @Override
@@ -455,7 +510,7 @@ class ReadSessionTest extends StorageFixture {
     @Override
     public AttemptUpdate awaitUpdate(AttemptWait wait) {
       waits.add((AttemptWait.ForRun) wait);
-      return new AttemptUpdate(1, List.of(location));
+      return new AttemptUpdate(1, locations);
     }
   }
 
