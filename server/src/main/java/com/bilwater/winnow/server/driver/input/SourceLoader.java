@@ -473,7 +473,7 @@ public final class SourceLoader {
         SplitPolicy.splitSources(
             getSources(),
             hasStringIds ? taskBytes : Math.min(taskBytes, getMaxLocalTaskBytes()),
-            slotCount);
+            slotCount, getMaxTaskCount());
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
   }
 

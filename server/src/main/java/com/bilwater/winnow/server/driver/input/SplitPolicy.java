@@ -17,8 +17,7 @@ final class SplitPolicy {
    * task and a block each, but adds round trips.
    */
   static List<List<SourceSet.FileRange>> splitSources(
-      SourceSet sources, long taskBytes, int slotCount) {
-    long maxTaskCount = SourceLoader.getMaxTaskCount();
+      SourceSet sources, long taskBytes, int slotCount, long maxTaskCount) {
     long groupBytes = Math.max(taskBytes, 2 * sources.countBytes() / maxTaskCount);
     List<List<SourceSet.FileRange>> groups = sources.splitFiles(groupBytes);
     if (groups.size() > Math.max(MIN_SAVED_TASK_COUNT, 2L * slotCount)) {
