@@ -4,7 +4,7 @@ Found by a model tester.
 
 ## Symptom
 
-An unlimited site got the limit of `--max-load`, so the job had cost 988,805 instead of 890. `verify` agreed, and `-inf` was accepted.
+An unlimited site got the limit of `--max-load`, so the job had cost 988,805 instead of 890. `verify` agreed, and `-inf` was accepted. Stored as such, as from Parquet, it made the site search loop for the 3 minutes that I let a test run.
 
 ## Cause
 
