@@ -65,7 +65,7 @@ class CombinedInputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0x1p-1000, 0x3p-1000, 0x2p-1000", "0x1p1023, 0x1.8p1023, 0x1.4p1023"})
+  @CsvSource({"0x1p-1020, 0x3p-1020, 0x2p-1020", "0x1p1023, 0x1.8p1023, 0x1.4p1023"})
   void averagesWeightsOfAnyMagnitude(double lower, double higher, double mean) throws IOException {
     String header = "source,target,weight\n";
     Path input =

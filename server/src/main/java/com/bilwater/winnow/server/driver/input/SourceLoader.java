@@ -473,7 +473,8 @@ public final class SourceLoader {
         SplitPolicy.splitSources(
             getSources(),
             hasStringIds ? taskBytes : Math.min(taskBytes, getMaxLocalTaskBytes()),
-            slotCount, getMaxTaskCount());
+            slotCount,
+            getMaxTaskCount());
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
   }
 
