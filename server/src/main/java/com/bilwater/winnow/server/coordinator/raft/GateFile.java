@@ -45,7 +45,7 @@ final class GateFile {
     Optional<Integer> omittedIndex =
         readContent(directory.resolve(Release3RaftFiles.OMISSIONS_FILE_NAME))
             .flatMap(Release3RaftFiles::findOmittedIndex);
-    return new StoredState(identity, null, false, 0, omittedIndex.orElse(null), false);
+    return new StoredState(identity, null, false, 0, omittedIndex.orElse(null));
   }
 
   private static Optional<byte[]> readContent(Path file) throws IOException {

@@ -29,8 +29,7 @@ record IdentitySwitch(
   /**
    * A process as it was when the command was issued.
    *
-   * @param logIds its log id, and that of an earlier switch which it may still complete. This
-   *     command replaces that switch on the other participants, so they could not follow it there.
+   * @param logIds its log id, and those of the earlier switches which it may still complete
    */
   record Participant(int memberIndex, long processId, List<Long> logIds) {
     static Participant fromSummary(MemberSummary member) {
@@ -38,7 +37,7 @@ record IdentitySwitch(
       return new Participant(
           member.memberIndex(),
           member.processId(),
-          Stream.concat(Stream.of(stored.identity()), Stream.ofNullable(stored.nextIdentity()))
+          Stream.concat(Stream.of(stored.identity()), stored.listPendingIdentities().stream())
               .map(LogIdentity::id)
               .toList());
     }

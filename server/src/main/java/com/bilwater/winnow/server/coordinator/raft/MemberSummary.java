@@ -25,8 +25,7 @@ record MemberSummary(
 
   /** Returns whether this member has stored the first phase of a switch to {@code logId}. */
   boolean isSwitchingTo(long logId) {
-    LogIdentity nextIdentity = gate.stored().nextIdentity();
-    return nextIdentity != null && nextIdentity.id() == logId;
+    return gate.stored().listPendingIdentities().stream().anyMatch(next -> next.id() == logId);
   }
 
   MemberSummary withGate(GateState newGate) {

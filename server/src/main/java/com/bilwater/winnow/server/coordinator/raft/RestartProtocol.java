@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  *
  * <p>A switch has two phases, so that a crash cannot split its participants. Each stores the next
  * identity, and uses it once all have reported it or a peer uses it. Every other directory is then
- * foreign, and so are older images of the participants' own.
+ * foreign, and so are older images of the participants' own. A member also follows a peer that
+ * completes a switch which a later one has replaced.
  *
  * <p>A first start is a switch of all members, which makes their directories complete. So every
  * directory is complete before the first election, and no later restart needs an operator.
@@ -139,12 +140,22 @@ final class RestartProtocol {
     if (next == null) {
       return state;
     }
-    boolean used = view.listMembers().stream().anyMatch(member -> member.getLogId() == next.id());
     boolean prepared =
         findParticipants(view)
             .filter(members -> members.stream().allMatch(member -> member.isSwitchingTo(next.id())))
             .isPresent();
-    return used || prepared ? state.bindIdentity(next) : state;
+    if (prepared || isUsed(view, next)) {
+      return state.bindIdentity(next);
+    }
+    return state.stored().listPendingIdentities().reversed().stream()
+        .filter(replaced -> isUsed(view, replaced))
+        .findFirst()
+        .map(replaced -> state.withStored(state.stored().withReplacedIdentity(replaced)))
+        .orElse(state);
+  }
+
+  private static boolean isUsed(MemberView view, LogIdentity identity) {
+    return view.listMembers().stream().anyMatch(member -> member.getLogId() == identity.id());
   }
 
   private static Optional<List<MemberSummary>> findParticipants(MemberView view) {
@@ -243,7 +254,7 @@ final class RestartProtocol {
       return floor.entry().compareTo(state.getEntryFloor()) < 0 ? state.withFloor(floor) : state;
     }
     long term = reports.stream().mapToLong(MemberSummary::term).max().orElseThrow();
-    GateState next = state.withFloor(floor).withStored(state.stored().raiseTermFloor(term));
+    GateState next = state.withFloor(floor).withStored(state.stored().confirmIdentity().raiseTermFloor(term));
     // Floors are valid for one log only.
     return next.bindIdentity(holder.gate().getIdentity());
   }

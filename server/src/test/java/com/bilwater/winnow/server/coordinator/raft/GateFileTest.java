@@ -43,7 +43,7 @@ class GateFileTest {
     writeRelease3Files(directory, recoveryCount, omissionPending);
     var expected =
         new StoredState(
-            new LogIdentity(LOG_ID, recoveryId, false), null, false, 0, omittedIndex, false);
+            new LogIdentity(LOG_ID, recoveryId, false), null, false, 0, omittedIndex);
 
     assertThat(GateFile.loadState(directory, LAST_ENTRY)).isEqualTo(expected);
 

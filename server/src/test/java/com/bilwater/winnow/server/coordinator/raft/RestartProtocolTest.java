@@ -313,6 +313,30 @@ class RestartProtocolTest {
 
   @Test
   void aLaterCommandIncludesAParticipantThatCompletesTheEarlierSwitch() {
+    replaceASwitchThatMember2Completes();
+
+    members.exchangeReports(0, 1, 2);
+
+    members.assertUnanimousElection(COMMON, 0, 1, 2);
+  }
+
+  @ParameterizedTest(name = "restarting {0}")
+  @ValueSource(strings = {"0", "1", "2", "012"})
+  void aRestartDuringALaterCommandLeavesNoParticipantOnAnotherLog(String restartedIndexes) {
+    for (int stepCount = 0; stepCount < 4; stepCount++) {
+      replaceASwitchThatMember2Completes();
+      IntStream.range(0, stepCount).forEach(step -> members.probePeers(2 - step % 3, 0, 1, 2));
+
+      members.restartMembers(restartedIndexes.chars().map(digit -> digit - '0').toArray());
+      members.exchangeReports(0, 1, 2);
+
+      assertThat(members.resumeWithout(0, 3, 4)).isTrue();
+      members.exchangeReports(0, 1, 2);
+      members.assertUnanimousElection(COMMON, 0, 1, 2);
+    }
+  }
+
+  private void replaceASwitchThatMember2Completes() {
     beginResumeWithoutMember4();
     members.probePeers(1, FOUR);
     members.probePeers(2, FOUR);
@@ -329,9 +353,6 @@ class RestartProtocolTest {
     members.probePeers(1, 0, 2);
 
     members.getMember(2).gate = switched;
-    members.exchangeReports(0, 1, 2);
-
-    members.assertUnanimousElection(COMMON, 0, 1, 2);
   }
 
   @Test
@@ -443,7 +464,7 @@ class RestartProtocolTest {
     members.startMembers(COMMON, ALL);
     members.startMembers(
         new Disk(
-            new StoredState(SimulatedMembers.IDENTITY, null, false, 0, 4, false), COMMON.log(), 1),
+            new StoredState(SimulatedMembers.IDENTITY, null, false, 0, 4), COMMON.log(), 1),
         1);
     members.exchangeReports(ALL);
     assertThat(members.findElectableMember(ALL)).isEmpty();
