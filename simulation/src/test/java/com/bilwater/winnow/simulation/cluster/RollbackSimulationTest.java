@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All coordinators restart from old disks, which lack a job that the workers have run. */
 class RollbackSimulationTest {
@@ -74,6 +75,22 @@ class RollbackSimulationTest {
 
           workers.get(2).startProcess();
           assertThat(ClusterSimulationTest.requireDigest(cluster.runJob("up", SPEC))).isNotEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void confirmsNoSubmissionThatTheWorkersOfAnOlderCatalogCannotReveal() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          cluster.getWorkers().subList(0, 3).forEach(worker -> worker.getMachine().losePower());
+          cluster.addWorker(INPUTS);
+          cluster.addWorker(INPUTS);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+
+          assertThat(submitJob(cluster, "unwitnessed").isSuccessful()).isFalse();
         });
   }
 
