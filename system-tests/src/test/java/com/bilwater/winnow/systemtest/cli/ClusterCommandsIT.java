@@ -327,13 +327,15 @@ class ClusterCommandsIT {
     List<ClusterStatus.Node> workers =
         listNodes().stream().filter(node -> node.role().equals("worker")).toList();
     try {
+      Execution submit =
+          runner.startProgram(
+              CommandRunner.WINNOW,
+              "submit msf --input never-exported --wait-for-input 1h",
+              Map.of("WINNOW_CLUSTER", "cluster"));
+      CommandRunner.waitUntil(() -> submit.readStderr().contains("LOADING"));
       for (ClusterStatus.Node worker : workers) {
         runner.sendSignal("STOP", worker.pid());
       }
-      Execution submit =
-          runner.startProgram(
-              CommandRunner.WINNOW, "submit " + FOREST_JOB, Map.of("WINNOW_CLUSTER", "cluster"));
-      CommandRunner.waitUntil(() -> submit.readStderr().contains("LOADING"));
       String id = runOnCluster(0, "list").readJson(JobList.class).jobs().getLast().id();
       runOnCluster(4, "wait " + id + " --timeout 10ms");
       runOnCluster(4, "result " + id + " --output unfinished.csv");

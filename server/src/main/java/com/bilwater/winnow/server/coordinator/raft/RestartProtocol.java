@@ -254,7 +254,8 @@ final class RestartProtocol {
       return floor.entry().compareTo(state.getEntryFloor()) < 0 ? state.withFloor(floor) : state;
     }
     long term = reports.stream().mapToLong(MemberSummary::term).max().orElseThrow();
-    GateState next = state.withFloor(floor).withStored(state.stored().confirmIdentity().raiseTermFloor(term));
+    GateState next =
+        state.withFloor(floor).withStored(state.stored().confirmIdentity().raiseTermFloor(term));
     // Floors are valid for one log only.
     return next.bindIdentity(holder.gate().getIdentity());
   }

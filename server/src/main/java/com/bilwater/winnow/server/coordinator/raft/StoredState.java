@@ -111,10 +111,17 @@ record StoredState(
 
   StoredState raiseTermFloor(long term) {
     return new StoredState(
-        identity, nextIdentity, incomplete, Math.max(termFloor, term), omittedIndex, firstStart, replacedIdentities);
+        identity,
+        nextIdentity,
+        incomplete,
+        Math.max(termFloor, term),
+        omittedIndex,
+        firstStart,
+        replacedIdentities);
   }
 
   StoredState markComplete() {
-    return new StoredState(identity, nextIdentity, false, termFloor, omittedIndex, firstStart, replacedIdentities);
+    return new StoredState(
+        identity, nextIdentity, false, termFloor, omittedIndex, firstStart, replacedIdentities);
   }
 }

@@ -42,8 +42,7 @@ class GateFileTest {
       throws IOException {
     writeRelease3Files(directory, recoveryCount, omissionPending);
     var expected =
-        new StoredState(
-            new LogIdentity(LOG_ID, recoveryId, false), null, false, 0, omittedIndex);
+        new StoredState(new LogIdentity(LOG_ID, recoveryId, false), null, false, 0, omittedIndex);
 
     assertThat(GateFile.loadState(directory, LAST_ENTRY)).isEqualTo(expected);
 

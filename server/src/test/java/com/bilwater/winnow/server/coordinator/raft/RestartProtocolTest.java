@@ -463,8 +463,7 @@ class RestartProtocolTest {
   void aPendingOmissionOfRelease3RequiresAResumeWithoutThatMember() {
     members.startMembers(COMMON, ALL);
     members.startMembers(
-        new Disk(
-            new StoredState(SimulatedMembers.IDENTITY, null, false, 0, 4), COMMON.log(), 1),
+        new Disk(new StoredState(SimulatedMembers.IDENTITY, null, false, 0, 4), COMMON.log(), 1),
         1);
     members.exchangeReports(ALL);
     assertThat(members.findElectableMember(ALL)).isEmpty();
