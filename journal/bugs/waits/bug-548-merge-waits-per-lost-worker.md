@@ -8,9 +8,9 @@
 
 **Fix.** A reader without pages switches as soon as its session knows a newer location. A stream leaves a holder that has become suspect, or has timed out for another stream, if the next holder is healthy.
 The driver's answer to one wait covers every input with a silent holder.
+Workers learn of at most 256 suspects, so a task also asks its driver after every four timeouts, even if other replicas have served it.
 
-**Tests.** `ReadSessionTest.mergeFollowsTheLocationsThatOneOfItsReadersHasReceived` and `leavesAHolderThatHasBecomeSuspectWithoutATimeout`. The driver's wider answer has no test of its own.
+**Tests.** `ReadSessionTest.mergeFollowsTheLocationsThatOneOfItsReadersHasReceived`, `leavesAHolderThatHasBecomeSuspectWithoutATimeout` and `asksItsDriverAboutSilentHoldersThatAreNotSuspect`.
+The driver's wider answer has no test of its own. The tester's script measured 5.2 s for 8 lost workers; no larger loss was run.
 
-**Cost.** A few map lookups whenever a reader is about to wait; not measured.
-
-**Remaining.** Workers learn of at most 256 suspects. Beyond that, a task that reads only replicated runs can wait 0.5 s per further lost worker.
+**Cost.** A few map lookups whenever a reader is about to wait; not measured. One round trip to the driver per four timeouts.

@@ -105,8 +105,7 @@ final class ChunkReader implements AutoCloseable {
         if (cursor == null) {
           return null;
         }
-        if (cursor.isOutdated()) {
-          reopenRuns(cursor, (_, _) -> {});
+        if (cursor.isAwaitingPages() && followNewLocations(cursor)) {
           continue;
         }
         try {
@@ -173,6 +172,22 @@ final class ChunkReader implements AutoCloseable {
         streamOffset += slice.recordCount();
       }
     }
+  }
+
+  /**
+   * Returns whether it has reopened the runs instead of waiting for the holder of {@code first}.
+   */
+  private boolean followNewLocations(Cursor first) {
+    LocatedRun current = runs.get(first.source.runIndex());
+    if (!session.getLocation(current).equals(current)) {
+      reopenRuns(first, (_, _) -> {});
+      return true;
+    }
+    if (session.pollLocationRefresh(this)) {
+      reopenRuns(first, (run, _) -> session.awaitLocations(run, List.of()));
+      return true;
+    }
+    return false;
   }
 
   private void relocateRuns(Cursor failed, WinnowException failure) {
@@ -273,10 +288,8 @@ final class ChunkReader implements AutoCloseable {
       return source.streamOffset() + nextRecord - slice.firstRecord();
     }
 
-    /** Returns whether it would wait for a holder although its run has a newer location. */
-    boolean isOutdated() {
-      LocatedRun run = runs.get(source.runIndex());
-      return stream != null && !stream.hasAnswer() && !session.getLocation(run).equals(run);
+    boolean isAwaitingPages() {
+      return stream != null && stream.isAwaitingHolder();
     }
 
     boolean hasCredit() {

@@ -50,6 +50,9 @@ public final class ReadSession implements AutoCloseable {
   /** A reader that cannot use this many locations in a row is the one that is cut off. */
   private static final int MAX_WAITS_PER_RECORD = 2;
 
+  /** A worker learns of a limited number of suspects, so it asks its driver about further ones. */
+  private static final int TIMEOUTS_PER_REFRESH = 4;
+
   private final long jobId;
   private final AttemptControl control;
   private final ReplicaClient client;
@@ -260,15 +263,27 @@ public final class ReadSession implements AutoCloseable {
             > MAX_WAITS_PER_RECORD) {
       throw failure;
     }
-    var wait =
-        new AttemptWait.ForRun(
-            run.run(), waitCount.incrementAndGet(), client.takeFailures(blockId));
+    awaitLocations(run, client.takeFailures(blockId));
+  }
+
+  /** Returns whether {@code reader} should call {@link #awaitLocations} without a failure. */
+  boolean pollLocationRefresh(ChunkReader reader) {
+    // The runs of other readers are unknown to the driver.
+    return control.canAwaitUpdates()
+        && prefetchesByReader.containsKey(reader)
+        && client.pollTimeouts(TIMEOUTS_PER_REFRESH);
+  }
+
+  /** Waits for the location of {@code run}. The answer includes all runs with a silent holder. */
+  void awaitLocations(LocatedRun run, List<ReplicaFailure> failures) {
+    var wait = new AttemptWait.ForRun(run.run(), waitCount.incrementAndGet(), failures);
     List<LocatedRun> relocated;
     do {
       relocated = control.awaitUpdate(wait).relocatedRuns();
       relocated.forEach(located -> relocationsByRun.put(located.run(), located));
     } while (relocated.stream().noneMatch(located -> located.run().equals(run.run())));
     client.forgetUnreachable(getLocation(run).slices());
+    var _ = client.pollTimeouts(1);
   }
 
   private boolean isLocal(BlockSlice slice) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,8 @@ public final class ReplicaClient {
 
   /** Peers that timed out in every pass. Requests that were queued behind that call skip them. */
   private final Set<String> unreachableAddresses = ConcurrentHashMap.newKeySet();
+
+  private final AtomicInteger timeoutCount = new AtomicInteger();
 
   private record Replica(long blockId, String address) {}
 
@@ -147,6 +150,11 @@ public final class ReplicaClient {
     return peerHealth.getPenalty(address) > 0;
   }
 
+  /** Returns whether {@code minCount} requests have timed out since the last true result. */
+  public boolean pollTimeouts(int minCount) {
+    return timeoutCount.get() >= minCount && timeoutCount.getAndSet(0) >= minCount;
+  }
+
   /** Tries the holders of {@code slices} again, because a driver has named them since. */
   public void forgetUnreachable(List<BlockSlice> slices) {
     slices.forEach(slice -> slice.addresses().forEach(unreachableAddresses::remove));
@@ -161,8 +169,9 @@ public final class ReplicaClient {
   }
 
   public synchronized void recordFailure(BlockKey key, String address, IOException cause) {
-    if (cause instanceof TransportException) {
+    if (cause instanceof TransportException failure) {
       peerHealth.recordFailure(address);
+      timeoutCount.addAndGet(failure.getKind() == TransportException.Kind.TIMEOUT ? 1 : 0);
     }
     failures.put(
         new Replica(key.blockId(), address),

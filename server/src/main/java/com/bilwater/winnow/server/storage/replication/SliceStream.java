@@ -130,9 +130,9 @@ public final class SliceStream implements AutoCloseable {
     return unansweredCredits.size() + answers.size();
   }
 
-  /** Returns whether pages have arrived that {@link #awaitAnswer} has not returned. */
-  public boolean hasAnswer() {
-    return !answers.isEmpty();
+  /** Returns whether {@link #awaitAnswer} would wait for a holder. */
+  public boolean isAwaitingHolder() {
+    return answers.isEmpty() && failure == null;
   }
 
   /** Returns whether {@link #awaitAnswer} has returned the last pages. */

@@ -490,6 +490,33 @@ class ReadSessionTest extends StorageFixture {
     silent.resumeRequests();
   }
 
+  @Test
+  void asksItsDriverAboutSilentHoldersThatAreNotSuspect() throws IOException {
+    TestNode live = startNode();
+    List<BlockInfo> blocks = writeBlocks(live, 1000);
+    List<LocatedRun> runs = new ArrayList<>();
+    List<LocatedRun> relocated = new ArrayList<>();
+    List<TestNode> silentNodes = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      silentNodes.add(startNode());
+      storeBlock(silentNodes.getLast(), blocks.getFirst(), live);
+      silentNodes.getLast().pauseRequests();
+      runs.add(locateRun(blocks, 100L * index, 100, silentNodes.getLast(), live));
+      relocated.add(locateRun(blocks, 100L * index, 100, live));
+    }
+    ScriptedDriver driver = new ScriptedDriver(relocated.toArray(LocatedRun[]::new));
+
+    try (ReadSession session = startNode().getStorage().openReadSession(LEASE.jobId(), driver)) {
+      for (LocatedRun run : runs) {
+        assertRecords(
+            session.openRuns(List.of(run), allocateBuffer(1 << 16), 100), List.of(run), 100);
+      }
+    }
+
+    assertThat(silentNodes.getLast().getRequests(OpenRead.class)).isEmpty();
+    silentNodes.forEach(TestNode::resumeRequests);
+  }
+
   /** Answers each wait with the same locations. */
   private static final class ScriptedDriver implements AttemptControl {
     final List<AttemptWait.ForRun> waits = new ArrayList<>();
