@@ -9,6 +9,6 @@
 **Fix.** After such a failure an inspection waits for its parts' holders by name. External failures end a task only once they have continued for `wait-timeout`, and the status names them.
 That time counts failing attempts and their backoff only. It restarts after an attempt with 5 s of progress, at most 120 times, and a success resets the task's budget.
 
-**Tests.** `WaitTimeoutTest.inspectionWaitsForTheHolderOfALaterPart` and `progressSeparatesTwoPeriodsOfThrottling`.
+**Tests.** `WaitTimeoutTest.inspectionWaitsForTheHolderOfALaterPart` and `progressSeparatesTwoPeriodsOfThrottling`. Both scripts pass.
 
 **Not done.** A review also suggested passing the kind of each connection failure, and recording a replica's incarnation. No bug has shown either.

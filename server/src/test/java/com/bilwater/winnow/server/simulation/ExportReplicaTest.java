@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -58,6 +59,40 @@ class ExportReplicaTest extends ScriptedScenario {
     loop.advanceTime(5000);
 
     assertLoggedReplicasIntact();
+  }
+
+  @Test
+  void doesNotCountATimeWithoutALeaderAgainstItsHolders() {
+    int waitTimeoutMillis = 40_000;
+    submitExport(8, 0);
+    cluster.driverSettings =
+        new DriverSettings(waitTimeoutMillis, 1500, DriverSettings.DEFAULTS.requestLimits());
+    waitForAcceptance();
+    waitUntil(
+        "the export has a driver",
+        () -> getEntry().getState() == JobState.EXPORTING && getEntry().driver().host() != null);
+    List<SimulatedWorker> holders =
+        job.essentialBlocks.stream()
+            .filter(block -> block.info.capped())
+            .map(this::getHolders)
+            .filter(workers -> !workers.contains(getDriverHost()))
+            .findFirst()
+            .orElseThrow();
+    holders.forEach(SimulatedWorker::killProcess);
+    waitUntil(
+        "the export waits",
+        () ->
+            cluster.getWorkers().stream()
+                .flatMap(worker -> worker.drivers.values().stream())
+                .anyMatch(
+                    driver ->
+                        String.valueOf(driver.getProgress().waitingFor())
+                            .contains("result block")));
+    faults.replaceLeader(2 * waitTimeoutMillis);
+    loop.advanceTime(2 * waitTimeoutMillis);
+    holders.forEach(cluster::restartWorker);
+
+    assertJobSucceeds();
   }
 
   @Test
