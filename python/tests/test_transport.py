@@ -28,7 +28,7 @@ class TransportTest(unittest.TestCase):
             urls.append(url)
             if url == "first":
                 waiter.start()
-                while transport._upload_executor._work_queue.empty():
+                while not transport._upload_permits.waiters:
                     waiter.join(0.001)
 
         with mock.patch.object(transport, "send_request", send_request):
@@ -36,6 +36,13 @@ class TransportTest(unittest.TestCase):
             transport.upload_chunk("second", body, 1)
             waiter.join()
         self.assertEqual(urls, ["first", "waiting", "second"])
+
+    def test_uploads_on_the_calling_thread_which_a_forked_process_keeps(self) -> None:
+        transport = self.create_transport()
+        threads: list[threading.Thread] = []
+        with mock.patch.object(transport, "send_request", lambda *_: threads.append(threading.current_thread())):
+            transport.upload_chunk("chunk", RequestBody(0, list), 1)
+        self.assertEqual(threads, [threading.current_thread()])
 
     def test_does_not_count_the_transfer_of_a_response_as_time_of_failure(self) -> None:
         transport = self.create_transport()

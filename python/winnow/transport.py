@@ -7,9 +7,10 @@ import io
 import json
 import socket
 import ssl
+import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import lru_cache
 from pathlib import Path
@@ -87,6 +88,30 @@ class RetrySchedule:
         time.sleep(RETRY_DELAY_SECONDS)
 
 
+class _FairSemaphore:
+    """Grants permits in the order of arrival, whereas a thread can take a threading.Semaphore again before any waiter."""
+
+    def __init__(self, permit_count: int) -> None:
+        self._lock = threading.Lock()
+        self._free_count = permit_count
+        self.waiters: deque[threading.Event] = deque()
+
+    def __enter__(self) -> None:
+        with self._lock:
+            if self._free_count > 0:
+                self._free_count -= 1
+                return
+            self.waiters.append(granted := threading.Event())
+        granted.wait()
+
+    def __exit__(self, *_: object) -> None:
+        with self._lock:
+            if self.waiters:
+                self.waiters.popleft().set()
+            else:
+                self._free_count += 1
+
+
 class _CompleteLineReader(io.BufferedReader):
     def readline(self, size: int | None = -1) -> bytes:
         line = super().readline(size)
@@ -155,8 +180,7 @@ class Transport:
         self._url_index = 0
         self._token_file = CredentialFile(credentials_directory / "client.token", single_line=True)
         self._token_accepted = False
-        # Its queue serves the jobs in turn, whereas a thread can take a semaphore again before any waiter.
-        self._upload_executor = ThreadPoolExecutor(MAX_CONCURRENT_UPLOADS)
+        self._upload_permits = _FairSemaphore(MAX_CONCURRENT_UPLOADS)
         self._min_upload_timeout = 0.0
         self._authority_file: CredentialFile | None = None
         if urlsplit(urls[0]).scheme == "https":
@@ -195,7 +219,8 @@ class Transport:
                 self._url_index = index = (index + 1) % len(self._urls)
 
     def upload_chunk(self, url: str, body: RequestBody, timeout: float) -> None:
-        self._upload_executor.submit(self._send_chunk, url, body, timeout).result()
+        with self._upload_permits:
+            self._send_chunk(url, body, timeout)
 
     def _send_chunk(self, url: str, body: RequestBody, timeout: float) -> None:
         """Allows twice the duration of the last upload, for most of which a slow link may show no progress."""

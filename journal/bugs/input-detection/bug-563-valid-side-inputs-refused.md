@@ -20,7 +20,7 @@ Five things were refused: a complete vertex table of addresses beside a previous
 - Coordinates may follow the count. A result of other dimensions is still refused.
 - Each Parquet part has its own optional columns, and parts may differ in unused columns. Delimited text still needs an optional column in all parts or in none, and the refusal now says so.
 - `different` is a list parameter.
-- A column is no weight if its name does not resemble one and its sampled values, or its Parquet bounds, are words. I rejected ignoring all text: `12ms`, or a first value `timeout`, would silently give an unweighted graph.
+- Text under a name such as `provider` is no weight. The first version trusted the sampled values, which caused [bug 707](bug-707-weight-column-ignored.md). I rejected ignoring all text: `12ms`, or a first value `timeout`, would silently give an unweighted graph.
 
 ## Tests
 

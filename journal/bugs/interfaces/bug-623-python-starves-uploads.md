@@ -12,12 +12,12 @@ Four of eight jobs were refused with `UPLOAD_TIMEOUT` on a slow link, without ha
 
 ## Fix
 
-The chunks pass through the queue of one `ThreadPoolExecutor`.
+A semaphore grants its permits in the order of arrival. The first version used the queue of a `ThreadPoolExecutor`, and caused [bug 708](bug-708-upload-hangs-after-fork.md).
 
 ## Tests
 
-`TransportTest.test_serves_a_waiting_upload_before_the_next_chunk_of_a_running_one`. It reads the executor's queue, so without the fix it fails for that reason. The tester's script is the real comparison.
+`TransportTest.test_serves_a_waiting_upload_before_the_next_chunk_of_a_running_one`. It reads the semaphore's queue, so without the fix it fails for that reason. The tester's script is the real comparison.
 
 ## Cost
 
-Up to 16 more threads.
+None.

@@ -263,42 +263,18 @@ class ColumnRoleTest {
   void requiresEqualTypesAndUnitsInAllParts() {
     SourceField list =
         new SourceField(
-            "v", Kind.NUMBER, "ms", false, false, 2, SourceField.Structure.NONE, false, () -> "");
+            "v", Kind.NUMBER, "ms", false, false, 2, SourceField.Structure.NONE, () -> "");
     ColumnSelection selection = resolveFields(InputShape.POINTS, list);
     assertThat(selection.schema().columns()).extracting(Column::name).containsExactly("v_0", "v_1");
     assertThat(selection.matchPart("part", List.of(list)).fieldIndexes()).containsExactly(0, 0);
     for (SourceField other :
         List.of(
             new SourceField(
-                "v",
-                Kind.NUMBER,
-                "ns",
-                false,
-                false,
-                2,
-                SourceField.Structure.NONE,
-                false,
-                () -> ""),
+                "v", Kind.NUMBER, "ns", false, false, 2, SourceField.Structure.NONE, () -> ""),
             new SourceField(
-                "v",
-                Kind.NUMBER,
-                "ms",
-                false,
-                false,
-                3,
-                SourceField.Structure.NONE,
-                false,
-                () -> ""),
+                "v", Kind.NUMBER, "ms", false, false, 3, SourceField.Structure.NONE, () -> ""),
             new SourceField(
-                "v",
-                Kind.TEXT,
-                "ms",
-                false,
-                false,
-                2,
-                SourceField.Structure.NONE,
-                false,
-                () -> ""))) {
+                "v", Kind.TEXT, "ms", false, false, 2, SourceField.Structure.NONE, () -> ""))) {
       MemoryInput.assertRefused(
           () -> selection.matchPart("part", List.of(other)),
           INPUT_MALFORMED,
@@ -316,7 +292,14 @@ class ColumnRoleTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"score\n1,2,timeout\n2,3,5", "score\n1,2,12ms", "score\n1,2,USD 12"})
+  @ValueSource(
+      strings = {
+        "score\n1,2,timeout\n2,3,5",
+        "score\n1,2,12ms",
+        "score\n1,2,USD 12",
+        "response\n1,2,timeout",
+        "elapsed\n1,2,PT90S"
+      })
   void refusesATextColumnThatMayHoldWeights(String text) {
     createEdges("src,dst," + text + "\n").assertRefused(INPUT_AMBIGUOUS, "--columns src,dst");
   }

@@ -337,16 +337,14 @@ public final class TextInspector {
       Row example = findFirstValue(records, field);
       String value = example == null ? "" : example.getField(field);
       long offset = example == null ? 0 : example.offset();
-      List<String> values = listPresentValues(records, field);
       fields.add(
           new SourceField(
-                  header.get(field).name(),
-                  classifyField(value, values),
-                  header.get(field).index(),
-                  () ->
-                      "%s has the value %s"
-                          .formatted(text.describeLine(offset), InputErrors.quoteText(value)))
-              .withSample(values));
+              header.get(field).name(),
+              classifyField(value, field, records),
+              header.get(field).index(),
+              () ->
+                  "%s has the value %s"
+                      .formatted(text.describeLine(offset), InputErrors.quoteText(value))));
     }
     return fields;
   }
@@ -359,15 +357,13 @@ public final class TextInspector {
         .orElse(null);
   }
 
-  private static List<String> listPresentValues(List<Row> records, int field) {
-    return records.stream()
-        .map(row -> row.getField(field))
-        .filter(value -> !SourceField.isMissing(value))
-        .toList();
-  }
-
-  private SourceField.Kind classifyField(String firstValue, List<String> values) {
+  private SourceField.Kind classifyField(String firstValue, int field, List<Row> records) {
     SourceField.Kind kind = SourceField.Kind.classifyValue(firstValue);
+    List<String> values =
+        records.stream()
+            .map(row -> row.getField(field))
+            .filter(value -> !SourceField.isMissing(value))
+            .toList();
     if (request.isGraph()) {
       // In a column of postal codes, only some values have a leading zero.
       return kind == SourceField.Kind.NUMBER

@@ -175,31 +175,17 @@ final class FieldDescriptions {
           largeIntegers[fields.size()] ? SourceField.Kind.LARGE_INTEGER : SourceField.Kind.NUMBER;
       fields.add(
           new SourceField(
-                  column.name(),
-                  numeric ? numberKind : SourceField.Kind.TEXT,
-                  system.isEmpty()
-                      ? unitsByName.getOrDefault(column.name(), "")
-                      : SourceField.SYSTEM_UNIT + system,
-                  column.isUuid(),
-                  indexNames.contains(column.name()) || footer.isDropped(column),
-                  numeric ? valueCount : 1,
-                  structure,
-                  false,
-                  () -> column.describeType() + (valueCount > 0 ? "" : lengthProblem))
-              .withSample(listTextBounds(fields.size())));
+              column.name(),
+              numeric ? numberKind : SourceField.Kind.TEXT,
+              system.isEmpty()
+                  ? unitsByName.getOrDefault(column.name(), "")
+                  : SourceField.SYSTEM_UNIT + system,
+              column.isUuid(),
+              indexNames.contains(column.name()) || footer.isDropped(column),
+              numeric ? valueCount : 1,
+              structure,
+              () -> column.describeType() + (valueCount > 0 ? "" : lengthProblem)));
     }
     return fields;
-  }
-
-  /** Returns the least and the greatest string of the first row group, if it records them. */
-  private List<String> listTextBounds(int field) {
-    ParquetColumn column = columns.get(field);
-    if (firstGroup == null || !column.isBinary() || column.isDecimal() || column.isUuid()) {
-      return List.of();
-    }
-    ChunkMetadata chunk = firstGroup.chunks().get(field);
-    return List.of(
-        new String(chunk.minValue(), StandardCharsets.UTF_8),
-        new String(chunk.maxValue(), StandardCharsets.UTF_8));
   }
 }

@@ -11,12 +11,17 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Selects the source, the target and the weight; see {@link ColumnResolver}. */
 final class EdgeResolver {
   private static final List<ColumnRole> ROLES =
       List.of(ColumnRole.SOURCE, ColumnRole.TARGET, ColumnRole.WEIGHT);
+
+  /** Unlike the names of {@link ColumnRole#ANNOTATION}, these are no evidence of a header. */
+  private static final Pattern ATTRIBUTE_NAME =
+      Pattern.compile("(?i)provider|carrier|operator|isp|owner|city|region|country|status");
 
   private final FieldTable table;
   private final InputRequest request;
@@ -173,13 +178,10 @@ final class EdgeResolver {
         "the names do not identify one weight column", listReadings(endpoints));
   }
 
-  /** A column such as provider describes its row if neither its name nor a value is a weight's. */
-  private boolean isAnnotation(SourceField field) {
+  private static boolean isAnnotation(SourceField field) {
     return field.kind() == SourceField.Kind.TEXT
         && (ColumnRole.ANNOTATION.matchesName(field.name())
-            || (field.words()
-                && !ColumnRole.WEIGHT.resemblesName(field.name())
-                && !hasGeneratedNames()));
+            || ATTRIBUTE_NAME.matcher(field.name()).matches());
   }
 
   private static boolean mayBeWeight(SourceField field) {

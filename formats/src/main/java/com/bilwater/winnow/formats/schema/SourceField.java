@@ -1,7 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -14,7 +13,6 @@ import java.util.regex.Pattern;
  * @param index whether the file marks the column as a row index instead of data
  * @param valueCount the length of a list of numbers; 1 for any other column
  * @param structure how the column relates to a nested one
- * @param words whether the sampled values are words, so that the column holds no quantity
  * @param example describes the value of the first record, or the stored type, for error messages
  */
 public record SourceField(
@@ -25,7 +23,6 @@ public record SourceField(
     boolean index,
     int valueCount,
     Structure structure,
-    boolean words,
     Supplier<String> example) {
   /** Starts the unit of a coordinate, before the name of its reference system. */
   public static final String SYSTEM_UNIT = "of the reference system ";
@@ -34,10 +31,6 @@ public record SourceField(
   static final String UUID_TYPE = "UUIDs";
 
   private static final Pattern DIGITS = Pattern.compile("[+-]?[0-9]+");
-
-  /** Matches AS3356 and New York, but neither 12ms nor USD 12. */
-  private static final Pattern WORDS = Pattern.compile("\\p{L}(?!.*\\s[+-]?[0-9]).*");
-
   private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_[0-9]+__");
 
   /** The role of a column in a Parquet struct. */
@@ -82,13 +75,7 @@ public record SourceField(
 
   /** Creates a column of single values without a unit. */
   public SourceField(String name, Kind kind, boolean index, Supplier<String> example) {
-    this(name, kind, "", false, index, 1, Structure.NONE, false, example);
-  }
-
-  /** Returns this field with {@link #words} if {@code values}, which are not missing, are such. */
-  public SourceField withSample(List<String> values) {
-    boolean hasWords = !values.isEmpty() && values.stream().allMatch(WORDS.asMatchPredicate());
-    return new SourceField(name, kind, unit, uuid, index, valueCount, structure, hasWords, example);
+    this(name, kind, "", false, index, 1, Structure.NONE, example);
   }
 
   /** Returns whether {@code value} is text that does not stand for a number or a missing one. */
