@@ -33,7 +33,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 |---|---|
 | [baseline](baseline.md) | The first timed night, which later changes are compared with |
 | [benchmark-method](benchmark-method.md) | How to compare with Spark and with earlier commits, and what distorts the timings |
-| [cost-of-fixes](cost-of-fixes.md) | The 10 GB night of release 3.0.0 against 2.0.0 |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of releases 3.0.0 and 5.0.0 cost on the 10 GB night |
 | [cost-of-redesigns](cost-of-redesigns.md) | The same night after the redesigns of release 4.0.0, against 3.0.0 |
 | [night-cold-code](night-cold-code.md) | The 10 GB night of release 4.0.0 on 16 and 200 workers: its profile, the AOT cache, thresholds, pinning and idle probes |
 | [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |

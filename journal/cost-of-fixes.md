@@ -1,4 +1,6 @@
-# What the fixes of release 3.0.0 cost
+# What the fixes of the bug rounds cost
+
+## Release 3.0.0
 
 `bench/night --seed 5309 --runs 2` alternated with release 2.0.0, three times each, on an otherwise idle machine. Every run's results were valid. Nothing was tuned or profiled.
 
@@ -9,3 +11,17 @@
 | 956aa9e3 | 10.4, 10.4, 9.87 | 9.30, 7.98, 7.58 | 1.19x |
 
 The series ran on different machines, so their differences may be noise. Each bug's file has its own cost.
+
+## Release 5.0.0
+
+`bench/night --parts 200 --runs 2 --costs --seed 8127` on 16 cores of an otherwise idle machine. Commit 4dc3f606, before the fixes of bugs 501 to 568, alternated four times with 2cf636a3. Every result was valid.
+
+| Commit | First night, s | Second night, s | Median CPU-s: first; second | Highest `VmHWM`, MiB |
+|---|---|---|---|---|
+| 4dc3f606 | 10.97, 10.51, 9.76, 9.05 | 10.30, 9.74, 9.63, 8.51 | 152; 146 | 219 |
+| 2cf636a3 | 10.57, 10.33, 9.91, 10.93 | 9.91, 8.81, 9.52, 9.61 | 157; 143 | 218 |
+
+The medians differ by 1.03x and 0.99x, well inside the ranges. Two counters rose beyond their ranges, and neither was profiled:
+
+- The workers' fsyncs rose from 5,793 to 7,354 per night, probably because witnesses now confirm each submission (bug 536).
+- The client's CPU time rose from 5.45 to 6.92 s. One candidate, the extra serialization of each offer (bug 626), was removed afterwards without a new measurement.

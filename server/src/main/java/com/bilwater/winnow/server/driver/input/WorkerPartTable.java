@@ -98,7 +98,7 @@ final class WorkerPartTable {
         ErrorCode.INPUT_AMBIGUOUS,
         difference
             + "; make the files equal, or pass --worker-parts distinct to read each machine's"
-            + " file of a main input");
+            + " file of a main input. The different parts of a side input need different names");
   }
 
   private SourcePart shareHolders(SourcePart part) {
