@@ -38,5 +38,4 @@ On real processes, 467 random jobs with `--where`, invalid rows, weight ranges, 
 - After a collision, a replan could choose limits that left no round for it, and the accepted job failed with `ROUND_LIMIT_EXCEEDED`. Reproduced in process, and fixed:
   the driver asks `JobProgram.admitsLimits`, and otherwise waits for its workers. `collisionRejectsLimitsThatLeaveNoRoundForIt` and `waitsForWorkersWhoseLimitsTheProgramAdmits` test that.
 - With string ids, two leading replans dropped the dictionary's tasks. Taking the last leading limits ends that too.
-- After a replan for fewer machines, a stored page can exceed a task's `bufferedRecords`. Reproduced in process, also for the input's pages (562 records against 486), and not fixed.
-  A reader buffers one page of any size, so the result is unaffected, but the task holds more records than it has declared. `ReplanSequenceTest` therefore keeps its machine count.
+- After a replan for fewer machines, a stored page could exceed a task's `bufferedRecords` (562 records against 486). It has [its own entry](../input-fraction/replan-page-exceeds-buffer.md).

@@ -25,24 +25,25 @@ record CollectNamesTask(DictionaryPlan plan) implements NameTask {
                 & -TaskMemory.ALIGNMENT_BYTES;
     NamePartitioner partitioner = new NamePartitioner(context, plan, memoryBytes - cacheBytes);
     if (textTypes == null) {
-      copyInputs(context, VertexIdEncoder.BINDING_TYPES, partitioner);
+      copyInputs(context, new RecordBatch(VertexIdEncoder.BINDING_TYPES), partitioner);
     } else {
       VertexIdEncoder encoder =
           new VertexIdEncoder(
               textTypes, plan.hash(), context.getMemory(), cacheBytes, _ -> {}, partitioner);
-      copyInputs(context, textTypes, encoder);
+      // The encoder sizes its cache slots by batch, and a rerun may read other batch boundaries.
+      copyInputs(context, new RecordBatch(textTypes, 1), encoder);
       encoder.flushBindings();
     }
     partitioner.writeRuns();
     return new byte[0];
   }
 
-  private void copyInputs(TaskContext context, List<ColumnType> types, RecordWriter writer) {
+  private void copyInputs(TaskContext context, RecordBatch buffer, RecordWriter writer) {
     plan.scanBatches(
         context,
         0,
         context.getInputs().size(),
-        new RecordBatch(types),
+        buffer,
         batch -> {
           writer.writeBatch(batch);
           return true;

@@ -51,12 +51,12 @@ class ReplanSequenceTest {
   private static final int COLLIDING_HASH_BITS = 12;
   private static final int MAX_REPLAN_COUNT = 3;
   private static final List<ClusterLimits> LIMITS =
-      List.of(createLimits(64, 8 << 20, 0.35), createLimits(64, 2 << 20, 0.35).withMaxSlotCount(5));
+      List.of(createLimits(64, 8 << 20, 0.35), createLimits(24, 2 << 20, 0.35).withMaxSlotCount(5));
 
   /** On a large graph, these give the algorithms several rounds of their own. */
   private static final List<ClusterLimits> TIGHT_LIMITS =
       List.of(
-          createLimits(64, 2500 << 10, 0.15),
+          createLimits(128, 2500 << 10, 0.15),
           createLimits(64, 2000 << 10, 0.15).withMaxSlotCount(5));
 
   private static final int LARGE_ROW_COUNT = 100_000;

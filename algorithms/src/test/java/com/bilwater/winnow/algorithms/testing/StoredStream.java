@@ -56,7 +56,7 @@ final class StoredStream {
   private int startedRunCount;
 
   StoredStream(OutputKind kind, RecordCap cap) {
-    maxPageRows = kind.isCapped() ? Math.max(1, cap.bufferedRecords() / 8) : Long.MAX_VALUE;
+    maxPageRows = kind.isCapped() ? cap.getMaxPageRecords() : Long.MAX_VALUE;
   }
 
   /** Stores {@code table} as a loaded input from {@code firstRow} on. */

@@ -35,6 +35,18 @@ public record RecordCap(
   /** Copies of the input that plans get before blocks grow past their minimum. */
   private static final double PLANNED_COPIES = STORED_COPIES * 5 / 6;
 
+  /** A page has an eighth of the smallest share of tasks, which is an eighth of the cap. */
+  private static final int PAGES_PER_CAP = 64;
+
+  /**
+   * Returns the limit for one page. It does not depend on the machine count, so the tasks of a plan
+   * for fewer machines, whose {@code bufferedRecords} are lower, can buffer the stored pages.
+   */
+  public int getMaxPageRecords() {
+    long totalRecords = bufferedRecords + writeBufferRecords + storedRecords;
+    return Math.clamp(totalRecords / PAGES_PER_CAP, 1, Integer.MAX_VALUE);
+  }
+
   /** Returns the sum of the cap's shares, or {@link Long#MAX_VALUE} if there is no cap. */
   public static long computeTotalRecords(double fraction, long recordCount) {
     return fraction >= 1

@@ -68,7 +68,7 @@ public interface TaskContext {
    * Starts a run, and ends the previous run of the same {@code kind}. Runs may have different
    * column types. Each written batch becomes one page, or several where a limit requires it, so the
    * batch size bounds the buffer that a reader needs. A page of capped records never has more than
-   * an eighth of {@code RecordCap.bufferedRecords}, in the job's input too.
+   * an eighth of {@code RecordCap.bufferedRecords}, in the job's input and after a replan too.
    */
   RecordWriter startRun(OutputKind kind, int partition);
 

@@ -38,8 +38,6 @@ final class GrantAllocator {
   /** Keeps the reservation of a remote block near the size at which its writer ends it. */
   private static final long MAX_BLOCK_RECORDS = 1 << 22;
 
-  private static final int PAGES_PER_BUFFER = 8;
-
   /** About as many records as a writer's buffer holds. */
   private static final long MAX_WRITE_BUFFER_RECORDS = 1 << 17;
 
@@ -234,7 +232,7 @@ final class GrantAllocator {
         grant.describeRanges(),
         getMinBlockRecords(expectedRecords),
         getMaxBlockRecords(),
-        Math.clamp(placement.getCap().bufferedRecords() / PAGES_PER_BUFFER, 1, Integer.MAX_VALUE),
+        placement.getCap().getMaxPageRecords(),
         attempt.writeBufferRecords,
         attempt.output.durable,
         attempt.task.stage.copiesDeferrable);
