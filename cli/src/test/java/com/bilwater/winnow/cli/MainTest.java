@@ -166,6 +166,16 @@ class MainTest {
         .contains(expectedText);
   }
 
+  /** A matching of more than 4 edges per vertex takes several rounds. */
+  @ParameterizedTest
+  @CsvSource({"--sparse-ids --vertices 100000", "--sparse-ids", "--id-type integer"})
+  void planCoversTheFewestVerticesThatLoadingCanFind(String options) {
+    String plan = "plan matching --records 435000 --workers 2 --memory 256m " + options;
+
+    assertThat(runCommand(0, plan)).contains("sample weights");
+    assertThat(runCommand(3, plan + " --max-rounds 2")).contains("ROUND_LIMIT_EXCEEDED");
+  }
+
   @Test
   void planNamesTheInputFractionThatAnUploadNeeds() {
     String plan =

@@ -32,7 +32,9 @@ final class MatchingPlan {
   static final String RANK_ROUND = "match by rank";
   static final String LIST_ROUND = "list unmatched";
   static final String AUGMENT_ROUND = "augment pairs";
-  static final int MAX_WINDOW_COUNT = 64;
+
+  /** The catalog stores the bounds of each planned round, so their number is limited. */
+  static final int MAX_WINDOW_COUNT = 1024;
 
   private static final int MAX_ONE_LEVEL_FETCHES = 4000;
 

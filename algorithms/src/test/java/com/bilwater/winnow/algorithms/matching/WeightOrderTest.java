@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import java.util.stream.LongStream;
 import static com.bilwater.winnow.algorithms.matching.MatchingAlgorithmTest.checkMaximalMatching;
 import static com.bilwater.winnow.algorithms.matching.MatchingAlgorithmTest.getPairs;
 import static com.bilwater.winnow.algorithms.matching.MatchingAlgorithmTest.matchSequentially;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -54,6 +56,26 @@ class WeightOrderTest {
 
     assertThat(getPairs(outcome))
         .isEqualTo(matchSequentially(sortByWeight(readEdges(input.records()))));
+    assertThat(outcome.metrics().labels()).containsEntry("exact_weight_order", "true");
+  }
+
+  @Test
+  void staysInWeightOrderBeyond64Rounds() {
+    int vertexCount = 2600;
+    long[] pairs =
+        LongStream.range(0, vertexCount * vertexCount)
+            .filter(pair -> pair / vertexCount < pair % vertexCount)
+            .toArray();
+    JobInput input =
+        JobInput.createEdges(
+            Arrays.stream(pairs).map(pair -> pair / vertexCount).toArray(),
+            Arrays.stream(pairs).map(pair -> pair % vertexCount).toArray(),
+            Arrays.stream(pairs).asDoubleStream().toArray());
+
+    JobOutcome outcome =
+        runJob(createSpec("matching", 9, Map.of()).withMaxRounds(Integer.MAX_VALUE), input, LARGE);
+
+    assertThat(outcome.rounds()).hasSizeGreaterThan(64);
     assertThat(outcome.metrics().labels()).containsEntry("exact_weight_order", "true");
   }
 

@@ -87,7 +87,7 @@ public final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--vertices",
       paramLabel = "N",
-      description = "Graphs: the number of vertices. Default: the worst case, 2 x M.")
+      description = "Graphs: the number of vertices. Default: the worst case up to 2 x M.")
   private @Nullable Long vertexCount;
 
   @Option(names = "--tls", description = "The nodes use TLS, which leaves 14 MiB less for tasks.")
@@ -136,19 +136,20 @@ public final class PlanCommand implements Callable<Integer> {
     UsageException.requireRange("--dimensions", dimensionCount, 1, InputLimits.MAX_DIMENSION_COUNT);
     Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(type);
     JobSpec spec = job.createSpec(type, "input", Path.of(""));
-    InputStatistics statistics =
+    List<InputStatistics> inputs =
         algorithm.getInputShape() == InputShape.EDGES
-            ? describeGraph(spec.inputOptions())
-            : describePoints(spec.inputOptions());
-    Map<String, SideTable> tables =
-        sideInputs.describeTables(algorithm, spec, statistics, getVertexCount());
+            ? describeGraphs(algorithm, spec)
+            : List.of(addSideTables(algorithm, spec, describePoints(spec.inputOptions()), 0));
     Map<String, Long> sideInputRows = new TreeMap<>();
-    tables.forEach((name, table) -> sideInputRows.put(name, table.recordCount()));
+    inputs.getFirst().sideTables().forEach((name, table) -> sideInputRows.put(name, table.recordCount()));
     ClusterLimits limits = createLimits(spec).withExtraInputCopies(spec.countExtraInputReplicas());
     JobPlan plan = new JobPlan(List.of(), 0, 0, 0);
     Reason reason = null;
     try {
-      plan = Admission.admitJob(algorithm, spec, statistics.withSideTables(tables), limits);
+      plan =
+          inputs.stream()
+              .map(statistics -> Admission.admitJob(algorithm, spec, statistics, limits))
+              .reduce(plan, JobPlan::includePlan);
     } catch (WinnowException refusal) {
       reason = refusal.getReason();
     }
@@ -193,25 +194,45 @@ public final class PlanCommand implements Callable<Integer> {
         : limits.withTaskMemory(Math.min(spec.taskMemoryBytes(), taskMemoryBytes));
   }
 
-  private long getVertexCount() {
-    return vertexCount == null ? 2 * recordCount : vertexCount;
+  /**
+   * Returns the statistics that loading can produce, the most vertices first. Those need the most
+   * memory, but a denser graph can need more rounds.
+   */
+  private List<InputStatistics> describeGraphs(Algorithm algorithm, JobSpec spec) {
+    long maxCount = Objects.requireNonNullElse(vertexCount, 2 * recordCount);
+    UsageException.requireRange("--vertices", maxCount, Math.min(1, recordCount), 1L << 47);
+    ColumnType idType =
+        "string".equalsIgnoreCase(spec.inputOptions().idType())
+            ? ColumnType.STRING
+            : ColumnType.INT64;
+    List<InputStatistics> graphs = new ArrayList<>();
+    long count = maxCount;
+    do {
+      // Loading counts consecutive ids exactly, and bounds others with a sketch.
+      List<Long> bounds =
+          sparseIds || idType == ColumnType.STRING
+              ? List.of(DistinctCountSketch.predictUpperBound(count), count)
+              : List.of(count);
+      for (long bound : bounds) {
+        graphs.add(addSideTables(algorithm, spec, describeGraph(idType, count, bound), count));
+      }
+      count /= 2;
+    } while (vertexCount == null && count > Math.sqrt((double) recordCount));
+    return graphs;
   }
 
-  private InputStatistics describeGraph(InputOptions options) {
-    long vertices = getVertexCount();
-    UsageException.requireRange("--vertices", vertices, Math.min(1, recordCount), 1L << 47);
-    ColumnType idType =
-        "string".equalsIgnoreCase(options.idType()) ? ColumnType.STRING : ColumnType.INT64;
+  private InputStatistics addSideTables(
+      Algorithm algorithm, JobSpec spec, InputStatistics statistics, long vertices) {
+    return statistics.withSideTables(
+        sideInputs.describeTables(algorithm, spec, statistics, vertices));
+  }
+
+  private InputStatistics describeGraph(ColumnType idType, long vertices, long maxVertexCount) {
     List<Column> columns =
         List.of(
             new Column("source", idType),
             new Column("target", idType),
             new Column("weight", ColumnType.FLOAT64));
-    // Loading counts consecutive ids exactly, and bounds others with a sketch.
-    long maxVertexCount =
-        sparseIds || idType == ColumnType.STRING
-            ? DistinctCountSketch.predictUpperBound(vertices)
-            : vertices;
     return new InputStatistics(
         new InputSchema(columns, true, false, 0),
         recordCount,

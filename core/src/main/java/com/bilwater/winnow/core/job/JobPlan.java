@@ -1,5 +1,6 @@
 package com.bilwater.winnow.core.job;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,4 +12,20 @@ import java.util.List;
  * @param resultBytes one replica of all tables of the result
  */
 public record JobPlan(
-    List<RoundBound> rounds, long storedRecords, long diskBytes, long resultBytes) {}
+    List<RoundBound> rounds, long storedRecords, long diskBytes, long resultBytes) {
+  /** Returns bounds that also hold for {@code other}. The longer plan names the rounds. */
+  public JobPlan includePlan(JobPlan other) {
+    if (other.rounds.size() > rounds.size()) {
+      return other.includePlan(this);
+    }
+    List<RoundBound> bounds = new ArrayList<>(rounds);
+    for (int index = 0; index < other.rounds.size(); index++) {
+      bounds.set(index, rounds.get(index).includeBound(other.rounds.get(index)));
+    }
+    return new JobPlan(
+        bounds,
+        Math.max(storedRecords, other.storedRecords),
+        Math.max(diskBytes, other.diskBytes),
+        Math.max(resultBytes, other.resultBytes));
+  }
+}
