@@ -1,5 +1,6 @@
 package com.bilwater.winnow.core.system;
 
+import java.util.function.BooleanSupplier;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import com.bilwater.winnow.runtime.NodeLocal;
@@ -22,7 +23,8 @@ public final class CpuPriority {
   /** Gives a thread a sixth of the normal weight. */
   static final int NICE_INCREMENT = 8;
 
-  private static final ScopedValue<Boolean> LOW_PRIORITY = ScopedValue.newInstance();
+  private static final int PRIO_PROCESS = 0;
+  private static final ScopedValue<BooleanSupplier> LOW_PRIORITY = ScopedValue.newInstance();
   private static final NodeLocal<Executor> NORMAL_THREAD =
       new NodeLocal<>(() -> NodeRuntime.getCurrent().startEventLoop("thread-starter"));
 
@@ -41,13 +43,13 @@ public final class CpuPriority {
               if (supported) {
                 var _ = addNiceValue(niceValue - addNiceValue(0));
               }
-              ScopedValue.where(LOW_PRIORITY, true).run(action);
+              ScopedValue.where(LOW_PRIORITY, () -> true).run(action);
             });
   }
 
-  /** Returns whether the calling thread comes from {@link #createLowPriorityFactory}. */
+  /** Returns whether the calling thread has the low priority. */
   public static boolean isLowPriorityThread() {
-    return LOW_PRIORITY.isBound();
+    return LOW_PRIORITY.isBound() && LOW_PRIORITY.get().getAsBoolean();
   }
 
   /**
@@ -74,9 +76,41 @@ public final class CpuPriority {
     }
   }
 
+  /** Lets another thread give the low priority to a thread of normal priority, for good. */
+  public static final class Demotion {
+    private volatile boolean applied;
+
+    /** Runs {@code action} on the thread to which {@link #demoteThread} may apply. */
+    public void runAction(Runnable action) {
+      ScopedValue.where(LOW_PRIORITY, (BooleanSupplier) this::isApplied).run(action);
+    }
+
+    public boolean isApplied() {
+      return applied;
+    }
+
+    /**
+     * Demotes the thread that is in {@link #runAction}, and has the Linux id {@code threadId}. If
+     * the kernel refuses, its nice value stays.
+     */
+    public void demoteThread(int threadId) {
+      applied = true;
+      try {
+        int niceValue = (int) Libc.GET_PRIORITY.invokeExact(PRIO_PROCESS, threadId);
+        var _ = (int) Libc.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue + NICE_INCREMENT);
+      } catch (Throwable e) {
+        throw new IllegalStateException("Cannot raise the nice value of thread " + threadId, e);
+      }
+    }
+  }
+
   /** Linked on first use. */
   private static final class Libc {
     static final MethodHandle NICE =
         NativeFunctions.linkFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    static final MethodHandle GET_PRIORITY =
+        NativeFunctions.linkFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+    static final MethodHandle SET_PRIORITY =
+        NativeFunctions.linkFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   }
 }

@@ -75,8 +75,10 @@ final class TaskScheduler implements AutoCloseable {
   private final ExecutorService longTaskThreads =
       runtime.createCachedPool(
           CpuPriority.createLowPriorityFactory("task-"), Duration.ofMinutes(1));
-  private final ExecutorService shortTaskThreads =
-      runtime.createCachedPool(runtime.createThreadFactory("task-short-"), Duration.ofMinutes(1));
+
+  /** The last pool takes new tasks. The others have a demoted thread, which cannot be reused. */
+  private final List<ExecutorService> shortTaskPools = new ArrayList<>(List.of(createShortTaskPool()));
+
   private final ScopedLock lock = new ScopedLock();
   private final Condition samplingRequired = lock.newCondition();
   private final Thread samplerThread;
@@ -96,6 +98,10 @@ final class TaskScheduler implements AutoCloseable {
             pool, sharedBytes, 2 * coreCount + 2, this::hasHeapFor, shares::getServiceNanos);
     this.sharedBytes = sharedBytes;
     samplerThread = runtime.startThread("task-sampler", this::runSampler);
+  }
+
+  private ExecutorService createShortTaskPool() {
+    return runtime.createCachedPool(runtime.createThreadFactory("task-short-"), Duration.ofMinutes(1));
   }
 
   /** Queues {@code task}; call {@link #startTasks} after the last task of a batch. */
@@ -135,7 +141,8 @@ final class TaskScheduler implements AutoCloseable {
         TaskQueue.Admission<Task> admitted = admission;
         Runnable action = () -> runTask(admitted, running);
         if (running.demand.isLatencyBound()) {
-          CpuPriority.runAtNormalPriority(() -> shortTaskThreads.execute(action));
+          ExecutorService threads = shortTaskPools.getLast();
+          CpuPriority.runAtNormalPriority(() -> threads.execute(() -> running.demotion.runAction(action)));
         } else {
           longTaskThreads.execute(action);
         }
@@ -157,15 +164,18 @@ final class TaskScheduler implements AutoCloseable {
   @Override
   public void close() {
     samplerThread.interrupt();
+    List<ExecutorService> threadPools = new ArrayList<>(List.of(longTaskThreads));
     try (var _ = lock.acquireLock()) {
-      longTaskThreads.shutdownNow();
-      shortTaskThreads.shutdownNow();
+      threadPools.addAll(shortTaskPools);
+      threadPools.forEach(ExecutorService::shutdownNow);
     }
     try {
-      if (runtime.awaitTermination(longTaskThreads, Duration.ofSeconds(STOP_TIMEOUT_SECONDS))
-          && runtime.awaitTermination(shortTaskThreads, Duration.ofSeconds(STOP_TIMEOUT_SECONDS))) {
-        pool.close();
+      for (ExecutorService threads : threadPools) {
+        if (!runtime.awaitTermination(threads, Duration.ofSeconds(STOP_TIMEOUT_SECONDS))) {
+          return;
+        }
       }
+      pool.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -273,13 +283,26 @@ final class TaskScheduler implements AutoCloseable {
       if (task.sampleThread()) {
         delayNanos = CONFIRMATION_INTERVAL_NANOS;
       }
+      if (isFavored(task) && !longTaskThreads.isShutdown() && task.demoteAfterTimeSlice()) {
+        shortTaskPools.getLast().shutdown();
+        shortTaskPools.removeIf(ExecutorService::isTerminated);
+        shortTaskPools.add(createShortTaskPool());
+      }
     }
     startTasks();
     return delayNanos;
   }
 
   private boolean isSamplingRequired() {
-    return queue.getSize() > 0 || prioritiesMixed;
+    return queue.getSize() > 0 || prioritiesMixed || runningTasks.stream().anyMatch(this::isFavored);
+  }
+
+  /** Returns whether {@code task} has the normal CPU priority on a core that groups must share. */
+  private boolean isFavored(RunningTask task) {
+    return runtime.hasNativeAccess()
+        && task.demand.isLatencyBound()
+        && runningTasks.stream().anyMatch(task::isFavoredOver)
+        && runningTasks.stream().mapToInt(running -> running.task.getThreadCount()).sum() > coreCount;
   }
 
   /** Returns a task that must make room for the first queued one, and marks it as evicted. */

@@ -35,19 +35,32 @@ final class ThreadStateProbe implements AutoCloseable {
     return buffer[index + 2] == 'R';
   }
 
+  /** Returns the kernel's id of the thread, or -1 if the kernel does not report it. */
+  synchronized int readThreadId() {
+    String line = readStatusLine();
+    return line == null ? -1 : Integer.parseInt(line.substring(0, line.indexOf(' ')));
+  }
+
   /** Returns the CPU time of the thread in clock ticks, or -1 if the kernel does not report it. */
   synchronized long readCpuTicks() {
-    if (statusFile == null) {
+    String line = readStatusLine();
+    if (line == null) {
       return -1;
+    }
+    // The user and system times are the 12th and 13th fields after the name.
+    String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 14);
+    return Long.parseLong(fields[11]) + Long.parseLong(fields[12]);
+  }
+
+  private @Nullable String readStatusLine() {
+    if (statusFile == null) {
+      return null;
     }
     try {
       statusFile.seek(0);
-      String line = statusFile.readLine();
-      // The user and system times are the 12th and 13th fields after the name.
-      String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 14);
-      return Long.parseLong(fields[11]) + Long.parseLong(fields[12]);
+      return statusFile.readLine();
     } catch (IOException e) {
-      return -1;
+      return null;
     }
   }
 

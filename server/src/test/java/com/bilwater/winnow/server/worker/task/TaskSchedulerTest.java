@@ -1,5 +1,15 @@
 package com.bilwater.winnow.server.worker.task;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import com.bilwater.winnow.protocol.message.Attempt;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.memory.MemoryPool;
@@ -13,11 +23,18 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class TaskSchedulerTest {
   private static final int CORE_COUNT = 8;
+  private static final int MAX_NICE_VALUE = 19;
+  private static final int NICE_FIELD_INDEX = 16;
 
-  private record BlockedTask(int threadCount, Semaphore finishPermits)
+  private record BlockedTask(int threadCount, Semaphore finishPermits, Runnable action)
       implements TaskScheduler.Task {
+    BlockedTask(int threadCount, Semaphore finishPermits) {
+      this(threadCount, finishPermits, () -> {});
+    }
+
     @Override
     public void runTask(MemoryReservation memory) {
+      action.run();
       finishPermits.acquireUninterruptibly();
     }
 
@@ -82,6 +99,45 @@ class TaskSchedulerTest {
       tasks.forEach(task -> task.finishPermits().release());
 
       assertThat(load).isEqualTo(new TaskLoad(3, CORE_COUNT - 3, 0));
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void demotesALongTaskOfANarrowStageBesideAnotherGroup() throws Exception {
+    int normalValue = readNiceValue();
+    assumeTrue(normalValue < MAX_NICE_VALUE);
+    Semaphore finishPermits = new Semaphore(0);
+    BlockingQueue<Integer> niceValues = new LinkedBlockingQueue<>();
+    Runnable computation =
+        () -> {
+          while (readNiceValue() == normalValue && !Thread.currentThread().isInterrupted()) {
+            Thread.onSpinWait();
+          }
+          niceValues.add(readNiceValue());
+        };
+    var narrow = new TaskDemand(new ShareGroup(0, 1), Attempt.NARROW_STAGE_URGENCY, 0, false);
+    try (TaskScheduler scheduler = new TaskScheduler(new MemoryPool(4096), 4096, 1)) {
+      scheduler.enqueueTask(new BlockedTask(1, new Semaphore(1), computation), narrow);
+      scheduler.enqueueTask(
+          new BlockedTask(1, finishPermits), new TaskDemand(new ShareGroup(0, 2), 0, 0, false));
+      scheduler.startTasks();
+      assertThat(niceValues.take()).isGreaterThan(normalValue);
+
+      finishPermits.release();
+      scheduler.enqueueTask(
+          new BlockedTask(1, new Semaphore(1), () -> niceValues.add(readNiceValue())), narrow);
+      scheduler.startTasks();
+      assertThat(niceValues.take()).as("the next task's nice value").isEqualTo(normalValue);
+    }
+  }
+
+  private static int readNiceValue() {
+    try {
+      String status = Files.readString(Path.of("/proc/thread-self/stat"));
+      return Integer.parseInt(status.replaceFirst(".*\\) ", "").split(" ", -1)[NICE_FIELD_INDEX]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
