@@ -1,5 +1,7 @@
 package com.bilwater.winnow.algorithms.attributes;
 
+import com.bilwater.winnow.core.data.Ipv4Addresses;
+import java.nio.charset.StandardCharsets;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.statistics.InputSchema;
@@ -75,16 +77,25 @@ final class ExcludingReader implements RecordReader {
   private void requireVertices(int start, int count) {
     for (int index = 0; index < 2 * count; index++) {
       if (codes[index] == 0) {
-        String record =
-            hasRowNumbers
-                ? "record " + (source.getBatchOffset() + start + index % count + 1)
-                : "a record";
-        throw TableLayout.createMissingVertexError(
-            table.getLayout().named()
-                ? "it lacks the %s of %s".formatted(index < count ? "source" : "target", record)
-                : "it lacks " + ids[index]);
+        throw createRefusal(ids[index], index < count ? "source" : "target", start + index % count);
       }
     }
+  }
+
+  private MissingVertexException createRefusal(long id, String endpoint, int row) {
+    if (!table.getLayout().named()) {
+      return new MissingVertexException("it lacks " + id);
+    }
+    if (Ipv4Addresses.isAddress(id)) {
+      byte[] text = new byte[Ipv4Addresses.MAX_TEXT_BYTES + Long.BYTES];
+      int length = Ipv4Addresses.writeAddress(text, 0, id);
+      return new MissingVertexException("it lacks " + new String(text, 0, length, StandardCharsets.US_ASCII));
+    }
+    // The dictionary of names exists only after the first round, which reads the numbered rows.
+    return hasRowNumbers
+        ? new MissingVertexException(
+            "it lacks the %s of record %d".formatted(endpoint, source.getBatchOffset() + row + 1))
+        : new MissingVertexException(id);
   }
 
   private void replaceEdges(long[] targets, int start, int count) {

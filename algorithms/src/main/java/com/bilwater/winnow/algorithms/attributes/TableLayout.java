@@ -53,12 +53,12 @@ record TableLayout(
     boolean named = ids.textBytes() > 0;
     VertexDomain domain = VertexDomain.create(statistics);
     if (table.recordCount() == 0) {
-      throw createMissingVertexError("the table has no rows");
+      throw new MissingVertexException("the table has no rows");
     }
     // Where any side input or the input has names, the range is that of all hashes.
     boolean exactRange = !named || domain.minId() >= 0;
     if (exactRange && (domain.minId() < ids.minInteger() || domain.maxId() > ids.maxInteger())) {
-      throw createMissingVertexError(
+      throw new MissingVertexException(
           "it lacks " + (domain.minId() < ids.minInteger() ? domain.minId() : domain.maxId()));
     }
     List<Attribute> attributes = new ArrayList<>();
@@ -87,12 +87,6 @@ record TableLayout(
         ? new TableLayout(
             hashKey, true, domain.minId(), domain.maxId(), domain.getIdCount(), attributes, named)
         : sparse;
-  }
-
-  static WinnowException createMissingVertexError(String detail) {
-    return new WinnowException(
-        ErrorCode.INPUT_INCOMPLETE,
-        "--vertex-table must have every id of the input, but " + detail + "; add the missing rows");
   }
 
   /** Returns the size of the codes of one vertex. */

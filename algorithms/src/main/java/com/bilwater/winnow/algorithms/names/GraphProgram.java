@@ -56,12 +56,12 @@ final class GraphProgram implements JobProgram {
 
   @Override
   public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
-    return wrapTasks(program.planReduceTasks(mapOutput));
+    return wrapTasks(program.planReduceTasks(MissingNameTask.requireComplete(mapOutput)));
   }
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
-    return wrapStep(program.planNextStep(mapOutput, reduceOutput));
+    return wrapStep(program.planNextStep(mapOutput, MissingNameTask.requireComplete(reduceOutput)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.algorithms.attributes.MissingVertexException;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -27,10 +28,14 @@ record GraphTask(
 
   @Override
   public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
+    try {
     return graphAlgorithm.runTask(
         arguments,
         plan == null && sideNames.isEmpty()
             ? context
             : IntegerIdContext.wrapContext(context, this));
+    } catch (MissingVertexException e) {
+      return MissingNameTask.encodeSummary(e.findUnresolvedId().orElseThrow(() -> e));
+    }
   }
 }

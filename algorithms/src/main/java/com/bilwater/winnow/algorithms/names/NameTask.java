@@ -10,6 +10,7 @@ sealed interface NameTask
         CollectSideNamesTask,
         DictionaryTask,
         GraphTask,
+        MissingNameTask,
         RecountProgram.MergeTask,
         RecountProgram.SketchTask,
         ResolveNamesTask {

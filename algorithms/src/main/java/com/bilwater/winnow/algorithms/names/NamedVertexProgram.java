@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.names;
 
+import java.util.OptionalLong;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -129,6 +130,11 @@ final class NamedVertexProgram implements JobProgram {
   @Override
   public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
     if (dictionaryBuilt) {
+      OptionalLong missingId = MissingNameTask.findMissingId(mapOutput);
+      if (missingId.isPresent()) {
+        var task = new MissingNameTask(plan, missingId.getAsLong(), collidingNames.size());
+        return List.of(plan.planTask(task, allNames));
+      }
       return graphResult == null ? graphProgram.planReduceTasks(mapOutput) : List.of();
     }
     List<TaskPlan> tasks =

@@ -323,13 +323,16 @@ class DifferentAttributeAlgorithmTest {
 
   @ParameterizedTest
   @CsvSource({
-    "DENSE, 0, lacks -7",
-    "DENSE, 1507, lacks 1500",
-    "SPARSE, 1, it lacks",
-    "NAME, 9, of record"
+    "DENSE, 0, false, lacks -7",
+    "DENSE, 1507, false, lacks 1500",
+    "SPARSE, 1, false, it lacks",
+    "NAME, 9, false, of record",
+    "NAME, 9, true, lacks 'site-9';",
+    "ADDRESS, 259, false, lacks 10.0.1.3;",
+    "ADDRESS, 259, true, lacks 10.0.1.3;"
   })
-  void refusesAnIdThatTheTableLacks(IdKind kind, int absentVertex, String expectedText) {
-    JobSpec spec = addOptions(createSpec("matching", SEED, Map.of()));
+  void refusesAnIdThatTheTableLacks(IdKind kind, int absentVertex, boolean combinesPairs, String expectedText) {
+    JobSpec spec = addOptions(createSpec("matching", SEED, combinesPairs ? Map.of("pair_weight", "median") : Map.of()));
     RecordTable table =
         createTable(
             kind, IntStream.range(0, VERTEX_COUNT).filter(vertex -> vertex != absentVertex));
