@@ -5,11 +5,13 @@ const sumSeconds = (steps) => steps.reduce((sum, step) => sum + step.seconds, 0)
 
 export const fetchExplanation = (api, jobId) => api.fetchJson(`/v1/jobs/${jobId}/explanation`);
 
-/** Names the job that ended a batch, with its longest step. */
-export function describeDecidingJob({ id, name, steps }) {
+/** Names the job that ended a batch, with its longest step and a late submission. */
+export function describeDecidingJob({ id, name, steps, submitted_at_millis }, batchStartMillis) {
+  const delaySeconds = (submitted_at_millis - batchStartMillis) / 1000;
   const step = steps.toSorted((left, right) => right.seconds - left.seconds)[0];
   return createElement("p", {}, "Decided by ", createElement("a", { href: `#jobs/${id}` }, createName(name || `job ${id}`)),
-    step ? `, whose longest step was ${step.name} (${formatSeconds(step.seconds)}${step.worker ? `, slowest on ${step.worker}` : ""}).` : ".");
+    step ? `, whose longest step was ${step.name} (${formatSeconds(step.seconds)}${step.worker ? `, slowest on ${step.worker}` : ""}).` : ".",
+    delaySeconds > (step?.seconds ?? 0) ? ` It was submitted ${formatSeconds(delaySeconds)} after the batch's first job.` : "");
 }
 
 export function createStepTable({ steps }) {

@@ -51,7 +51,7 @@ async function explainBatch(api, batch, jobs) {
   if (!explanationsByJob.has(key)) {
     explanationsByJob.set(key, await fetchExplanation(api, job.id));
   }
-  return describeDecidingJob(explanationsByJob.get(key));
+  return describeDecidingJob(explanationsByJob.get(key), batch.start_millis);
 }
 
 async function renderBatch(api, batch, jobs) {

@@ -41,14 +41,14 @@ function layOutAxis({ name, middle, limit }, pixelCount, scale, tickSpacing) {
 
 /** Plots a result table whose columns are the center's number, two coordinates, point_count and further statistics. */
 export function createCenterPlot(csv, input) {
-  // A quoted name may contain any character, but the rows have only numbers.
+  // A quoted name may contain any character, and so may a candidate's id, which follows the plotted numbers.
   const field = '("(?:[^"]|"")*"|[^,"\\n]*)';
   // In a result of release 2.0.0, a coordinate may be named point_count too.
   const header = new RegExp(`^center,${field},${field},point_count(?:,(?!point_count[,\\n])${field})*\\n`).exec(csv);
   if (!header) {
     return [];
   }
-  const rows = csv.slice(header[0].length).trim().split("\n").map((line) => line.split(",").map(Number));
+  const rows = csv.slice(header[0].length).replaceAll(/"[^"]*"/g, "").trim().split("\n").map((line) => line.split(",").map(Number));
   const geographic = input.metric === "geographic";
   // A geographic result has the latitude first.
   const [x, y] = (geographic ? [2, 1] : [1, 2]).map((index) => {

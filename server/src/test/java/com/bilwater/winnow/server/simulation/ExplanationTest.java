@@ -1,5 +1,8 @@
 package com.bilwater.winnow.server.simulation;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -78,5 +81,40 @@ class ExplanationTest extends ScriptedScenario {
 
     assertThat(finishJob().reruns())
         .anyMatch(rerun -> rerun.worker().equals(victimId) && rerun.step().startsWith("round 2"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CRASH", "PAUSE"})
+  void namesTheFaultyWorkerInsteadOfTheOneThatRerunsItsTask(FaultInjector.Fault fault) {
+    startJob();
+    String victimId = waitForDelayedWorker();
+    faults.injectFault(fault, cluster.getWorker(victimId), 60_000);
+
+    JobExplanation explanation = finishJob();
+
+    assertThat(findDelayedStep(explanation).worker()).isEqualTo(victimId);
+    assertThat(explanation.reruns())
+        .anyMatch(rerun -> rerun.worker().equals(victimId) && rerun.step().endsWith("(reduce)"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A step names the worker of its last task, although its status waited for the driver",
+      withExceptions = AssertionError.class)
+  void namesAPausedDriverHost() {
+    startJob();
+    var _ = waitForDelayedWorker();
+    loop.advanceTime(DELAY_MILLIS - 500);
+    SimulatedWorker host = getDriverHost();
+    faults.injectFault(FaultInjector.Fault.PAUSE, host, 1500);
+
+    assertThat(findDelayedStep(finishJob()).worker()).isEqualTo(host.info.id());
+  }
+
+  private static JobExplanation.Step findDelayedStep(JobExplanation explanation) {
+    return explanation.steps().stream()
+        .filter(step -> step.name().matches("round 2.*\\(reduce\\)"))
+        .max(Comparator.comparingDouble(JobExplanation.Step::seconds))
+        .orElseThrow();
   }
 }

@@ -159,7 +159,7 @@ class WebPageIT {
         .contains("Decided by " + lastJob.name() + ", whose longest step was ");
     browser.driver().get(pageUrl + "#jobs/" + lastJob.id());
     browser.waitForText("main", "Critical path");
-    assertThat(browser.getText("main")).containsPattern("loading [0-9.]+ s worker");
+    assertThat(browser.getText("main")).containsPattern("loading [0-9.]+ s worker").contains("Reruns after a driver change 0");
   }
 
   @Test
@@ -296,6 +296,33 @@ class WebPageIT {
                         .formatted(anchor))
                 .split(","))
         .toList();
+  }
+
+  /** Returns {@code expression}, in which {@code module} is the page's script {@code name}. */
+  private static Object evaluateModule(String name, String expression) {
+    return browser
+        .driver()
+        .executeAsyncScript(
+            "import('/%s').then((module) => %s).then(arguments[0], arguments[0])".formatted(name, expression));
+  }
+
+  @Test
+  void plotsACenterWhoseCandidateIdHasALineBreak() {
+    String csv = "center,x,y,point_count,id\\n0,1,2,3,\"a\\nb\"\\n1,5,7,3,c\\n";
+
+    assertThat(evaluateModule("plot.js", "module.createCenterPlot('" + csv + "', {})[1].outerHTML"))
+        .asString()
+        .contains("2 centers.")
+        .doesNotContain("NaN");
+  }
+
+  @Test
+  void explainsThePauseBeforeARetriedJob() {
+    String job = "{id: '1', steps: [{name: 'loading', seconds: 1}], submitted_at_millis: 9000}";
+
+    assertThat(evaluateModule("explanation.js", "module.describeDecidingJob(" + job + ", 0).textContent"))
+        .asString()
+        .contains("It was submitted 9");
   }
 
   @Test

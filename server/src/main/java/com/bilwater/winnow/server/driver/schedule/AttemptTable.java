@@ -150,6 +150,9 @@ final class AttemptTable {
   private void addAttempt(TaskAttempt attempt) {
     attempts.put(attempt.id, attempt);
     attempt.task.attempts.add(attempt);
+    if (attempt.task.firstWorker == null) {
+      attempt.task.firstWorker = attempt.worker;
+    }
     WorkerLoad load = loads.getValue(attempt.worker);
     load.attempts.add(attempt);
     load.usedSlotCount += attempt.slotCount;

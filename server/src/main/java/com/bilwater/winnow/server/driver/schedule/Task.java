@@ -69,6 +69,10 @@ public abstract class Task {
   @Nullable TaskOutput output;
   @Nullable WorkerState outputWorker;
 
+  /** The worker of the first attempt, which has delayed the task if another one finishes it. */
+  @Nullable WorkerState firstWorker;
+
+
   /**
    * A worker that has read the same source, and so has it cached or is connected to its holders.
    */

@@ -367,6 +367,10 @@ public final class TaskScheduler {
           context.countReruns(RerunCauses.Cause.LOST_OUTPUT, 1);
         } else if (task.launched) {
           context.countReruns(RerunCauses.Cause.FAILED_ATTEMPT, 1);
+          task.attempts.stream()
+              .filter(attempt -> !attempt.worker.isResponsive())
+              .findFirst()
+              .ifPresent(attempt -> context.recordRerunCause(task.stage.name, attempt.worker, "its worker did not respond"));
         } else {
           speculation.duplicateOnWriter(task);
         }
@@ -527,7 +531,7 @@ public final class TaskScheduler {
       task.stage.recordSuccess(task, runMillis);
       context.timeline.recordTask(
           task.stage.name,
-          attempt.worker,
+          Objects.requireNonNullElse(task.firstWorker, attempt.worker),
           runMillis,
           context.getTimeMillis() - attempt.launchMillis - runMillis);
     }
