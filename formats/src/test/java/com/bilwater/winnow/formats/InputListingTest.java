@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.stores.InputStores;
 import com.bilwater.winnow.stores.listing.InputPattern;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lists the same files from a local directory, as worker parts and from S3. */
 class InputListingTest {
@@ -175,6 +177,27 @@ class InputListingTest {
             () -> store.listFiles(base + glob), ErrorCode.INPUT_AMBIGUOUS, "such as x=1/1.parquet");
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The listing reads no footer, so it takes the part for a stale one",
+      withExceptions = WinnowException.class)
+  void acceptsAnUnlistedPartWithoutARowGroup() throws Exception {
+    String base = createFiles("d/0.parquet").getFirst();
+    byte[] emptyPart = DuckDb.exportParquet(directory, "SELECT 1 AS a, 2 AS b WHERE false", "");
+    Files.write(directory.resolve("d/1.parquet"), emptyPart);
+    Files.writeString(directory.resolve("d/_metadata"), "PAR1\030\0110.parquet");
+
+    assertThat(store.listFiles(base + "d")).isNotEmpty();
+  }
+
+  @Test
+  void advisesToRestoreALostWorkerPart() throws IOException {
+    InputFile part = store.listFiles(createFiles("d/a").get(1) + "d").getFirst();
+    Files.delete(directory.resolve("d/a"));
+
+    MemoryInput.assertRefused(() -> store.openFile(part), ErrorCode.INPUT_NOT_FOUND, "restore it");
   }
 
   /** The summary repeats the path of its one part for each column. */

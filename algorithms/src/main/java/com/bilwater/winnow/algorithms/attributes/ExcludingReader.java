@@ -1,10 +1,10 @@
 package com.bilwater.winnow.algorithms.attributes;
 
 import com.bilwater.winnow.core.data.Ipv4Addresses;
-import java.nio.charset.StandardCharsets;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.statistics.InputSchema;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -89,7 +89,8 @@ final class ExcludingReader implements RecordReader {
     if (Ipv4Addresses.isAddress(id)) {
       byte[] text = new byte[Ipv4Addresses.MAX_TEXT_BYTES + Long.BYTES];
       int length = Ipv4Addresses.writeAddress(text, 0, id);
-      return new MissingVertexException("it lacks " + new String(text, 0, length, StandardCharsets.US_ASCII));
+      return new MissingVertexException(
+          "it lacks " + new String(text, 0, length, StandardCharsets.US_ASCII));
     }
     // The dictionary of names exists only after the first round, which reads the numbered rows.
     return hasRowNumbers

@@ -1,8 +1,6 @@
 package com.bilwater.winnow.algorithms.attributes;
 
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.TaskContext;

@@ -29,11 +29,11 @@ record GraphTask(
   @Override
   public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
     try {
-    return graphAlgorithm.runTask(
-        arguments,
-        plan == null && sideNames.isEmpty()
-            ? context
-            : IntegerIdContext.wrapContext(context, this));
+      return graphAlgorithm.runTask(
+          arguments,
+          plan == null && sideNames.isEmpty()
+              ? context
+              : IntegerIdContext.wrapContext(context, this));
     } catch (MissingVertexException e) {
       return MissingNameTask.encodeSummary(e.findUnresolvedId().orElseThrow(() -> e));
     }

@@ -58,8 +58,13 @@ record MissingNameTask(DictionaryPlan plan, long id, int collidingRunCount) impl
           StringColumn names = batch.getStrings(0);
           for (int row = 0; row < batch.getRowCount(); row++) {
             if (ids.getId(names, row) == id) {
-              String name = new String(names.getBytes(), names.getOffset(row), names.getLength(row), StandardCharsets.UTF_8);
-throw new MissingVertexException("it lacks '%s'".formatted(name));
+              String name =
+                  new String(
+                      names.getBytes(),
+                      names.getOffset(row),
+                      names.getLength(row),
+                      StandardCharsets.UTF_8);
+              throw new MissingVertexException("it lacks '%s'".formatted(name));
             }
           }
           return true;

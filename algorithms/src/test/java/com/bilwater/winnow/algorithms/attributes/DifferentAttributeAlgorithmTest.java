@@ -331,8 +331,12 @@ class DifferentAttributeAlgorithmTest {
     "ADDRESS, 259, false, lacks 10.0.1.3;",
     "ADDRESS, 259, true, lacks 10.0.1.3;"
   })
-  void refusesAnIdThatTheTableLacks(IdKind kind, int absentVertex, boolean combinesPairs, String expectedText) {
-    JobSpec spec = addOptions(createSpec("matching", SEED, combinesPairs ? Map.of("pair_weight", "median") : Map.of()));
+  void refusesAnIdThatTheTableLacks(
+      IdKind kind, int absentVertex, boolean combinesPairs, String expectedText) {
+    JobSpec spec =
+        addOptions(
+            createSpec(
+                "matching", SEED, combinesPairs ? Map.of("pair_weight", "median") : Map.of()));
     RecordTable table =
         createTable(
             kind, IntStream.range(0, VERTEX_COUNT).filter(vertex -> vertex != absentVertex));

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.matching;
 
-import java.util.stream.LongStream;
 import static com.bilwater.winnow.algorithms.matching.MatchingAlgorithmTest.checkMaximalMatching;
 import static com.bilwater.winnow.algorithms.matching.MatchingAlgorithmTest.getPairs;
 import static com.bilwater.winnow.algorithms.matching.MatchingAlgorithmTest.matchSequentially;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

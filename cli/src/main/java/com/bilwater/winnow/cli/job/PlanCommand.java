@@ -26,7 +26,6 @@ import com.bilwater.winnow.core.statistics.DistinctCountSketch;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.OmittedRows;
-import com.bilwater.winnow.core.statistics.SideTable;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.server.driver.input.UploadCap;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
@@ -141,7 +140,10 @@ public final class PlanCommand implements Callable<Integer> {
             ? describeGraphs(algorithm, spec)
             : List.of(addSideTables(algorithm, spec, describePoints(spec.inputOptions()), 0));
     Map<String, Long> sideInputRows = new TreeMap<>();
-    inputs.getFirst().sideTables().forEach((name, table) -> sideInputRows.put(name, table.recordCount()));
+    inputs
+        .getFirst()
+        .sideTables()
+        .forEach((name, table) -> sideInputRows.put(name, table.recordCount()));
     ClusterLimits limits = createLimits(spec).withExtraInputCopies(spec.countExtraInputReplicas());
     JobPlan plan = new JobPlan(List.of(), 0, 0, 0);
     Reason reason = null;

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.core.system;
 
-import java.util.function.BooleanSupplier;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import com.bilwater.winnow.runtime.NodeLocal;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
 
 /**
  * Threads with a higher nice value, for computation that should not delay short requests. It has an
@@ -97,7 +97,8 @@ public final class CpuPriority {
       applied = true;
       try {
         int niceValue = (int) Libc.GET_PRIORITY.invokeExact(PRIO_PROCESS, threadId);
-        var _ = (int) Libc.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue + NICE_INCREMENT);
+        var _ =
+            (int) Libc.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue + NICE_INCREMENT);
       } catch (Throwable e) {
         throw new IllegalStateException("Cannot raise the nice value of thread " + threadId, e);
       }
@@ -109,8 +110,10 @@ public final class CpuPriority {
     static final MethodHandle NICE =
         NativeFunctions.linkFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     static final MethodHandle GET_PRIORITY =
-        NativeFunctions.linkFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+        NativeFunctions.linkFunction(
+            "getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     static final MethodHandle SET_PRIORITY =
-        NativeFunctions.linkFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+        NativeFunctions.linkFunction(
+            "setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   }
 }

@@ -24,7 +24,8 @@ public record JobExplanation(
   /**
    * One stage, or the time between two.
    *
-   * @param worker the first worker of the task that finished last, or the one whose block was replicated last
+   * @param worker the first worker of the task that finished last, or the one whose block was
+   *     replicated last
    * @param lastTaskSeconds the run time of that task
    * @param queueSeconds the time that this task spent in its worker's queue and in messages
    */

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose data is of different histories of the catalog stop, and delete nothing. */
 @Timeout(120)
@@ -296,6 +297,22 @@ class CatalogHistoryTest {
       cluster.waitForResponse(0, "GET", "/metrics", "winnow_workers{state=\"DOWN\"} 1");
       cluster.callApi("POST", "/v1/workers/remove", "{\"worker_id\": \"a\"}", 200);
       cluster.callApi("POST", "/v1/jobs", submission, 200);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the error of a submission names the missing registrations",
+      withExceptions = AssertionError.class)
+  void readinessShowsThatSubmissionsWaitForARegistration() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      cluster.sendAcknowledged(createRegistration(cluster, 0));
+      cluster.stopNodes();
+      cluster.startNode(0, SettingsOverrides.NONE, null);
+      cluster.callApi("GET", "/v1/cluster", "", 200);
+
+      assertThat(cluster.sendRequest(0, "GET", "/ready", "", null).body())
+          .contains("must register");
     }
   }
 

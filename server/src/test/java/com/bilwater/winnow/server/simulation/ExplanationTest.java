@@ -1,8 +1,5 @@
 package com.bilwater.winnow.server.simulation;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -12,6 +9,9 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.Collections;
 import java.util.Comparator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExplanationTest extends ScriptedScenario {
   private static final long DELAY_MILLIS = 3000;

@@ -16,10 +16,30 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A load in which every core parses for seconds. */
 class LargeLoadTest extends ScriptedScenario {
   private static final int MACHINE_COUNT = 32;
+
+  /** On 1,000 workers, the requests probably delay the driver until attempts time out. */
+  @Test
+  @ExpectedToFail(
+      value = "The counted splits prove too small a cap for the first tasks",
+      withExceptions = AssertionError.class)
+  void fewWorkersRequestAGrantAtTheStartOfAWideLoad() {
+    int machineCount = 1000;
+    startCluster(new SimulatedCluster.Topology(machineCount, 1, 0, 1, LARGE_DISK_BYTES));
+    job =
+        cluster.submitJob(
+            new JobShape(1, 4, 1, 1, false, 8),
+            new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 10_000_000_000L, 64, 26),
+            0.1,
+            0);
+    waitForAcceptance();
+
+    assertThat(getMessages(DriverMessage.RequestGrant.class).count()).isLessThan(machineCount / 4);
+  }
 
   /** The fraction gives each machine the headroom of 160 machines at 0.125. */
   @Test

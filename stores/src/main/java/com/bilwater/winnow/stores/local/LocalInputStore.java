@@ -123,8 +123,8 @@ public final class LocalInputStore implements InputStore, MetadataStore {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
           file.location()
-              + ": the file was deleted, or not every worker can see it; use shared storage, or"
-              + " worker:///PATH for parts on the workers' own disks",
+              + ": the file was deleted or lost with its disk; restore it. If the input is a plain"
+              + " path that not every worker can see, use shared storage or worker:///PATH",
           e);
     }
   }

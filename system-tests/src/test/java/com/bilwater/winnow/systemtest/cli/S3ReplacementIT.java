@@ -7,6 +7,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.mocks3.MockS3Server.Fault;
 import com.sun.net.httpserver.HttpExchange;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs and batches whose S3 output already has objects. */
 class S3ReplacementIT {
@@ -278,6 +280,17 @@ class S3ReplacementIT {
 
     assertThat(runJob(expectedRefused ? ExitStatus.REFUSED : 0, "first").contains(COMPONENTS))
         .isEqualTo(expectedRefused);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Release 2.0.0 gave primary tables and copies the same metadata",
+      withExceptions = AssertionError.class)
+  void leavesAPrimaryTableOfRelease2AtTheKeyOfACopy() throws Exception {
+    byte[] forest = "source,target\n1,2\n".getBytes(StandardCharsets.UTF_8);
+    server.putObject(prefix + "/" + COMPONENTS, forest, Map.of("winnow-digest", "table"));
+
+    runJob(0, "first");
   }
 
   @Test

@@ -159,7 +159,9 @@ class WebPageIT {
         .contains("Decided by " + lastJob.name() + ", whose longest step was ");
     browser.driver().get(pageUrl + "#jobs/" + lastJob.id());
     browser.waitForText("main", "Critical path");
-    assertThat(browser.getText("main")).containsPattern("loading [0-9.]+ s worker").contains("Reruns after a driver change 0");
+    assertThat(browser.getText("main"))
+        .containsPattern("loading [0-9.]+ s worker")
+        .contains("Reruns after a driver change 0");
   }
 
   @Test
@@ -303,7 +305,8 @@ class WebPageIT {
     return browser
         .driver()
         .executeAsyncScript(
-            "import('/%s').then((module) => %s).then(arguments[0], arguments[0])".formatted(name, expression));
+            "import('/%s').then((module) => %s).then(arguments[0], arguments[0])"
+                .formatted(name, expression));
   }
 
   @Test
@@ -320,7 +323,9 @@ class WebPageIT {
   void explainsThePauseBeforeARetriedJob() {
     String job = "{id: '1', steps: [{name: 'loading', seconds: 1}], submitted_at_millis: 9000}";
 
-    assertThat(evaluateModule("explanation.js", "module.describeDecidingJob(" + job + ", 0).textContent"))
+    assertThat(
+            evaluateModule(
+                "explanation.js", "module.describeDecidingJob(" + job + ", 0).textContent"))
         .asString()
         .contains("It was submitted 9");
   }

@@ -72,7 +72,6 @@ public abstract class Task {
   /** The worker of the first attempt, which has delayed the task if another one finishes it. */
   @Nullable WorkerState firstWorker;
 
-
   /**
    * A worker that has read the same source, and so has it cached or is connected to its holders.
    */

@@ -370,7 +370,10 @@ public final class TaskScheduler {
           task.attempts.stream()
               .filter(attempt -> !attempt.worker.isResponsive())
               .findFirst()
-              .ifPresent(attempt -> context.recordRerunCause(task.stage.name, attempt.worker, "its worker did not respond"));
+              .ifPresent(
+                  attempt ->
+                      context.recordRerunCause(
+                          task.stage.name, attempt.worker, "its worker did not respond"));
         } else {
           speculation.duplicateOnWriter(task);
         }

@@ -9,7 +9,8 @@ final class RunningTask {
   private static final long MAX_SHORT_TASK_NANOS = 200_000_000;
 
   /** A time slice, at 100 clock ticks per second. */
-  private static final long MAX_NORMAL_PRIORITY_TICKS = PreemptionPolicy.TIME_SLICE_NANOS / 10_000_000;
+  private static final long MAX_NORMAL_PRIORITY_TICKS =
+      PreemptionPolicy.TIME_SLICE_NANOS / 10_000_000;
 
   final CpuPriority.Demotion demotion = new CpuPriority.Demotion();
   final TaskScheduler.Task task;
@@ -76,7 +77,8 @@ final class RunningTask {
     if (contentionStartTicks < 0) {
       contentionStartTicks = ticks;
     }
-    int threadId = ticks - contentionStartTicks < MAX_NORMAL_PRIORITY_TICKS ? -1 : currentProbe.readThreadId();
+    int threadId =
+        ticks - contentionStartTicks < MAX_NORMAL_PRIORITY_TICKS ? -1 : currentProbe.readThreadId();
     if (threadId > 0) {
       demotion.demoteThread(threadId);
     }

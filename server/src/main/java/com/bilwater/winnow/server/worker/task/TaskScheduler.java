@@ -77,7 +77,8 @@ final class TaskScheduler implements AutoCloseable {
           CpuPriority.createLowPriorityFactory("task-"), Duration.ofMinutes(1));
 
   /** The last pool takes new tasks. The others have a demoted thread, which cannot be reused. */
-  private final List<ExecutorService> shortTaskPools = new ArrayList<>(List.of(createShortTaskPool()));
+  private final List<ExecutorService> shortTaskPools =
+      new ArrayList<>(List.of(createShortTaskPool()));
 
   private final ScopedLock lock = new ScopedLock();
   private final Condition samplingRequired = lock.newCondition();
@@ -101,7 +102,8 @@ final class TaskScheduler implements AutoCloseable {
   }
 
   private ExecutorService createShortTaskPool() {
-    return runtime.createCachedPool(runtime.createThreadFactory("task-short-"), Duration.ofMinutes(1));
+    return runtime.createCachedPool(
+        runtime.createThreadFactory("task-short-"), Duration.ofMinutes(1));
   }
 
   /** Queues {@code task}; call {@link #startTasks} after the last task of a batch. */
@@ -142,7 +144,8 @@ final class TaskScheduler implements AutoCloseable {
         Runnable action = () -> runTask(admitted, running);
         if (running.demand.isLatencyBound()) {
           ExecutorService threads = shortTaskPools.getLast();
-          CpuPriority.runAtNormalPriority(() -> threads.execute(() -> running.demotion.runAction(action)));
+          CpuPriority.runAtNormalPriority(
+              () -> threads.execute(() -> running.demotion.runAction(action)));
         } else {
           longTaskThreads.execute(action);
         }
@@ -294,7 +297,9 @@ final class TaskScheduler implements AutoCloseable {
   }
 
   private boolean isSamplingRequired() {
-    return queue.getSize() > 0 || prioritiesMixed || runningTasks.stream().anyMatch(this::isFavored);
+    return queue.getSize() > 0
+        || prioritiesMixed
+        || runningTasks.stream().anyMatch(this::isFavored);
   }
 
   /** Returns whether {@code task} has the normal CPU priority on a core that groups must share. */
@@ -302,7 +307,8 @@ final class TaskScheduler implements AutoCloseable {
     return runtime.hasNativeAccess()
         && task.demand.isLatencyBound()
         && runningTasks.stream().anyMatch(task::isFavoredOver)
-        && runningTasks.stream().mapToInt(running -> running.task.getThreadCount()).sum() > coreCount;
+        && runningTasks.stream().mapToInt(running -> running.task.getThreadCount()).sum()
+            > coreCount;
   }
 
   /** Returns a task that must make room for the first queued one, and marks it as evicted. */

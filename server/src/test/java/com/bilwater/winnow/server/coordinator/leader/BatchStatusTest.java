@@ -84,14 +84,31 @@ class BatchStatusTest {
         .returns(0, BatchStatus::lostCount);
   }
 
-  @Test
-  void keepsItsProgressWhileTheEndCannotBeEstimated() {
+  /** Finishes one job of the batch, has another accepted, and returns the batch's progress. */
+  private double startSecondJob() {
     runJob("night", "x");
     assertThat(submitJob("night", null, "y")).isNull();
     cluster.advanceTime(1_000);
     cluster.sendAcknowledged(
         CoordinatorFixtures.createAcceptance(cluster.getLease(cluster.catalog.getLastJobId())));
-    double progress = getBatch("night").progress();
+    return getBatch("night").progress();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the leader's memory has the highest reported progress",
+      withExceptions = AssertionError.class)
+  void keepsItsProgressAcrossAFailover() throws IOException {
+    double progress = startSecondJob();
+    killWorkers();
+    cluster.failOver();
+
+    assertThat(getBatch("night").progress()).isGreaterThanOrEqualTo(progress);
+  }
+
+  @Test
+  void keepsItsProgressWhileTheEndCannotBeEstimated() {
+    double progress = startSecondJob();
     killWorkers();
 
     assertThat(progress).isPositive();

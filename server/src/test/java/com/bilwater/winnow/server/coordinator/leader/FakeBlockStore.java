@@ -28,6 +28,9 @@ public final class FakeBlockStore {
 
   public final Map<Long, BlockInfo> quarantinedByJobId = new TreeMap<>();
 
+  /** Whether the input fraction leaves room for no block beside a quarantined file. */
+  boolean capTight;
+
   Message handleRequest(BlockMessage request, Function<String, FakeBlockStore> storesByAddress) {
     return switch (request) {
       case BlockMessage.ListBlocks(JobLease lease) ->
@@ -53,6 +56,8 @@ public final class FakeBlockStore {
         yield purged;
       }
       case BlockMessage.VerifyReplicas _ -> new BlockMessage.ReplicasVerified(0, 0, 0, 0);
+      case BlockMessage.StoreBlock _ when capTight && !quarantinedByJobId.isEmpty() ->
+          new BlockMessage.StoreOutcome(false, List.of());
       case BlockMessage.StoreBlock store -> {
         long jobId = store.lease().jobId();
         store.sourceAddresses().stream()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.QuarantinePurge;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockSlice;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A result that an earlier release has published without checksums. */
 class ResultMigrationTest {
@@ -145,6 +147,21 @@ class ResultMigrationTest {
     audit.purgeQuarantines(purges::add);
     cluster.advanceTime(100);
     assertThat(purges).containsExactly(new QuarantinePurge(1, 10, List.of("c")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The purge needs the third replica, for which only the purge would make room",
+      withExceptions = WinnowException.class)
+  void purgesAQuarantineThatBlocksTheThirdReplica() {
+    cluster.workers.get("d").state = LeaderHarness.ProcessState.KILLED;
+    getStore("a").capTight = true;
+    getStore("a").storeForeignFile(jobId);
+    cluster.advanceTime(3_000);
+    cluster.leader.getAudit().startCheck();
+    cluster.advanceTime(60_000);
+
+    cluster.leader.getAudit().purgeQuarantines(_ -> {});
   }
 
   private void assertMigrated() {
