@@ -24,4 +24,4 @@ The series ran on different machines, so their differences may be noise. Each bu
 The medians differ by 1.03x and 0.99x, well inside the ranges. Two counters rose beyond their ranges, and neither was profiled:
 
 - The workers' fsyncs rose from 5,793 to 7,354 per night, probably because witnesses now confirm each submission (bug 536).
-- The client's CPU time rose from 5.45 to 6.92 s. One candidate, the extra serialization of each offer (bug 626), was removed afterwards without a new measurement.
+- The client's CPU time rose from 5.45 to 6.92 s. One candidate is the extra serialization of each offer (bug 626).
