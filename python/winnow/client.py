@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import filecmp
 import math
+import os
 import tempfile
 import time
 import uuid
@@ -20,7 +21,7 @@ from urllib.parse import quote, urlencode
 from .batch import POLL_SECONDS, BatchPoll, BatchRequest, is_upload_required
 from .download import download_table
 from .listing import list_parts
-from .model import SIDE_INPUT_KEYS, Job, WinnowError
+from .model import EARLIER_RESULT_KEYS, SIDE_INPUT_KEYS, Job, WinnowError
 from .tables import replace_tables, require_outside_inputs
 from .transport import RetrySchedule, TransientError, Transport
 from .upload import LocalInput, Upload, describe_failure, resolve_location
@@ -256,24 +257,28 @@ class Client:
         except WinnowError as error:
             # An input may only be gone, or a job that starts from its own result may have overwritten it.
             job = self._find_job(str(request["request_id"])) if error.code == "INPUT_CHANGED" and "replaced_job_id" not in request else None
-            evidence = self._describe_overwritten_inputs(job, local_input) | _describe_absent_inputs(request, local_input) if job and job.state != "LOADING" else {}
+            # The cluster does not compare an overwritten side input, so it must have no other file.
+            evidence = self._describe_overwritten_inputs(job, local_input, 1) | _describe_absent_inputs(request, local_input) if job and job.state != "LOADING" else {}
             if not evidence:
                 raise
         return self._request_job("POST", "/v1/jobs", request | evidence)
 
-    def _describe_overwritten_inputs(self, job: Job, local_input: LocalInput) -> dict[str, object]:
-        files = {name: Path(location).resolve() for name, location in local_input.side_locations.items()}
-        names = [name for name, location in job.side_inputs.items() if files.get(name) == Path(location).resolve() and self._is_own_result(job, Path(location))]
+    def _describe_overwritten_inputs(self, job: Job, local_input: LocalInput, max_file_count: float = math.inf) -> dict[str, object]:
+        """Names the side inputs of at most max_file_count files of which one has the bytes of the result of job."""
+        files = {name: _list_readable_files(location) for name, location in local_input.side_locations.items() if name in EARLIER_RESULT_KEYS}
+        names = [name for name, paths in files.items() if job.state == "SUCCEEDED" and len(paths) <= max_file_count and self._contains_result(job, paths)]
         return {"side_input_result_job_id": job.id, "overwritten_side_inputs": names} if names else {}
 
-    def _is_own_result(self, job: Job, side_file: Path) -> bool:
-        if job.state != "SUCCEEDED" or not side_file.is_file():
-            return False
+    def _contains_result(self, job: Job, side_files: list[Path]) -> bool:
         with tempfile.TemporaryDirectory() as directory:
-            # The name selects the format.
-            result_file = Path(directory, side_file.resolve().name)
-            self._download_table(job, result_file, "result")
-            return filecmp.cmp(result_file, side_file, shallow=False)
+            for side_file in side_files:
+                # The name selects the format.
+                result_file = Path(directory, "result.parquet" if side_file.resolve().name.lower().endswith(".parquet") else "result.csv")
+                if not result_file.exists():
+                    self._download_table(job, result_file, "result")
+                if filecmp.cmp(result_file, side_file, shallow=False):
+                    return True
+        return False
 
     def _create_request(
         self, members: dict[str, object], request_id: str | None, local_input: LocalInput, replaced_job: Job | None
@@ -282,8 +287,6 @@ class Client:
         request = dict(members, request_id=request_id or str(uuid.uuid4()), submission_id=str(uuid.uuid4()))
         if request_id in self._run_ids_by_request_id:
             request["batch_run_id"] = self._run_ids_by_request_id[request_id]
-        if replaced_job:
-            request.update(self._describe_overwritten_inputs(replaced_job, local_input), replaced_job_id=replaced_job.id)
         try:
             upload = local_input.find_upload()
             offer = upload.offer if upload else None
@@ -296,6 +299,9 @@ class Client:
         request["files_withheld"] = (not (offer and offer["files"]) and _has_local_files(local_input.location)) or bool(
             offer and "failure" in offer and any(map(_has_local_files, local_input.side_locations.values()))
         )
+        if replaced_job:
+            # After the listing, so that the cluster detects any later change of a side file.
+            request.update(self._describe_overwritten_inputs(replaced_job, local_input), replaced_job_id=replaced_job.id)
         return dict(request, upload=offer), upload
 
     def _finish_submission(self, job: Job, request: dict[str, object], upload: Upload | None, local_input: LocalInput, poll: BatchPoll | None) -> Job:
@@ -328,11 +334,11 @@ class Client:
         return job
 
     def _report_failure(self, job: Job, request: dict[str, object], offer: Mapping[str, object], error: WinnowError) -> Job:
-        """Refuses a LOADING job and raises error. Returns a job whose upload another client has finished."""
+        """Refuses a LOADING job and raises error. Returns a job whose upload another client has finished, or that waits for its sealed export again."""
         job = self._poll_job(job.id, _get_identity(job), "accepted", 0)
         if job.state == "LOADING":
             job = self._request_job("POST", "/v1/jobs", dict(request, upload=dict(offer, failure=describe_failure(error))))
-        if job.state in ("LOADING", "REFUSED"):
+        if job.state in ("LOADING", "REFUSED") and not (offer["files"] and job.is_waiting_for_input):
             raise error
         return job
 
@@ -412,6 +418,14 @@ def _describe_absent_inputs(request: Mapping[str, Any], local_input: LocalInput)
                 # The failure still refuses a new job, in case the earlier one is deleted meanwhile.
                 evidence["upload"] = dict(side_files.offer, failure=failure)
     return evidence
+
+
+def _list_readable_files(location: str) -> list[Path]:
+    try:
+        return [path for path in list_parts(location) if path.is_file() and os.access(path, os.R_OK)] if location.startswith("/") else []
+    except (WinnowError, OSError):
+        # The offer or the workers' listing reports the failure.
+        return []
 
 
 def _is_absent(location: str) -> bool:

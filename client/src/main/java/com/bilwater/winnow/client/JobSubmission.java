@@ -60,7 +60,8 @@ final class JobSubmission {
                 .withReplacedJob(replacedJob.id())
                 .withEvidence(
                     replacedJob.id(),
-                    SubmissionEvidence.listOverwrittenSideInputs(client, replacedJob, spec),
+                    SubmissionEvidence.listOverwrittenSideInputs(
+                        client, replacedJob, spec, Integer.MAX_VALUE),
                     List.of());
   }
 
@@ -98,8 +99,9 @@ final class JobSubmission {
     if (job == null || job.state() == JobState.LOADING) {
       throw refusal;
     }
+    // The cluster does not compare such a side input, so it must have no other file.
     List<String> overwrittenNames =
-        SubmissionEvidence.listOverwrittenSideInputs(client, job, request.job());
+        SubmissionEvidence.listOverwrittenSideInputs(client, job, request.job(), 1);
     List<String> absentNames = SubmissionEvidence.listAbsentInputs(request);
     if (overwrittenNames.isEmpty() && absentNames.isEmpty()) {
       throw refusal;
@@ -151,14 +153,16 @@ final class JobSubmission {
           if (e.getCode() != ErrorCode.INPUT_CHANGED && e.getCode() != ErrorCode.INPUT_UNREADABLE) {
             throw e;
           }
-          offer = offers.renewOffer(offer, e.getReason());
+          UploadOffer renewed = offers.renewOffer(offer, e.getReason());
           // Another client may have finished the upload. The catalog refuses only a LOADING job.
           if (client.getJob(status.id()).state() == JobState.LOADING) {
-            client.sendSubmission(request.withUpload(offer));
+            status = client.sendSubmission(request.withUpload(renewed));
           }
+          // A change of a sealed export returns the job to its wait instead.
+          offer = status.isWaitingForInput() ? offer : renewed;
         }
       }
-      status = poll.pollJob(status);
+      status = status.state() == JobState.LOADING ? poll.pollJob(status) : status;
       listener.accept(status);
     }
     return status;

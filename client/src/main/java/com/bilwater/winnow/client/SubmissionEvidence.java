@@ -3,8 +3,10 @@ package com.bilwater.winnow.client;
 import com.bilwater.winnow.client.upload.OfferLister;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -15,9 +17,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What only the client can tell a coordinator that compares a submission with an earlier one. */
@@ -81,40 +85,64 @@ final class SubmissionEvidence {
   }
 
   /**
-   * Returns the names of the side inputs of {@code spec} that are files of {@code job}, under any
-   * path, and now have the bytes of its result.
+   * Returns the names of the side inputs of {@code spec} that have a file with the bytes of the
+   * result of {@code job}.
+   *
+   * @param maxFileCount excludes a side input with more files
    */
-  static List<String> listOverwrittenSideInputs(WinnowClient client, JobStatus job, JobSpec spec)
+  static List<String> listOverwrittenSideInputs(
+      WinnowClient client, JobStatus job, JobSpec spec, int maxFileCount)
       throws InterruptedException {
     List<String> names = new ArrayList<>();
     for (Map.Entry<String, String> side : spec.getSideInputs().entrySet()) {
-      String location = job.sideInputLocations().get(side.getKey());
-      if (location != null && isOwnResult(client, job, location, Path.of(side.getValue()))) {
-        names.add(side.getKey());
+      String name = side.getKey();
+      String location = side.getValue();
+      if (JobSpec.isEarlierResult(name)
+          && job.state() == JobState.SUCCEEDED
+          && !location.contains("://")) {
+        List<InputFile> files = listReadableFiles(location);
+        if (files.size() <= maxFileCount && containsResult(client, job, files)) {
+          names.add(name);
+        }
       }
     }
     return names;
   }
 
-  private static boolean isOwnResult(WinnowClient client, JobStatus job, String location, Path file)
-      throws InterruptedException {
-    if (job.state() != JobState.SUCCEEDED
-        || !Files.isRegularFile(Path.of(location))
-        || !Files.isRegularFile(file)) {
-      return false;
-    }
+  private static List<InputFile> listReadableFiles(String location) {
     try {
-      if (!Files.isSameFile(Path.of(location), file)) {
-        return false;
-      }
+      return LocalInputFiles.listFiles(location).stream()
+          .filter(file -> Files.isReadable(Path.of(file.location())))
+          .toList();
+    } catch (WinnowException _) {
+      // The offer or the workers' listing reports the failure.
+      return List.of();
+    }
+  }
+
+  private static boolean containsResult(WinnowClient client, JobStatus job, List<InputFile> files)
+      throws InterruptedException {
+    try {
       Path directory = Files.createTempDirectory("winnow-");
-      // The name selects the format.
-      Path resultFile = directory.resolve(Path.of(location).toRealPath().getFileName());
+      Set<Path> resultFiles = new HashSet<>();
       try {
-        client.stageTable(job, ResultTable.PRIMARY_NAME, resultFile);
-        return Files.mismatch(resultFile, Path.of(location)) < 0;
+        for (InputFile file : files) {
+          Path path = Path.of(file.location()).toRealPath();
+          // The name selects the format.
+          Path resultFile =
+              directory.resolve("result." + ResultFormat.fromLocation(path.toString()));
+          if (resultFiles.add(resultFile)) {
+            client.stageTable(job, ResultTable.PRIMARY_NAME, resultFile);
+          }
+          if (Files.mismatch(resultFile, path) < 0) {
+            return true;
+          }
+        }
+        return false;
       } finally {
-        Files.deleteIfExists(resultFile);
+        for (Path resultFile : resultFiles) {
+          Files.deleteIfExists(resultFile);
+        }
         Files.delete(directory);
       }
     } catch (IOException e) {

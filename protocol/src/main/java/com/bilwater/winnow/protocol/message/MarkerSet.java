@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 
 /**
  * The markers of one export, in the form that the catalog compares and stores. A key is a hash of a
- * marker's real location and its fingerprint.
+ * marker's real location and its file's version, so a seal that is written again has another.
  *
  * @param keys those that identify the markers for this job
  * @param fingerprints the same without the locations, as release 4.0.0 stored them and its clients
@@ -28,17 +28,15 @@ public record MarkerSet(
     LongSummaryStatistics times = new LongSummaryStatistics();
     for (MarkerIdentity marker : markers) {
       times.accept(Objects.requireNonNullElse(marker.modificationMillis(), Long.MAX_VALUE));
-      if (marker.seal() != null) {
-        aliases.add(computeKey(spec, marker, marker.computeFileFingerprint()));
-      }
       if (!spec.input().contains("://")) {
-        aliases.add(marker.computeFingerprint()).add(marker.computeFileFingerprint());
+        aliases.add(marker.computeFileFingerprint());
+      }
+      if (marker.realLocation() == null) {
+        aliases.add(marker.computeFingerprint());
       }
     }
     return new MarkerSet(
-        markers.stream()
-            .mapToLong(marker -> computeKey(spec, marker, marker.computeFingerprint()))
-            .toArray(),
+        markers.stream().mapToLong(marker -> computeKey(spec, marker)).toArray(),
         spec.waitForInputSeconds() == null
             ? new long[0]
             : markers.stream().mapToLong(MarkerIdentity::computeFingerprint).toArray(),
@@ -48,9 +46,9 @@ public record MarkerSet(
   }
 
   /** The catalog stores these keys, so the function must not change. */
-  private static long computeKey(JobSpec spec, MarkerIdentity marker, long fingerprint) {
+  private static long computeKey(JobSpec spec, MarkerIdentity marker) {
     return Hashing.hashLong(
         MarkerIdentity.hashText(Objects.requireNonNullElse(marker.realLocation(), spec.input())),
-        fingerprint);
+        marker.computeFileFingerprint());
   }
 }

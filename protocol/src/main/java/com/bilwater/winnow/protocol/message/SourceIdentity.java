@@ -12,25 +12,42 @@ import java.util.Set;
  * @param minCopyCount the number of holders of the part that has the fewest
  * @param skippedWorkerIds the workers that were not listed
  * @param schemaDigest the {@link TableSnapshot#computeSchemaDigest} of the input
+ * @param partNameSum for parts on the workers' disks, the sum of the hashes of their names, without
+ *     copies; 0 before release 5.0.0
  */
 public record SourceIdentity(
     List<Listing> listings,
     boolean uploaded,
     int minCopyCount,
     Set<String> skippedWorkerIds,
-    long schemaDigest) {
+    long schemaDigest,
+    long partNameSum) {
+  /** Bounds the {@link Listing#partNameHashes} that the catalog keeps for one input. */
+  public static final int MAX_HASHED_PART_COUNT = 8192;
+
   public SourceIdentity(
       List<Listing> listings, boolean uploaded, int minCopyCount, Set<String> skippedWorkerIds) {
-    this(listings, uploaded, minCopyCount, skippedWorkerIds, 0);
+    this(listings, uploaded, minCopyCount, skippedWorkerIds, 0, 0);
   }
 
-  /** The files on the disk of {@code workerId}, which is empty for a shared or uploaded input. */
-  public record Listing(String workerId, FileSetDigest digest) {}
+  /**
+   * The files on the disk of {@code workerId}, which is empty for a shared or uploaded input.
+   *
+   * @param paths the input's directory and the targets of its links; empty before release 5.0.0
+   * @param partNameHashes of the parts whose first holder is this worker; empty if the input has
+   *     over {@link #MAX_HASHED_PART_COUNT} parts, and before release 5.0.0
+   */
+  public record Listing(
+      String workerId, FileSetDigest digest, List<String> paths, List<Integer> partNameHashes) {
+    public Listing(String workerId, FileSetDigest digest) {
+      this(workerId, digest, List.of(), List.of());
+    }
+  }
 
   /** Returns the identity of an input that is not on the workers' own disks. */
   public static SourceIdentity ofSingleListing(
       FileSetDigest digest, boolean uploaded, long schemaDigest) {
     return new SourceIdentity(
-        List.of(new Listing("", digest)), uploaded, 1, Set.of(), schemaDigest);
+        List.of(new Listing("", digest)), uploaded, 1, Set.of(), schemaDigest, 0);
   }
 }

@@ -15,6 +15,7 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -440,6 +441,19 @@ class SourceScenarioTest {
     submitJob(input).allowedRefusals.add(ErrorCode.INPUT_INCOMPLETE);
 
     assertThat(waitForJob().getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void waitsAgainIfASealedPartChangesDuringItsLoad() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 20_000_000, 1, 16);
+    sealInput(input);
+    input.inputWait = Duration.ofMinutes(1);
+    input.loadListener = (_, _) -> input.versionByAddress = _ -> "2";
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(getJob().events()).anyMatch(event -> event.type().equals("INPUT_NOT_READY"));
   }
 
   @Test

@@ -94,6 +94,12 @@ public record SuccessMarker(String location, Instant modificationTime, Duration 
         "a part of %s, whose %s may be an earlier export's".formatted(location, NAME));
   }
 
+  /** Returns the failure for an awaited, sealed {@code location} that changes during a load. */
+  public static WinnowException createChangingPart(String location) {
+    return createNotReady(
+        "the sealed content of %s, which changed during loading".formatted(location));
+  }
+
   /** Returns the failure for an incomplete export. Its message only names what is missing. */
   public static WinnowException createNotReady(String subject) {
     return new WinnowException(ErrorCode.INPUT_NOT_READY, subject);

@@ -252,6 +252,24 @@ class ResubmissionIT {
     runJob(run);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/*t.csv"})
+  void retryRecognizesItsResultInADirectoryAndAfterAReplacement(String glob) throws Exception {
+    writePart(0, "1,2,5");
+    Path output = Files.createDirectory(directory.resolve(name + "-out")).resolve("night.csv");
+    Path copy = Files.writeString(directory.resolve(name + "-copy.csv"), HEADER + "1,1,1\n");
+    Files.copy(copy, output);
+    String run =
+        "run kmeans --k 1 --input %s --output %s --request-id %1$s --retry-failed --initial-centers "
+            .formatted(name, output);
+    String original = run + output.getParent() + glob;
+    assertThat(runJob(original)).isEqualTo(runJob(original));
+
+    runJob(run + copy);
+
+    assertThat(runOnCluster(1, original).readStdout()).contains("has overwritten its side input");
+  }
+
   @Test
   void refusesAnIdThatTheVertexTableLacks() throws Exception {
     Files.writeString(directory.resolve(name + "-edges.csv"), HEADER + "1,2,5\n2,3,5\n");

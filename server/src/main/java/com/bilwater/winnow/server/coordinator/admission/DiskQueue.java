@@ -102,8 +102,12 @@ public final class DiskQueue {
         job.isPendingReplacement()
             ? catalog.findJobByRequestId(job.submission().requestId())
             : null;
+    // The zones' limit does not apply to the replaced job, whose end the replacement must not
+    // await.
+    long replacedBytes = 0;
     if (replaced != null && !replaced.isFinished()) {
-      capacityBytes = Math.max(0, capacityBytes - replaced.driver().diskBytes());
+      replacedBytes = replaced.driver().diskBytes();
+      capacityBytes = Math.max(0, capacityBytes - replacedBytes);
       if (request.requiredBytes() > capacityBytes) {
         refuseJob(
             job,
@@ -125,7 +129,7 @@ public final class DiskQueue {
       onReply.accept(new Message.Ack());
       return;
     }
-    if (diskBytes <= capacityBytes - getCompetingBytes(job)) {
+    if (diskBytes <= capacityBytes + replacedBytes - getCompetingBytes(job)) {
       uncommittedGrants.add(request);
       appender.appendRecord(
           new CatalogRecord.ApplyDriverRequest(request),

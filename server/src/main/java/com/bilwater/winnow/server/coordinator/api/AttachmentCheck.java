@@ -30,6 +30,7 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.node.CallFailures;
+import com.bilwater.winnow.stores.listing.InputSelection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -305,7 +306,7 @@ final class AttachmentCheck {
       boolean overwritten =
           job.getPublishedResult() != null
               && (attachment.overwrittenSideInputs().contains(side.getKey())
-                  || location.equals(spec.output()));
+                  || selectsOnlyOutput(location, spec.output()));
       if (refusal.isEmpty() && !unlisted && !overwritten) {
         refusal =
             describeRefusal(
@@ -313,6 +314,17 @@ final class AttachmentCheck {
       }
     }
     return refusal;
+  }
+
+  private boolean selectsOnlyOutput(String location, @Nullable String output) {
+    return location.equals(output)
+        || (output != null
+            && InputSelection.canSelect(location, output)
+            && digestSharedInput(location, FileSelection.ALL).stream()
+                .anyMatch(
+                    reply ->
+                        reply instanceof TaskMessage.InputDigest current
+                            && current.digest().fileCount() == 1));
   }
 
   private SourceComparison compareInput(
@@ -393,9 +405,11 @@ final class AttachmentCheck {
     Set<String> lostIds =
         service.callLeader(
             leader ->
-                workers.stream()
-                    .map(WorkerEntry::getId)
-                    .filter(id -> leader.getCatalog().getPartLosses().hasLostParts(id, job))
+                Optional.ofNullable(recorded).stream()
+                    .flatMap(source -> source.listings().stream())
+                    .filter(
+                        listing -> leader.getCatalog().getPartLosses().hasLostParts(listing, job))
+                    .map(SourceIdentity.Listing::workerId)
                     .collect(Collectors.toSet()));
     TaskMessage.DigestInput request =
         new TaskMessage.DigestInput(

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.ExportLease;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -53,7 +54,7 @@ public final class Catalog {
       @Nullable FragmentBuffer fragments,
       List<ConsumedMarkerTable.Entry> consumedMarkers,
       List<ExportLease> exportLeases,
-      Map<String, Long> partLossMillisByWorkerId,
+      Map<String, List<DiskChange>> partLossesByWorkerId,
       long markerHorizonMillis) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
@@ -330,7 +331,7 @@ public final class Catalog {
       JobEntry replaced = findJobByRequestId(request.requestId());
       return cancellation != null || replaced == null
           ? cancellation
-          : ReplacementChecks.checkSubmission(replaced, request);
+          : ReplacementChecks.checkSubmission(replaced, jobs.findPredecessor(replaced), request);
     }
     return existing.submission().spec().equals(request.job())
         ? null
@@ -635,7 +636,7 @@ public final class Catalog {
     clusterMillis = header.clusterMillis();
     workerOutageStartMillis = header.workerOutageStartMillis();
     exportLeases.restoreLeases(header.exportLeases());
-    partLosses.replaceEntries(header.partLossMillisByWorkerId());
+    partLosses.replaceEntries(header.partLossesByWorkerId());
     workers.clear();
     batches.clear();
     consumedMarkers.replaceEntries(header.consumedMarkers(), header.markerHorizonMillis());

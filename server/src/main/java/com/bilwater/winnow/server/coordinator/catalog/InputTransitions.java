@@ -3,12 +3,14 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ListingDigest;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +52,14 @@ final class InputTransitions {
     if (offer.failure() != null) {
       // Once a job has its listing, only a client with that listing can report its failure.
       boolean sameListing = stored != null && offer.getListingBytes() > 0 && !changed;
-      return job.isWaitingForInput() || sameListing
+      if (sameListing && !job.isWaitingForInput() && isChangeOfAwaitedSeal(job, offer)) {
+        String subject =
+            SuccessMarker.createChangingPart(job.submission().spec().input()).getReason().message();
+        return job.withInput(null, offer.withoutFiles())
+            .withEvent(
+                time, ErrorCode.INPUT_NOT_READY.name(), SuccessMarker.NOT_READY_PREFIX + subject);
+      }
+      return (job.isWaitingForInput() || sameListing) && !isChangeOfAwaitedSeal(job, offer)
           ? JobTransitions.endJob(job, offer.failure(), time)
           : job;
     }
@@ -80,6 +89,17 @@ final class InputTransitions {
     return stored != null && hasOtherChangeTimes(stored, offer)
         ? job.withInput(job.submission().inputTime(), offer)
         : job;
+  }
+
+  /** A client of release 4.0.0, which sends no real location, would not offer the export again. */
+  private static boolean isChangeOfAwaitedSeal(JobEntry job, UploadOffer offer) {
+    MarkerIdentity marker = offer.marker();
+    return job.submission().spec().waitForInputSeconds() != null
+        && !offer.files().isEmpty()
+        && Objects.requireNonNull(offer.failure()).code() == ErrorCode.INPUT_CHANGED
+        && marker != null
+        && marker.seal() != null
+        && marker.realLocation() != null;
   }
 
   private static boolean hasOtherChangeTimes(UploadOffer stored, UploadOffer offer) {

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replacedJobId the job that had the request id when this one was submitted in its place
  * @param replacementPending whether that job keeps the request id until this one is accepted
+ * @param offeredSideDigests the side files that a pending replacement offered at its submission
  */
 public record JobOrigin(
     @Nullable String submissionId,
     @Nullable SourceIdentity mainSource,
     Map<String, SourceIdentity> sideSources,
     @Nullable String replacedJobId,
-    boolean replacementPending) {
+    boolean replacementPending,
+    Map<String, FileSetDigest> offeredSideDigests) {
   static final JobOrigin UNKNOWN = new JobOrigin(null, null, Map.of());
 
   public JobOrigin {
@@ -33,11 +36,16 @@ public record JobOrigin(
       @Nullable String submissionId,
       @Nullable SourceIdentity mainSource,
       Map<String, SourceIdentity> sideSources) {
-    this(submissionId, mainSource, sideSources, null, false);
+    this(submissionId, mainSource, sideSources, null, false, Map.of());
   }
 
   JobOrigin withReplacedJob(@Nullable String jobId, boolean pending) {
-    return new JobOrigin(submissionId, mainSource, sideSources, jobId, pending);
+    return withReplacedJob(jobId, pending, Map.of());
+  }
+
+  JobOrigin withReplacedJob(
+      @Nullable String jobId, boolean pending, Map<String, FileSetDigest> sideDigests) {
+    return new JobOrigin(submissionId, mainSource, sideSources, jobId, pending, sideDigests);
   }
 
   private static SourceIdentity packListings(SourceIdentity source) {
@@ -46,7 +54,8 @@ public record JobOrigin(
         source.uploaded(),
         source.minCopyCount(),
         source.skippedWorkerIds(),
-        source.schemaDigest());
+        source.schemaDigest(),
+        source.partNameSum());
   }
 
   JobOrigin withSources(DriverMessage.@Nullable ListedSources sources) {
@@ -57,6 +66,7 @@ public record JobOrigin(
             sources.mainSource(),
             sources.sideSources(),
             replacedJobId,
-            replacementPending);
+            replacementPending,
+            offeredSideDigests);
   }
 }

@@ -49,6 +49,12 @@ final class JobTable {
     return jobId == null ? null : jobs.get(jobId);
   }
 
+  /** Returns the job that {@code job} has replaced, if the catalog still has it. */
+  @Nullable JobEntry findPredecessor(JobEntry job) {
+    String jobId = job.submission().origin().replacedJobId();
+    return jobId == null ? null : jobs.get(Long.parseLong(jobId));
+  }
+
   /**
    * Returns the job that {@code request} repeats, or null if it would create one. A request for a
    * replacement repeats the job that it has created, or else a pending one with the same options.
@@ -83,7 +89,12 @@ final class JobTable {
       boolean pending = ReplacementChecks.isRetainedUntilAcceptance(replaced);
       job =
           job.withOrigin(
-              job.submission().origin().withReplacedJob(request.replacedJobId(), pending));
+              job.submission()
+                  .origin()
+                  .withReplacedJob(
+                      request.replacedJobId(),
+                      pending,
+                      pending ? ReplacementChecks.digestSideOffers(request) : Map.of()));
       if (!pending) {
         retireReplacedJob(replaced, job.id(), time);
       }

@@ -1,48 +1,74 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.protocol.message.DiskChange;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Tells which workers may have lost input parts since a job was submitted. It keeps the time of
- * each removal and disk change that the {@link WorkerTable} is about to forget.
+ * Tells which workers may have lost input parts since a job started. It keeps each removal and disk
+ * change that the {@link WorkerTable} is about to forget.
  */
 public final class PartLossTable {
+  private static final int MAX_CHANGES_PER_WORKER = 8;
+
   private final WorkerTable workers;
-  private final Map<String, Long> lossMillisByWorkerId = new TreeMap<>();
+  private final Map<String, List<DiskChange>> changesByWorkerId = new TreeMap<>();
 
   PartLossTable(WorkerTable workers) {
     this.workers = workers;
   }
 
-  /** {@code workerId} is that of a worker from which {@code job} has listed parts. */
-  public boolean hasLostParts(String workerId, JobEntry job) {
-    WorkerEntry worker = workers.findWorker(workerId);
+  /** {@code listing} is one of a {@code worker://} input of {@code job}. */
+  public boolean hasLostParts(SourceIdentity.Listing listing, JobEntry job) {
+    WorkerEntry worker = workers.findWorker(listing.workerId());
     return worker == null
-        || findLossMillis(worker, Long.MAX_VALUE) >= job.submission().time().wallMillis();
+        || listChanges(worker, Long.MAX_VALUE).stream()
+            .filter(change -> change.timeMillis() >= job.submission().getStartTime().wallMillis())
+            .anyMatch(
+                change ->
+                    listing.paths().isEmpty()
+                        || listing.paths().stream().map(Path::of).anyMatch(change::affectsPath));
   }
 
   void retainLoss(WorkerEntry worker, LogTime time) {
-    long lossMillis = findLossMillis(worker, time.wallMillis());
-    if (lossMillis != Long.MIN_VALUE) {
-      lossMillisByWorkerId.put(worker.getId(), lossMillis);
+    List<DiskChange> changes = new ArrayList<>(listChanges(worker, time.wallMillis()));
+    while (changes.size() > MAX_CHANGES_PER_WORKER) {
+      changes.removeFirst();
+      changes.set(0, createTotalLoss(changes.getFirst().timeMillis()));
+    }
+    if (!changes.isEmpty()) {
+      changesByWorkerId.put(worker.getId(), List.copyOf(changes));
     }
   }
 
-  private long findLossMillis(WorkerEntry worker, long removalMillis) {
+  /** Returns the oldest change first. */
+  private List<DiskChange> listChanges(WorkerEntry worker, long removalMillis) {
     return worker.mode() == WorkerEntry.Mode.REMOVED
-        ? removalMillis
-        : worker.diskChanges().stream()
-            .mapToLong(change -> change.timeMillis())
-            .reduce(lossMillisByWorkerId.getOrDefault(worker.getId(), Long.MIN_VALUE), Math::max);
+        ? List.of(createTotalLoss(removalMillis))
+        : Stream.concat(
+                changesByWorkerId.getOrDefault(worker.getId(), List.of()).stream(),
+                worker.diskChanges().stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(DiskChange::timeMillis))
+            .toList();
   }
 
-  Map<String, Long> getEntries() {
-    return new TreeMap<>(lossMillisByWorkerId);
+  private static DiskChange createTotalLoss(long timeMillis) {
+    return new DiskChange(DiskChange.Cause.MOUNT, "/", List.of(), timeMillis);
   }
 
-  void replaceEntries(Map<String, Long> entries) {
-    lossMillisByWorkerId.clear();
-    lossMillisByWorkerId.putAll(entries);
+  Map<String, List<DiskChange>> getEntries() {
+    return new TreeMap<>(changesByWorkerId);
+  }
+
+  void replaceEntries(Map<String, List<DiskChange>> entries) {
+    changesByWorkerId.clear();
+    changesByWorkerId.putAll(entries);
   }
 }

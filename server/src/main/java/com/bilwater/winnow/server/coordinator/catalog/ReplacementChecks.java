@@ -10,10 +10,13 @@ import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.stores.listing.InputSelection;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,23 +34,50 @@ final class ReplacementChecks {
         || (!job.isFinished() && job.getState() != JobState.LOADING);
   }
 
-  /** Returns the refusal of {@code request} that is certain before any input is listed, or null. */
-  static @Nullable Reason checkSubmission(JobEntry replaced, SubmitRequest request) {
-    UploadOffer offer = Objects.requireNonNullElse(request.upload(), UploadOffer.EMPTY);
-    List<String> sharedNames = listSharedSideInputs(replaced, request.job());
-    for (String name : replaced.submission().spec().getSideInputs().keySet()) {
-      UploadOffer.SideOffer side = offer.getSideOffer(name);
+  /**
+   * Returns the refusal of {@code request} that is certain before any input is listed, or null.
+   *
+   * @param predecessor the job that {@code replaced} has replaced
+   */
+  static @Nullable Reason checkSubmission(
+      JobEntry replaced, @Nullable JobEntry predecessor, SubmitRequest request) {
+    Map<String, FileSetDigest> offers = digestSideOffers(request);
+    for (Map.Entry<String, String> side : request.job().getSideInputs().entrySet()) {
+      String name = side.getKey();
+      String location = side.getValue();
+      FileSetDigest files = offers.getOrDefault(name, FileSetDigest.EMPTY);
       boolean overwritten =
-          isOutput(replaced, name)
-              ? sharedNames.contains(name) && replaced.getState() == JobState.SUCCEEDED
+          isOutput(replaced, location)
+              ? replaced.getState() == JobState.SUCCEEDED
               : request.hasOverwritten(replaced.id(), name);
-      if (overwritten
-          && startsFromOtherResult(
-              replaced, name, FileSetDigest.ofOffer(side.files(), side.changeTimeSum()))) {
-        return describeOverwrite(replaced, name);
+      if (overwritten && startsFromOtherResult(replaced, name, files)) {
+        return describeOverwrite(replaced, name, location);
+      }
+      // Until a replacement with a copy succeeds, the location has the result of its predecessor.
+      if (predecessor != null
+          && predecessor.getState() == JobState.SUCCEEDED
+          && replaced.getState() != JobState.SUCCEEDED
+          && hasSideInput(predecessor, name, location)
+          && !hasSideInput(replaced, name, location)
+          && (isOutput(predecessor, location) || files.fileCount() > 0)
+          && startsFromOtherResult(predecessor, name, files)) {
+        return describeOverwrite(predecessor, name, location);
       }
     }
     return null;
+  }
+
+  /** Omits the side inputs of which {@code request} offers no file. */
+  static Map<String, FileSetDigest> digestSideOffers(SubmitRequest request) {
+    UploadOffer offer = Objects.requireNonNullElse(request.upload(), UploadOffer.EMPTY);
+    Map<String, FileSetDigest> digests = new TreeMap<>();
+    for (String name : request.job().getSideInputs().keySet()) {
+      UploadOffer.SideOffer side = offer.getSideOffer(name);
+      if (!side.files().isEmpty()) {
+        digests.put(name, FileSetDigest.ofOffer(side.files(), side.changeTimeSum()));
+      }
+    }
+    return digests;
   }
 
   /** Returns why {@code replacement}, whose inputs are listed, must not be accepted, or null. */
@@ -59,46 +89,48 @@ final class ReplacementChecks {
     JobSpec spec = replacement.submission().spec();
     JobOrigin earlier = replaced.submission().origin();
     JobOrigin current = replacement.submission().origin();
-    // A seal proves that the input is complete.
+    long recordCount =
+        Objects.requireNonNull(replacement.execution().acceptance()).input().recordCount();
+    boolean provenComplete =
+        spec.inputVersion() != null || (spec.minRecords() > 0 && spec.minRecords() == recordCount);
     Reason refusal =
-        spec.inputVersion() == null && spec.input().equals(replaced.submission().spec().input())
+        !provenComplete && spec.input().equals(replaced.submission().spec().input())
             ? findLostParts(
                 replaced, spec.input(), earlier.mainSource(), current.mainSource(), losses)
             : null;
-    for (String name : listSharedSideInputs(replaced, spec)) {
+    for (Map.Entry<String, String> entry : spec.getSideInputs().entrySet()) {
+      String name = entry.getKey();
+      String location = entry.getValue();
       SourceIdentity side = current.sideSources().get(name);
-      if (side != null
-          && isOutput(replaced, name)
-          && startsFromOtherResult(replaced, name, side.listings().getFirst().digest())) {
-        return describeOverwrite(replaced, name);
-      } else if (refusal == null) {
-        refusal =
-            findLostParts(
-                replaced,
-                getLocation(replaced, name),
-                earlier.sideSources().get(name),
-                side,
-                losses);
+      FileSetDigest files = side == null ? null : side.listings().getFirst().digest();
+      boolean otherStart = files != null && startsFromOtherResult(replaced, name, files);
+      // The client has compared the files of its first offer with the result, and no later ones.
+      FileSetDigest offered = current.offeredSideDigests().get(name);
+      if (otherStart && isOutput(replaced, location)) {
+        return describeOverwrite(replaced, name, location);
+      } else if (otherStart
+          && offered != null
+          && !offered.matchesFiles(Objects.requireNonNull(files))
+          && JobSpec.isEarlierResult(name)) {
+        return new Reason(
+            ErrorCode.INPUT_CHANGED,
+            ("%s has changed since the submission, and may now be the result of job %d, which this"
+                    + " job would discard; repeat the command")
+                .formatted(location, replaced.id()));
+      } else if (refusal == null && hasSideInput(replaced, name, location)) {
+        refusal = findLostParts(replaced, location, earlier.sideSources().get(name), side, losses);
       }
     }
     return refusal;
   }
 
-  private static List<String> listSharedSideInputs(JobEntry replaced, JobSpec spec) {
-    Map<String, String> locations = replaced.submission().spec().getSideInputs();
-    return spec.getSideInputs().entrySet().stream()
-        .filter(locations.entrySet()::contains)
-        .map(Map.Entry::getKey)
-        .toList();
+  private static boolean hasSideInput(JobEntry job, String name, String location) {
+    return location.equals(job.submission().spec().getSideInputs().get(name));
   }
 
-  private static String getLocation(JobEntry job, String sideInputName) {
-    return Objects.requireNonNull(job.submission().spec().getSideInputs().get(sideInputName));
-  }
-
-  private static boolean isOutput(JobEntry job, String sideInputName) {
+  private static boolean isOutput(JobEntry job, String location) {
     String output = job.submission().spec().output();
-    return output != null && InputSelection.canSelect(getLocation(job, sideInputName), output);
+    return output != null && InputSelection.canSelect(location, output);
   }
 
   /** A result without changes is as good a start as the previous result that it has overwritten. */
@@ -114,52 +146,67 @@ final class ReplacementChecks {
                     table -> table.name().equals(CHANGES_TABLE_NAME) && table.recordCount() == 0));
   }
 
-  private static Reason describeOverwrite(JobEntry replaced, String name) {
+  private static Reason describeOverwrite(JobEntry replaced, String name, String location) {
     return new Reason(
         ErrorCode.INPUT_CHANGED,
         ("Job %d has overwritten its side input '%s', so a replacement would start from the result"
              + " that it discards. 'winnow result %1$d' downloads that result. To compute another,"
              + " set '%2$s' to a copy of the file that job %1$d read, or put that file back at %3$s"
              + " and run 'winnow delete %1$d'. Then repeat the command")
-            .formatted(replaced.id(), name, getLocation(replaced, name)));
+            .formatted(replaced.id(), name, location));
   }
 
-  /** An unchanged holder shows that the input is no new export, which would need no lost worker. */
   private static @Nullable Reason findLostParts(
       JobEntry replaced,
       String location,
       @Nullable SourceIdentity earlier,
       @Nullable SourceIdentity current,
       PartLossTable losses) {
-    if (earlier == null || current == null || !location.startsWith(WorkerPartMode.SCHEME)) {
+    if (earlier == null
+        || current == null
+        || !location.startsWith(WorkerPartMode.SCHEME)
+        || earlier.partNameSum() == current.partNameSum()) {
       return null;
     }
-    Map<String, FileSetDigest> digests = new HashMap<>();
-    current.listings().forEach(listing -> digests.put(listing.workerId(), listing.digest()));
-    List<String> lostWorkerIds =
+    List<SourceIdentity.Listing> lostListings =
         earlier.listings().stream()
-            .filter(
-                listing ->
-                    losses.hasLostParts(listing.workerId(), replaced)
-                        && digests.getOrDefault(listing.workerId(), FileSetDigest.EMPTY).fileCount()
-                            < listing.digest().fileCount())
-            .map(SourceIdentity.Listing::workerId)
+            .filter(listing -> losses.hasLostParts(listing, replaced))
             .toList();
-    if (lostWorkerIds.size() < earlier.minCopyCount()
-        || countFiles(current) >= countFiles(earlier)
-        || earlier.listings().stream()
-            .noneMatch(listing -> listing.digest().equals(digests.get(listing.workerId())))) {
+    if (lostListings.size() < earlier.minCopyCount()) {
       return null;
     }
-    return new Reason(
-        ErrorCode.INPUT_INCOMPLETE,
-        ("%s lacks the parts that job %d read from worker %s, which was removed or has lost a disk,"
-             + " so that job is not replaced. Restore them on any worker, or use a new request id"
-             + " to compute a result without them")
-            .formatted(location, replaced.id(), lostWorkerIds.getFirst()));
+    Map<Integer, Long> earlierCounts = countPartNames(earlier);
+    Map<Integer, Long> currentCounts = countPartNames(current);
+    boolean namesKnown = !earlierCounts.isEmpty() && !currentCounts.isEmpty();
+    // An input without a common part name is a new export, which needs no lost worker.
+    if (namesKnown && Collections.disjoint(earlierCounts.keySet(), currentCounts.keySet())) {
+      return null;
+    }
+    Predicate<Integer> isMissing =
+        hash -> currentCounts.getOrDefault(hash, 0L) < earlierCounts.getOrDefault(hash, 0L);
+    return lostListings.stream()
+        .filter(listing -> !namesKnown || listing.partNameHashes().stream().anyMatch(isMissing))
+        .findFirst()
+        .map(
+            listing ->
+                new Reason(
+                    ErrorCode.INPUT_INCOMPLETE,
+                    ("%s %s parts that job %d read from worker %s, which was removed or has lost a"
+                         + " disk, so that job is not replaced. Restore them on any worker, pass"
+                         + " the exact --min-records of a complete main input, or use a new request"
+                         + " id")
+                        .formatted(
+                            location,
+                            namesKnown ? "lacks" : "may lack",
+                            replaced.id(),
+                            listing.workerId())))
+        .orElse(null);
   }
 
-  private static long countFiles(SourceIdentity source) {
-    return source.listings().stream().mapToLong(listing -> listing.digest().fileCount()).sum();
+  /** With {@link WorkerPartMode#DISTINCT}, the parts of several machines may have one name. */
+  private static Map<Integer, Long> countPartNames(SourceIdentity source) {
+    return source.listings().stream()
+        .flatMap(listing -> listing.partNameHashes().stream())
+        .collect(Collectors.groupingBy(hash -> hash, Collectors.counting()));
   }
 }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class ListingEvidence {
   private @Nullable ListingDigest logged;
 
   private final Map<String, Integer> checksumsByHolderId = new HashMap<>();
+  private final Map<String, List<String>> linkTargetsByWorkerId = new HashMap<>();
 
   /** The latest change of each worker that may have removed parts of this input. */
   private final SortedMap<String, DiskChange> changesByWorkerId = new TreeMap<>();
@@ -70,14 +72,22 @@ final class ListingEvidence {
       checksumsByHolderId.put(workerId, computeChecksum(files));
     }
     changesByWorkerId.remove(workerId);
+    if (!linkTargets.isEmpty()) {
+      linkTargetsByWorkerId.put(workerId, linkTargets);
+    }
     changes.stream()
-        .filter(
-            change ->
-                change.affectsPath(basePath)
-                    || linkTargets.stream()
-                        .map(ListingEvidence::findBasePath)
-                        .anyMatch(change::affectsPath))
+        .filter(change -> listPaths(workerId).stream().map(Path::of).anyMatch(change::affectsPath))
         .forEach(change -> changesByWorkerId.put(workerId, change));
+  }
+
+  /** Returns the paths at or below which the worker's list has looked for parts. */
+  List<String> listPaths(String workerId) {
+    return Stream.concat(
+            Stream.of(basePath),
+            linkTargetsByWorkerId.getOrDefault(workerId, List.of()).stream()
+                .map(ListingEvidence::findBasePath))
+        .map(Path::toString)
+        .toList();
   }
 
   /**

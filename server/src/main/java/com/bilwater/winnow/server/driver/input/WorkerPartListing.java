@@ -23,6 +23,7 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -283,7 +284,16 @@ final class WorkerPartListing {
   private SourceIdentity identifyParts(List<SourcePart> parts) {
     Map<String, FileSetDigest> digestsByWorkerId = new TreeMap<>();
     int minCopyCount = Integer.MAX_VALUE;
+    Map<String, List<Integer>> nameHashesByWorkerId = new HashMap<>();
+    long partNameSum = 0;
     for (SourcePart part : parts) {
+      long nameHash = MarkerIdentity.hashText(part.file().location());
+      partNameSum += nameHash;
+      if (parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT) {
+        nameHashesByWorkerId
+            .computeIfAbsent(part.holders().getFirst().getInfo().id(), _ -> new ArrayList<>())
+            .add(Long.hashCode(nameHash));
+      }
       minCopyCount = Math.min(minCopyCount, part.holders().size());
       // The workers of one machine usually see the same file.
       Map<InputFile, FileSetDigest> digestsByFile = new HashMap<>();
@@ -301,11 +311,19 @@ final class WorkerPartListing {
             .collect(Collectors.toCollection(TreeSet::new));
     return new SourceIdentity(
         digestsByWorkerId.entrySet().stream()
-            .map(entry -> new SourceIdentity.Listing(entry.getKey(), entry.getValue()))
+            .map(
+                entry ->
+                    new SourceIdentity.Listing(
+                        entry.getKey(),
+                        entry.getValue(),
+                        evidence.listPaths(entry.getKey()),
+                        nameHashesByWorkerId.getOrDefault(entry.getKey(), List.of())))
             .toList(),
         false,
         minCopyCount,
-        skippedIds);
+        skippedIds,
+        0,
+        partNameSum);
   }
 
   /** Refuses an input that may lack parts, unless its record count can still prove it complete. */

@@ -22,6 +22,7 @@ import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.input.WidthPolicy;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -319,7 +320,13 @@ public final class LoadPhase implements Phase {
       }
       ErrorCode code = failure.getCode();
       if (!activeLoader.switchToUpload(code) && !activeLoader.switchToComparison(code)) {
-        throw failure;
+        // A copy of the sealed export may be overwriting an older part.
+        throw code == ErrorCode.INPUT_CHANGED
+                && activeLoader == mainLoader
+                && spec.inputVersion() != null
+                && spec.waitForInputSeconds() != null
+            ? SuccessMarker.createChangingPart(spec.input())
+            : failure;
       }
       discardLoadStage();
       return null;

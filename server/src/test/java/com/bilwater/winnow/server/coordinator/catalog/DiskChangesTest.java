@@ -2,9 +2,13 @@ package com.bilwater.winnow.server.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -111,6 +115,23 @@ class DiskChangesTest {
           .hasSizeLessThan(70)
           .anyMatch(DiskChangesTest::affectsInput);
     }
+  }
+
+  @Test
+  void retainsThePathOfAConfirmedChange() {
+    registerWorker(1, 9, DISKS);
+    JobSpec spec = JobSpec.builder("test", "worker:///input").build();
+    applyRecord(new CatalogRecord.SubmitJob(new SubmitRequest("job", spec, null), 1, null, null));
+    registerWorker(1, 9, createDisks(5, "/data", 8));
+    applyRecord(new CatalogRecord.ConfirmWorkers());
+
+    assertThat(hasLostParts("/input")).isFalse();
+    assertThat(hasLostParts("/input", "/data/link-target")).isTrue();
+  }
+
+  private boolean hasLostParts(String... paths) {
+    var listing = new SourceIdentity.Listing("a", FileSetDigest.EMPTY, List.of(paths), List.of());
+    return catalog.getPartLosses().hasLostParts(listing, catalog.findJobByRequestId("job"));
   }
 
   private static boolean affectsInput(DiskChange change) {

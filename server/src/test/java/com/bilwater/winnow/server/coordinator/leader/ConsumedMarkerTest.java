@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -134,6 +135,36 @@ class ConsumedMarkerTest {
 
     deleteJob(jobId);
     assertThat(isWaiting("team-b/forest", createJob("/input"))).isFalse();
+  }
+
+  @Test
+  void endsTheWaitForASealThatIsWrittenAgain() {
+    SealHeader seal = new SealHeader("9", 0, 0, 1, 4);
+    MarkerIdentity consumed = new MarkerIdentity("0:1", seal, false, "/input/_SUCCESS", 1L, null);
+    consumeMarkers("night-8/forest", "/input", List.of(consumed));
+    setMarker(consumed);
+    long jobId = submitJob("night-9/forest", createJob("/input").inputVersion("9"), null);
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    setMarker(new MarkerIdentity("0:2", seal, false, "/input/_SUCCESS", 2L, null));
+    harness.advanceTime(2_000);
+
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isFalse();
+  }
+
+  @Test
+  void waitsAgainIfASealedPartChangesDuringItsUpload() {
+    JobSpecBuilder job = createJob("/input").inputVersion("9");
+    SealHeader seal = new SealHeader("9", 0, 0, 1, 4);
+    MarkerIdentity marker = new MarkerIdentity("0:1", seal, false, "/input/_SUCCESS", 1L, null);
+    List<InputFile> files = List.of(new InputFile("/input/part.csv", 4, "1"));
+    UploadOffer offer = new UploadOffer(files, List.of(), true, null, 1L, 0L, marker);
+    long jobId = submitJob("night", job, offer);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      submitJob("night", job, offer.withFailure(new Reason(ErrorCode.INPUT_CHANGED, "")));
+      assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+    }
   }
 
   @Test

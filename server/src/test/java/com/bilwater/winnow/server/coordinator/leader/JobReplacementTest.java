@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
@@ -54,17 +55,29 @@ class JobReplacementTest {
     return FileSetDigest.ofFile(new InputFile("/input/part", 1, version));
   }
 
-  /** Each of {@code parts} is a worker id, followed by the version of its only file. */
+  /** {@code part} is a worker id, the version of its only file, and optionally that file's name. */
+  private static SourceIdentity.Listing createListing(String part) {
+    return new SourceIdentity.Listing(
+        part.substring(0, 1),
+        digestFile(part),
+        List.of("/input"),
+        List.of((int) part.charAt(part.length() > 2 ? 2 : 0)));
+  }
+
   private void acceptJob(long jobId, String parts, String previousVersion) {
     CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(harness.getLease(jobId));
+    List<SourceIdentity.Listing> listings =
+        Stream.of(parts.split(" ")).map(JobReplacementTest::createListing).toList();
     SourceIdentity main =
         new SourceIdentity(
-            Stream.of(parts.split(" "))
-                .map(part -> new SourceIdentity.Listing(part.substring(0, 1), digestFile(part)))
-                .toList(),
+            listings,
             false,
             1,
-            Set.of());
+            Set.of(),
+            0,
+            listings.stream()
+                .mapToLong(listing -> 1L << listing.partNameHashes().getFirst())
+                .sum());
     SourceIdentity previous = SourceIdentity.ofSingleListing(digestFile(previousVersion), false, 0);
     harness.sendAcknowledged(
         new CatalogMessage.AcceptJob(
@@ -187,10 +200,8 @@ class JobReplacementTest {
     assertThat(harness.catalog.getBatches().findEntry("night").removedNames()).isEmpty();
   }
 
-  @Test
-  void refusesAReplacementThatDoesNotFitBesideTheAcceptedJob() {
+  private long acceptJobWithReservation(long byteCount) {
     long firstId = submitJob("first", 0);
-    long byteCount = 5L << 29;
     harness.sendAcknowledged(
         new CatalogMessage.ReserveDisk(harness.getLease(firstId), byteCount, byteCount, 0));
     CatalogMessage.AcceptJob accept =
@@ -203,6 +214,13 @@ class JobReplacementTest {
             new JobPlan(accept.plan().rounds(), byteCount, byteCount, byteCount),
             1,
             JobCounters.ZERO));
+    return firstId;
+  }
+
+  @Test
+  void refusesAReplacementThatDoesNotFitBesideTheAcceptedJob() {
+    long byteCount = 5L << 29;
+    long firstId = acceptJobWithReservation(byteCount);
     long secondId = submitJob("second", firstId);
 
     harness.sendRequest(
@@ -243,6 +261,32 @@ class JobReplacementTest {
     assertThat(getOwnerId()).isEqualTo(expectedAccepted ? secondId : firstId);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, false"})
+  void acceptsOnlyTheLocalSideInputThatTheClientHasCompared(
+      String previousVersion, boolean expectedAccepted) {
+    spec = spec.toBuilder().sideInput("previous", "/input/part").build();
+    long firstId = acceptFirstJob();
+    SubmitRequest request =
+        createRequest("second", firstId)
+            .withUpload(
+                new UploadOffer(
+                    List.of(),
+                    List.of(new InputFile("/input/part", 1, "2")),
+                    false,
+                    null,
+                    null,
+                    null,
+                    null));
+    harness.leader.submitJob(request, reason -> assertThat(reason).isNull());
+    publishResult(firstId);
+    long secondId = harness.catalog.findRepeatedJob(request).id();
+
+    acceptJob(secondId, "a2", previousVersion);
+
+    assertThat(getOwnerId()).isEqualTo(expectedAccepted ? secondId : firstId);
+  }
+
   @Test
   void rejectsAReplacementWhoseClientHasOverwrittenTheSideInput() {
     spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
@@ -260,9 +304,53 @@ class JobReplacementTest {
         .contains("has overwritten its side input 'previous'");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rejectsTheOverwrittenSideInputAfterAReplacementWithACopy(boolean published) {
+    JobSpec original = spec.toBuilder().output(OUTPUT).sideInput("previous", OUTPUT).build();
+    spec = original;
+    long firstId = acceptFirstJob();
+    exportResult(firstId);
+    spec = original.toBuilder().sideInput("previous", "s3://bucket/copy.csv").build();
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a2", "1");
+    if (published) {
+      exportResult(secondId);
+    }
+    spec = original;
+
+    assertThat(harness.catalog.findRejection(createRequest("third", secondId)))
+        .asString()
+        .contains("has overwritten its side input 'previous'");
+  }
+
+  private void exportResult(long jobId) {
+    publishResult(jobId);
+    acquireExportLease(jobId);
+    harness.sendAcknowledged(
+        new CatalogMessage.FinishExport(
+            harness.getLease(jobId), JobCounters.ZERO, "export" + jobId));
+  }
+
+  @Test
+  void reservesTheSpaceBesideTheAcceptedJobAtOnce() {
+    long firstId = acceptJobWithReservation(3L << 29);
+    long secondId = submitJob("second", firstId);
+
+    harness.sendAcknowledged(
+        new CatalogMessage.ReserveDisk(harness.getLease(secondId), 3L << 29, 3L << 29, 0));
+  }
+
   /** Worker d is removed, and then joins again without its parts. */
   @ParameterizedTest
-  @CsvSource({"a1 b2, false", "a2 b2, true", "a1 b1 c1, true"})
+  @CsvSource({
+    "a1 b2, false",
+    "a2 b2, false",
+    "a1 b1 c1, false",
+    "a1 b2 c1d, true",
+    "a1d b2, true",
+    "a2x b2y, true"
+  })
   void acceptsNoReplacementThatLacksTheLostParts(String parts, boolean expectedAccepted)
       throws IOException {
     long firstId = acceptFirstJob();
