@@ -9,6 +9,7 @@ import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -34,6 +35,62 @@ class PromisedReplicaTest extends ScriptedScenario {
 
     cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
     assertJobSucceeds();
+  }
+
+  /** Four of the six machines have room for the plan, but not beside a third input replica. */
+  private List<SimulatedWorker> acceptUnderCapAndChooseTwoWorkers(JobShape shape) {
+    startCluster(6, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 10_000);
+    submitJob(shape, 6_000_000, 0.9);
+    job.spec = job.spec.toBuilder().inputReplicas(3).build();
+    waitForAcceptance();
+    return cluster.getWorkers().stream()
+        .filter(worker -> !worker.equals(getDriverHost()))
+        .limit(2)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, -1", "20, 0", "20, 9000", "26, -1"})
+  void cappedJobSucceedsAfterTwoLosses(int samplePercent, long driverStopMillis) {
+    acceptUnderCapAndChooseTwoWorkers(new JobShape(2, 24, 12, samplePercent, false, 8))
+        .forEach(faults::destroyWorker);
+    if (driverStopMillis >= 0) {
+      loop.advanceTime(driverStopMillis);
+      getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    }
+
+    assertThat(loop.runUntil(() -> getEntry().isFinished(), 1_200_000)).isTrue();
+    assertJobSucceeds();
+  }
+
+  @Test
+  void shortOutageUnderACapKeepsThreeReplicas() {
+    List<SimulatedWorker> stoppedWorkers =
+        acceptUnderCapAndChooseTwoWorkers(new JobShape(2, 24, 12, 26, false, 8));
+    stoppedWorkers.forEach(SimulatedWorker::killProcess);
+    loop.advanceTime(30_000);
+
+    assertThat(job.essentialBlocks)
+        .allMatch(block -> block.countMachines(replica -> replica.durable) >= 3);
+  }
+
+  @Test
+  void thirdReplicasAreRecreatedOnceTheLostMachinesAreReplaced() {
+    List<SimulatedWorker> lostWorkers =
+        acceptUnderCapAndChooseTwoWorkers(new JobShape(2, 24, 12, 20, false, 8));
+    List<SimulatedBlock> inputBlocks = List.copyOf(job.essentialBlocks);
+    lostWorkers.forEach(faults::destroyWorker);
+    waitUntil(
+        "a recreated replica is verified for deletion",
+        () -> getMessages(BlockMessage.VerifyBlock.class).count() > 0);
+    delayTasks(_ -> true, 300_000);
+    loop.advanceTime(5000);
+    assertThat(inputBlocks).anyMatch(block -> getHolders(block).size() == 2);
+
+    lostWorkers.forEach(cluster::restartWorker);
+    loop.advanceTime(30_000);
+    assertThat(inputBlocks).allMatch(block -> getHolders(block).size() >= 3);
   }
 
   @ParameterizedTest

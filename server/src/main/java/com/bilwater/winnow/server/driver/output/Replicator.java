@@ -141,7 +141,7 @@ public final class Replicator {
     return isSufficient(block, holders, block.targetReplicaCount);
   }
 
-  /** Returns the replicas of the input and its manifests that are required and never deleted. */
+  /** Returns the replicas of the input and its manifests that the acceptance requires. */
   public int getInputReplicaCount() {
     return inputReplicaCount;
   }
@@ -373,6 +373,7 @@ public final class Replicator {
           || (priority == Priority.OPTIONAL && isOptionalCopyDeferred(worker.getInfo().id()))) {
         return;
       }
+      block.replicaReplaced |= block.accepted && block.hasLostReplica();
       copyBlock(block, worker);
       expectedHolders.add(worker.getInfo());
     }
