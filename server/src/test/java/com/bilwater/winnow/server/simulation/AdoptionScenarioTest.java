@@ -137,6 +137,14 @@ class AdoptionScenarioTest extends ScriptedScenario {
   void rerunsATaskWhoseRecordOutlivedItsBlocks() {
     startJob(SimulatedInput.Location.SHARED);
     waitUntilMostOfTheLoadHasFinished();
+    // The successor duplicates the last task only if it inherits a single attempt of it.
+    cluster.network.delayRule =
+        (_, _, message) ->
+            message instanceof TaskMessage.RunStage stage
+                    && stage.lease().epoch() == 1
+                    && !stage.started().isEmpty()
+                ? 60_000
+                : 0;
     loop.advanceTime(500);
     stopDriver();
     SimulatedBlock block = job.blocks.values().iterator().next();
@@ -151,6 +159,20 @@ class AdoptionScenarioTest extends ScriptedScenario {
   @Test
   void failsIfTwoRecordsOfATaskDiffer() {
     startJob(SimulatedInput.Location.SHARED);
+    assertRefusedForDifferentRecords();
+  }
+
+  /** The failure is thrown only once, before the successor's entry is committed. */
+  @ParameterizedTest
+  @EnumSource(names = {"SHARED", "WORKERS"})
+  void reportsAFailureThatPrecedesTheConsumptionOfItsMarkers(SimulatedInput.Location location) {
+    startJob(location);
+    cluster.network.delayRule =
+        (_, _, message) -> message instanceof CatalogMessage.ConsumeMarkers ? 500 : 0;
+    assertRefusedForDifferentRecords();
+  }
+
+  private void assertRefusedForDifferentRecords() {
     job.allowedRefusals.add(ErrorCode.INPUT_CHANGED);
     waitUntilMostOfTheLoadHasFinished();
     changeInventories(

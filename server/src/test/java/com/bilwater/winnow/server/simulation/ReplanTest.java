@@ -39,7 +39,7 @@ class ReplanTest extends ScriptedScenario {
 
   /** Fewer machines get a larger share for blocks, and a smaller one for buffers. */
   @ParameterizedTest
-  @CsvSource({"17, 16", "19, 4"})
+  @CsvSource({"17, 16", "18, 4", "19, 4", "19, 16"})
   void keepsTheCapWhileAttemptsOfTheEarlierPlanRun(int lostCount, int partitionCount) {
     startCluster(new SimulatedCluster.Topology(32, 1, 0, 4, LARGE_DISK_BYTES));
     cluster.algorithms = new AlgorithmRegistry(List.of(new SyntheticAlgorithm(1, true)));
@@ -51,12 +51,10 @@ class ReplanTest extends ScriptedScenario {
                 ? 2800
                 : 0;
     delayTasks(_ -> true, 2000);
-    job =
-        cluster.submitJob(
-            new JobShape(1, 64, partitionCount, 100, false, 8),
-            new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 300_000, 8, 8),
-            0.53,
-            0);
+    var input = new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 300_000, 8, 8);
+    // The lost machines have both replicas of some input blocks.
+    input.afterAcceptance = SimulatedInput.AfterAcceptance.KEEP;
+    job = cluster.submitJob(new JobShape(1, 64, partitionCount, 100, false, 8), input, 0.53, 0);
     waitForAcceptance();
     for (SimulatedWorker worker :
         cluster.getWorkers().stream()

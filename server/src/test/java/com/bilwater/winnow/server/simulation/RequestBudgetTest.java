@@ -29,6 +29,7 @@ class RequestBudgetTest {
       Map.ofEntries(
           Map.entry("Ack", List.of(13, 9, 6)),
           Map.entry("CommitBatch", List.of(21, 19, 19)),
+          Map.entry("ConsumeMarkers", List.of(6, 6, 6)),
           Map.entry("CopyReport", List.of(312, 326, 390)),
           Map.entry("DeleteBlocks", List.of(19, 3, 0)),
           Map.entry("EndWrite", List.of(0, 24, 46)),

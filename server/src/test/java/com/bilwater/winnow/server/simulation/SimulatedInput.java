@@ -60,8 +60,8 @@ final class SimulatedInput {
 
   long emptyPartBytes;
 
-  /** A worker's marker, by its address. By default only an awaited export has one. */
-  Function<String, MarkerIdentity> markerByAddress = _ -> this.inputWait == null ? null : MARKER;
+  /** A worker's marker, by its address. */
+  Function<String, MarkerIdentity> markerByAddress = _ -> MARKER;
 
   String inputVersion;
   String sideInput;

@@ -69,6 +69,9 @@ public final class LoadPhase implements Phase {
   private @Nullable Phase computePhase;
   private boolean loadAdmitted;
 
+  /** A failure that awaits {@link SourceLocator#isSettled}. A later pass may not repeat it. */
+  private @Nullable WinnowException deferredFailure;
+
   public LoadPhase(JobServices job, Algorithm algorithm, UploadOffer offer) {
     this.job = job;
     this.algorithm = algorithm;
@@ -127,6 +130,7 @@ public final class LoadPhase implements Phase {
     acceptance = null;
     reservation = null;
     loadAdmitted = false;
+    deferredFailure = null;
     job.context.requestAdvance();
   }
 
@@ -292,6 +296,10 @@ public final class LoadPhase implements Phase {
 
   /** Returns the load stage once it has finished. */
   private @Nullable Stage advanceLoad() {
+    if (deferredFailure != null) {
+      handleLoadFailure(deferredFailure);
+      return null;
+    }
     activeLoader = mainLoader;
     try {
       boolean prepared = loadStage == null && mainLoader.prepareLoad();
@@ -310,27 +318,33 @@ public final class LoadPhase implements Phase {
           ? loadStage
           : null;
     } catch (WinnowException failure) {
-      if (!mainLoader.getLocator().isSettled()) {
-        // Copies that differ are the cause to report.
-        return null;
-      }
-      if (mainLoader.getLocator().pollDiscardedCopies()) {
-        discardUncomparedCopies();
-        return null;
-      }
-      ErrorCode code = failure.getCode();
-      if (!activeLoader.switchToUpload(code) && !activeLoader.switchToComparison(code)) {
-        // A copy of the sealed export may be overwriting an older part.
+      handleLoadFailure(failure);
+      return null;
+    }
+  }
+
+  private void handleLoadFailure(WinnowException failure) {
+    if (!mainLoader.getLocator().isSettled()) {
+      // Copies that differ, or a consumed marker, are the cause to report.
+      deferredFailure = failure;
+      return;
+    }
+    deferredFailure = null;
+    if (mainLoader.getLocator().pollDiscardedCopies()) {
+      discardUncomparedCopies();
+      return;
+    }
+    ErrorCode code = failure.getCode();
+    if (!activeLoader.switchToUpload(code) && !activeLoader.switchToComparison(code)) {
+      // A copy of the sealed export may be overwriting an older part.
         throw code == ErrorCode.INPUT_CHANGED
                 && activeLoader == mainLoader
                 && spec.inputVersion() != null
                 && spec.waitForInputSeconds() != null
             ? SuccessMarker.createChangingPart(spec.input())
             : failure;
-      }
-      discardLoadStage();
-      return null;
     }
+    discardLoadStage();
   }
 
   private SourceLoader activateLoader(SourceLoader loader) {
