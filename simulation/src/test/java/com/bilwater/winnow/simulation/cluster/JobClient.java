@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.page.PageFormat;
@@ -25,6 +26,7 @@ import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.stores.listing.Seal;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -38,8 +40,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 
 /** Runs random jobs through the HTTP API, one at a time, and checks every answer. */
 final class JobClient {
@@ -61,7 +66,9 @@ final class JobClient {
     /** Shared, and written again with the same content while it may be loading. */
     REWRITTEN,
     WORKER_PARTS,
-    UPLOAD
+    UPLOAD,
+    /** Sealed shards on two workers each, whose copies are compared. It is never drawn. */
+    SEALED_COPIES
   }
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
@@ -85,8 +92,15 @@ final class JobClient {
   }
 
   void runJob(Workload workload) throws IOException, InterruptedException {
+    runJob(workload, Source.values()[random.nextInt(Source.SEALED_COPIES.ordinal())]);
+  }
+
+  void runSealedJob(Workload workload) throws IOException, InterruptedException {
+    runJob(workload, Source.SEALED_COPIES);
+  }
+
+  private void runJob(Workload workload, Source source) throws IOException, InterruptedException {
     String batchId = name + "-" + jobCount++;
-    Source source = Source.values()[random.nextInt(Source.values().length)];
     String directory = SimulatedCluster.INPUT_DIRECTORY + "/" + batchId;
     SubmitRequest request = createRequest(batchId, workload, source, directory);
     JobStatus status = submitJob(batchId, request);
@@ -137,7 +151,7 @@ final class JobClient {
     return status.state() == JobState.REFUSED
         && (status.reason().message().contains("Input/output error")
             || status.reason().message().contains(DENIED_KEY_SUFFIX)
-            || (source == Source.WORKER_PARTS
+            || ((source == Source.WORKER_PARTS || source == Source.SEALED_COPIES)
                 && diskReplaced.getAsBoolean()
                 && LOST_PART_CODES.contains(status.reason().code())));
   }
@@ -174,6 +188,10 @@ final class JobClient {
               .inputOptions(
                   builder.build().inputOptions().toBuilder().workerParts("copies").build());
         }
+      }
+      case SEALED_COPIES -> {
+        builder = workload.createBuilder(WorkerPartMode.SCHEME + directory).inputVersion(batchId);
+        installSealedCopies(workload, directory + "/", batchId);
       }
       case UPLOAD -> {
         builder = workload.createBuilder(CLIENT_DIRECTORY);
@@ -212,6 +230,35 @@ final class JobClient {
       for (int index = firstIndex; index < firstIndex + copyCount; index++) {
         SimulatedCluster.installFiles(
             workers.get(index % workers.size()).getMachine(), directory + "/", Map.ofEntries(part));
+      }
+    }
+  }
+
+  private void installSealedCopies(Workload workload, String prefix, String inputVersion)
+      throws IOException {
+    List<WorkerHost> workers = cluster.getWorkers();
+    int shardCount = Math.min(2, workers.size() / 2);
+    int firstIndex = random.nextInt(workers.size());
+    List<String> names = workload.textsByName().keySet().stream().sorted().toList();
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      Map<String, String> textsByName = new TreeMap<>();
+      List<InputFile> parts = new ArrayList<>();
+      IntStream.Builder checksums = IntStream.builder();
+      for (int index = shardIndex; index < names.size(); index += shardCount) {
+        String text = workload.textsByName().get(names.get(index));
+        textsByName.put(names.get(index), text);
+        parts.add(new InputFile(prefix + names.get(index), text.length(), ""));
+        CRC32 checksum = new CRC32();
+        checksum.update(text.getBytes(UTF_8));
+        checksums.add((int) checksum.getValue());
+      }
+      long byteCount = parts.stream().mapToLong(InputFile::sizeBytes).sum();
+      var header = new SealHeader(inputVersion, shardIndex, shardCount, parts.size(), byteCount);
+      textsByName.put(
+          "_SUCCESS", Seal.formatSeal(header, prefix, parts, checksums.build().toArray()));
+      for (int copyIndex = 0; copyIndex < 2; copyIndex++) {
+        WorkerHost worker = workers.get((firstIndex + 2 * shardIndex + copyIndex) % workers.size());
+        SimulatedCluster.installFiles(worker.getMachine(), prefix, textsByName);
       }
     }
   }

@@ -42,15 +42,20 @@ class OperationsSimulationTest {
 
   @Test
   void clientsGetTheirResultsDuringOperations() {
-    Seeds.runSeeds(2, OperationsSimulationTest::runScenario);
+    Seeds.runSeeds(2, simulation -> runScenario(simulation, false));
+  }
+
+  @Test
+  void clientsGetTheirResultsFromSealedCopies() {
+    Seeds.runSeeds(2, simulation -> runScenario(simulation, true));
   }
 
   @Test
   void seedsReplayIdentically() {
-    Seeds.replaySeeds(1, OperationsSimulationTest::runScenario);
+    Seeds.replaySeeds(1, simulation -> runScenario(simulation, false));
   }
 
-  private static void runScenario(Simulation simulation) throws Exception {
+  private static void runScenario(Simulation simulation, boolean sealed) throws Exception {
     RandomGenerator random = simulation.getRandom();
     VirtualTimeLog.takeErrors();
     MockS3Server store = startStore(simulation);
@@ -95,7 +100,12 @@ class OperationsSimulationTest {
                 for (int count = 0;
                     count < (operating.get() ? MAX_JOBS_PER_CLIENT : MIN_JOBS_PER_CLIENT);
                     count++) {
-                  client.runJob(WORKLOADS.get(random.nextInt(WORKLOADS.size())));
+                  Workload workload = WORKLOADS.get(random.nextInt(WORKLOADS.size()));
+                  if (sealed) {
+                    client.runSealedJob(workload);
+                  } else {
+                    client.runJob(workload);
+                  }
                   operator.monitorCluster();
                 }
               }));

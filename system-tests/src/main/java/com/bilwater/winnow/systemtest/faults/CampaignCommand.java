@@ -108,6 +108,13 @@ final class CampaignCommand implements Callable<Integer> {
   boolean workerParts;
 
   @Option(
+      names = "--sealed",
+      description =
+          "With --worker-parts: seal the inputs, and compare their copies instead of trusting"
+              + " them.")
+  boolean sealed;
+
+  @Option(
       names = "--s3-output",
       description = "Export the schedules' results to a mock S3 server that fails requests.")
   boolean s3Output;
@@ -162,6 +169,9 @@ final class CampaignCommand implements Callable<Integer> {
           "--distinct-parts requires user namespaces, and excludes --worker-parts and"
               + " --workers-per-machine");
     }
+    if (sealed && !(workerParts && NodeNetwork.isAvailable())) {
+      throw new UsageException("--sealed requires user namespaces and --worker-parts");
+    }
     Path directory = options.createOutputDirectory();
     List<JobSpec> jobs =
         workload.writeJobs(inputSeed, scale, namePattern, directory.resolve("inputs"));
@@ -186,7 +196,9 @@ final class CampaignCommand implements Callable<Integer> {
       List<JobSpec> cappedJobs =
           smallestFraction ? SmallestFractions.applyRemedies(cluster, jobs) : jobs;
       List<JobSpec> scheduledJobs =
-          workerParts ? Workload.convertToWorkerParts(cappedJobs) : cappedJobs;
+          sealed
+              ? Workload.convertToSealedParts(cappedJobs, directory.resolve("sealed"))
+              : workerParts ? Workload.convertToWorkerParts(cappedJobs) : cappedJobs;
       for (long seed = firstSeed; seed < firstSeed + scheduleCount; seed++) {
         List<JobSpec> drawnJobs = drawJobs(scheduledJobs, seed);
         Path runDirectory = directory.resolve("seed-" + seed);

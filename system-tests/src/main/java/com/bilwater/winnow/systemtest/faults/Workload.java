@@ -1,6 +1,8 @@
 package com.bilwater.winnow.systemtest.faults;
 
 import com.bilwater.winnow.cli.node.Directories;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
@@ -11,6 +13,10 @@ import com.bilwater.winnow.generator.NightJob;
 import com.bilwater.winnow.generator.NightSpec;
 import com.bilwater.winnow.generator.PartSelection;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.listing.Seal;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
+import com.bilwater.winnow.stores.source.RangeChecksum;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +38,7 @@ enum Workload {
   OPTIONS;
 
   private static final long MIN_EVICTED_BYTES = 16 << 20;
+  private static final String INPUT_VERSION = "1";
 
   static final String WORKER_SCHEME = "worker://";
 
@@ -89,6 +96,37 @@ enum Workload {
                   .minRecords(countRows(getInputFile(job)))
                   .build()
               : job);
+    }
+    return specs;
+  }
+
+  /**
+   * Like {@link #convertToWorkerParts}, but the jobs compare the copies on different hosts, and a
+   * seal lets them skip a worker. It writes the sealed exports into {@code directory}.
+   */
+  static List<JobSpec> convertToSealedParts(List<JobSpec> jobs, Path directory) throws IOException {
+    List<JobSpec> specs = new ArrayList<>();
+    for (JobSpec job : jobs) {
+      if (!job.inputOptions().equals(InputOptions.DEFAULTS)) {
+        specs.add(job);
+        continue;
+      }
+      Path export = Files.createDirectories(directory.resolve(job.name()));
+      Path part = Files.createLink(export.resolve("part-0.csv"), getInputFile(job));
+      InputStores stores = InputStores.createUnrestricted(Map.of());
+      List<InputFile> parts = stores.listSealedFiles(export + "/");
+      Files.writeString(
+          export.resolve(SuccessMarker.NAME),
+          Seal.formatSeal(
+              new SealHeader(INPUT_VERSION, 0, 1, 1, Files.size(part)),
+              export + "/",
+              parts,
+              new int[] {RangeChecksum.computeChecksum(stores, parts.getFirst())}));
+      specs.add(
+          replaceInput(job, WORKER_SCHEME + export)
+              .inputVersion(INPUT_VERSION)
+              .minRecords(countRows(part))
+              .build());
     }
     return specs;
   }

@@ -72,21 +72,24 @@ class FaultCampaignIT {
   /** The seed selects the loss of a zone's disks. Distinct parts require user namespaces. */
   @Test
   void seededScheduleKeepsEveryPromiseOfJobOptionsOnDistinctParts() throws Exception {
-    assumeTrue(
-        new ProcessBuilder(
-                    "sh",
-                    "-c",
-                    "PATH=$PATH:/usr/sbin:/sbin unshare --map-root-user --net ip link add type"
-                        + " veth")
-                .start()
-                .waitFor()
-            == 0);
+    assumeUserNamespaces();
     assertThat(
             runFaults(
                 "run --output run --workload options --scale 0.0002 --seed 2 --schedules 1 --zones"
                     + " 3 --select msf-probes|different-previous|msf-median|capacities"
                     + " --distinct-parts --batch --s3-output --faults EMPTY_DISK"))
         .contains("1 schedules without a violation", "EMPTY_DISK of ZONE");
+  }
+
+  /** Copies are compared only between hosts, which a kind of partition gives the workers. */
+  @Test
+  void seededSchedulesKeepEveryPromiseWhileCopiesAreCompared() throws Exception {
+    assumeUserNamespaces();
+    assertThat(
+            runFaults(
+                "run --output run --workload shapes --scale 0.002 --schedules 2 --worker-parts"
+                    + " --sealed --phases LOADING --faults KILL,PAUSE,PARTITION,RACK_PARTITION"))
+        .contains("2 schedules without a violation");
   }
 
   @Test
@@ -108,6 +111,18 @@ class FaultCampaignIT {
     } finally {
       runner.runWinnow(0, "cluster down cluster");
     }
+  }
+
+  private static void assumeUserNamespaces() throws Exception {
+    assumeTrue(
+        new ProcessBuilder(
+                    "sh",
+                    "-c",
+                    "PATH=$PATH:/usr/sbin:/sbin unshare --map-root-user --net ip link add type"
+                        + " veth")
+                .start()
+                .waitFor()
+            == 0);
   }
 
   private String runFaults(String arguments) throws Exception {

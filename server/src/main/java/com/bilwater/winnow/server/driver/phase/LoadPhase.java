@@ -337,12 +337,12 @@ public final class LoadPhase implements Phase {
     ErrorCode code = failure.getCode();
     if (!activeLoader.switchToUpload(code) && !activeLoader.switchToComparison(code)) {
       // A copy of the sealed export may be overwriting an older part.
-        throw code == ErrorCode.INPUT_CHANGED
-                && activeLoader == mainLoader
-                && spec.inputVersion() != null
-                && spec.waitForInputSeconds() != null
-            ? SuccessMarker.createChangingPart(spec.input())
-            : failure;
+      throw code == ErrorCode.INPUT_CHANGED
+              && activeLoader == mainLoader
+              && spec.inputVersion() != null
+              && spec.waitForInputSeconds() != null
+          ? SuccessMarker.createChangingPart(spec.input())
+          : failure;
     }
     discardLoadStage();
   }
