@@ -137,7 +137,7 @@ public final class CoordinatorNode implements AutoCloseable {
             ((PeerMessage.RaftFrame)
                     peerClient.call(
                         peerAddresses.getAddress(target),
-                        new PeerMessage.RaftFrame(request),
+                        createRaftFrame(request),
                         timeout))
                 .bytes();
     Path backupFile = configuration.backupFile();
@@ -251,12 +251,22 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private PeerMessage handlePeerRequest(PeerMessage request) throws IOException {
-    if (request instanceof PeerMessage.DescribeNode(int senderIndex, List<String> addresses)) {
-      peerAddresses.recordAnnouncement(senderIndex, addresses);
+    if (request instanceof PeerMessage.RaftFrame frame) {
+      peerAddresses.requireCurrentSender(frame.senderIndex(), frame.senderAddress());
+      return createRaftFrame(log.handleMessage(frame.bytes()));
     }
-    return request instanceof PeerMessage.RaftFrame(byte[] bytes)
-        ? new PeerMessage.RaftFrame(log.handleMessage(bytes))
-        : describeNode();
+    if (request instanceof PeerMessage.DescribeNode poll) {
+      peerAddresses.recordAnnouncement(poll);
+    }
+    return describeNode();
+  }
+
+  private PeerMessage.RaftFrame createRaftFrame(byte[] bytes) {
+    return new PeerMessage.RaftFrame(configuration.memberIndex(), getRaftAddress(), bytes);
+  }
+
+  private String getRaftAddress() {
+    return configuration.raftAddresses().get(configuration.memberIndex());
   }
 
   private Message handleWorkerRequest(Message request) {
@@ -312,7 +322,8 @@ public final class CoordinatorNode implements AutoCloseable {
         log.findDiskProblem().orElse(null),
         configuration.credentials().getCredentialsId(),
         service.findRejection().orElse(null),
-        service.getConfirmedGenerationId());
+        service.getConfirmedGenerationId(),
+        getRaftAddress());
   }
 
   private long readFreeBytes() {

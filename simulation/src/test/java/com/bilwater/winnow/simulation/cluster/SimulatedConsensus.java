@@ -236,6 +236,11 @@ final class SimulatedConsensus {
     }
 
     @Override
+    public boolean isUnadmittedReplacement() {
+      return false;
+    }
+
+    @Override
     public List<Long> listProcessIds() {
       return listReachableMembers().stream().map(Member::getProcessId).toList();
     }

@@ -327,6 +327,12 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isUnadmittedReplacement() {
+    GateState state = gate.getState();
+    return state.stored().incomplete() && !state.hasFloor();
+  }
+
+  @Override
   public List<Long> listProcessIds() {
     return Stream.concat(
             Stream.of(processId), monitor.getReports().stream().map(MemberReport::processId))

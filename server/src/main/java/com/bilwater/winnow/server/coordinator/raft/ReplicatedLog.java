@@ -47,6 +47,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns the random id of this process. */
   long getProcessId();
 
+  /** Returns whether the directory started empty, and this process cannot vote or store yet. */
+  boolean isUnadmittedReplacement();
+
   /** Returns the process ids of the reachable members, this one included. */
   List<Long> listProcessIds();
 

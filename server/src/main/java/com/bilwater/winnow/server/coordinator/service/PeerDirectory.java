@@ -66,15 +66,17 @@ public final class PeerDirectory implements AutoCloseable {
   }
 
   private boolean refreshDescription(int index) {
+    String address = addresses.getAddress(index);
     try {
       PeerMessage.NodeDescription description =
           index == localIndex
               ? localDescription.get()
               : (PeerMessage.NodeDescription)
                   client.call(
-                      addresses.getAddress(index),
-                      new PeerMessage.DescribeNode(localIndex, addresses.getConfiguredAddresses()),
+address,
+                      new PeerMessage.DescribeNode(localIndex, addresses.getConfiguredAddresses(), log.getProcessId(), log.isUnadmittedReplacement()),
                       REFRESH_INTERVAL);
+      addresses.recordReply(index, address, description.raftAddress());
       descriptions.put(index, description);
       answeringIndexes.add(index);
       if (index != localIndex) {
@@ -127,7 +129,7 @@ public final class PeerDirectory implements AutoCloseable {
         descriptions.getOrDefault(
             index,
             new PeerMessage.NodeDescription(
-                "", "", "", "", 0, "", 0, 0, 0, 0, false, null, "", null, 0));
+                "", "", "", "", 0, "", 0, 0, 0, 0, false, null, "", null, 0, ""));
     // A leader with a stalled disk refuses probes, but still describes itself.
     String problem = answering ? node.diskProblem() : null;
     boolean reachable = answering && (state != MemberState.UNREACHABLE || problem != null);

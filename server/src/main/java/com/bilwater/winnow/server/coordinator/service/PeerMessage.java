@@ -6,16 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A request or reply on the Raft port. */
 public sealed interface PeerMessage {
-  /** A request or reply of the replicated log. */
+  /** A request or reply of the replicated log, with the address that its sender lists for itself. */
   @SuppressWarnings("ArrayRecordComponent")
-  record RaftFrame(byte[] bytes) implements PeerMessage {}
+  record RaftFrame(int senderIndex, String senderAddress, byte[] bytes) implements PeerMessage {}
 
   /**
    * Asks for the receiver's {@link NodeDescription}.
    *
    * @param raftAddresses the sender's list of coordinators, which has its own current address
+   * @param replacement see {@code ReplicatedLog.isUnadmittedReplacement}
    */
-  record DescribeNode(int senderIndex, List<String> raftAddresses) implements PeerMessage {}
+  record DescribeNode(int senderIndex, List<String> raftAddresses, long processId, boolean replacement) implements PeerMessage {}
 
   /**
    * Where a coordinator serves workers and clients, and what the cluster status shows of it.
@@ -25,6 +26,7 @@ public sealed interface PeerMessage {
    * @param diskProblem set if its disk hangs or fails
    * @param rejection see {@link CoordinatorService#findRejection}
    * @param confirmedGenerationId see {@link CoordinatorService#getConfirmedGenerationId}
+   * @param raftAddress its own entry in its list of coordinators
    */
   record NodeDescription(
       String nodeAddress,
@@ -41,7 +43,8 @@ public sealed interface PeerMessage {
       @Nullable String diskProblem,
       String credentialsId,
       @Nullable RejectedWorker rejection,
-      long confirmedGenerationId)
+      long confirmedGenerationId,
+      String raftAddress)
       implements PeerMessage {}
 
   /** A registration that showed a loss {@code ageNanos} ago. */

@@ -1,7 +1,9 @@
 package com.bilwater.winnow.server.coordinator.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +12,7 @@ class PeerAddressesTest {
 
   @Test
   void usesAnAnnouncedAddressOnlyAfterTheCurrentOneFails() {
-    addresses.recordAnnouncement(2, List.of("a:1", "b:1", "d:1"));
+    announceReplacement(1, "a:1", "b:1", "d:1");
     assertThat(addresses.getAddress(2)).isEqualTo("c:1");
 
     addresses.recordFailure(2);
@@ -21,11 +23,70 @@ class PeerAddressesTest {
 
   @Test
   void ignoresAListOfAnotherLengthOrOrder() {
-    addresses.recordAnnouncement(2, List.of("a:1", "c:1", "b:1"));
-    addresses.recordAnnouncement(2, List.of("a:1", "b:1", "d:1", "e:1", "f:1"));
+    announceReplacement(1, "a:1", "c:1", "b:1");
+    announceReplacement(2, "a:1", "b:1", "d:1", "e:1", "f:1");
 
     addresses.recordFailure(2);
 
     assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+  }
+
+  @Test
+  void ignoresAProcessThatMayHaveVoted() {
+    addresses.recordAnnouncement(
+        new PeerMessage.DescribeNode(2, List.of("a:1", "b:1", "d:1"), 1, false));
+
+    addresses.recordFailure(2);
+
+    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+  }
+
+  @Test
+  void ignoresAProcessThatRanConcurrentlyWithTheCurrentOne() {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    addresses.recordReply(2, "c:1", "c:1");
+    announceReplacement(1, "a:1", "b:1", "d:1");
+
+    addresses.recordFailure(2);
+
+    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+  }
+
+  @Test
+  void adoptsAProcessAtMostOnce() {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    addresses.recordFailure(2);
+    announceReplacement(2, "a:1", "b:1", "c:1");
+    addresses.recordFailure(2);
+
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    addresses.recordFailure(2);
+
+    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+  }
+
+  @Test
+  void acceptsMessagesOnlyFromTheCurrentAddress() throws IOException {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    addresses.requireCurrentSender(2, "c:1");
+    assertThatIOException().isThrownBy(() -> addresses.requireCurrentSender(2, "d:1"));
+
+    addresses.recordFailure(2);
+    addresses.recordReply(2, "c:1", "c:1");
+
+    addresses.requireCurrentSender(2, "d:1");
+    assertThatIOException().isThrownBy(() -> addresses.requireCurrentSender(2, "c:1"));
+  }
+
+  @Test
+  void acceptsAnotherHostNameOfTheCurrentProcess() throws IOException {
+    addresses.recordReply(2, "c:1", "c.example:1");
+
+    addresses.requireCurrentSender(2, "c.example:1");
+  }
+
+  private void announceReplacement(long processId, String... raftAddresses) {
+    addresses.recordAnnouncement(
+        new PeerMessage.DescribeNode(2, List.of(raftAddresses), processId, true));
   }
 }
