@@ -37,7 +37,7 @@ public final class ConnectionOptions {
       converter = Units.DurationConverter.class,
       description =
           "How long to retry while the cluster is unreachable. Default: 8s until its first"
-              + " response, then 2m.")
+              + " response or an unanswered submission, then 2m.")
   private @Nullable Duration retryTimeout;
 
   void setCluster(String cluster) {

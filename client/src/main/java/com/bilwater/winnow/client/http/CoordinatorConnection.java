@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class CoordinatorConnection {
   private static final int MAX_REDIRECTS = 4;
 
   /**
-   * Applies until a coordinator has accepted the token, so that a wrong address is reported
+   * Applies until a coordinator has accepted the token or may be processing a request body, so that a wrong address is reported
    * quickly.
    */
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(8);
@@ -56,6 +57,7 @@ public final class CoordinatorConnection {
   private final @Nullable Duration retryTimeout;
   private volatile URI preferredUrl;
   private volatile boolean contacted;
+  private volatile boolean bodyUnanswered;
   private volatile @Nullable String nodeScheme;
 
   public CoordinatorConnection(
@@ -71,7 +73,7 @@ public final class CoordinatorConnection {
 
   public Duration getRetryTimeout() {
     return Objects.requireNonNullElse(
-        retryTimeout, contacted ? DEFAULT_RETRY_TIMEOUT : FIRST_CONTACT_TIMEOUT);
+        retryTimeout, contacted || bodyUnanswered ? DEFAULT_RETRY_TIMEOUT : FIRST_CONTACT_TIMEOUT);
   }
 
   /** Throws if the latest response shows that the transport would reject the workers' URLs. */
@@ -149,7 +151,7 @@ public final class CoordinatorConnection {
       connection.setReadTimeout(timeoutMillis + request.waitMillis());
       writeBody(connection, request.body());
       String location =
-          connection.getResponseCode() == TEMPORARY_REDIRECT
+          readStatusCode(connection, request) == TEMPORARY_REDIRECT
               ? connection.getHeaderField("Location")
               : null;
       if (connection.getResponseCode() != HttpURLConnection.HTTP_UNAUTHORIZED) {
@@ -170,6 +172,18 @@ public final class CoordinatorConnection {
       }
     }
     throw new IOException("More than " + MAX_REDIRECTS + " redirects from " + firstUrl);
+  }
+
+  /** A request with a body is connected already, so it may take effect after its read timeout. */
+  private int readStatusCode(HttpURLConnection connection, Request request) throws IOException {
+    try {
+      return connection.getResponseCode();
+    } catch (SocketTimeoutException e) {
+      if (request.body() != null) {
+        bodyUnanswered = true;
+      }
+      throw e;
+    }
   }
 
   /**

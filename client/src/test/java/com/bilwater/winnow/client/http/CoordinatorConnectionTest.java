@@ -11,7 +11,9 @@ import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,12 +99,29 @@ class CoordinatorConnectionTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.CLUSTER_UNAVAILABLE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"GET,,PT8S", "POST,job,PT2M"})
+  void extendsTheRetryTimeoutOnlyAfterAnUnansweredBody(
+      String method, @Nullable String body, Duration expectedTimeout) throws Exception {
+    try (var silentServer = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      URI silentUrl = URI.create("http://127.0.0.1:" + silentServer.getLocalPort());
+      // A 401 ends the request, and does not count as a first contact.
+      CoordinatorConnection connection = createConnection(null, silentUrl, startServer(401));
+
+      assertThatThrownBy(
+              () -> connection.sendRequest(new Request(method, "/v1/jobs", body, 0), _ -> true))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+
+      assertThat(connection.getRetryTimeout()).isEqualTo(expectedTimeout);
+    }
+  }
+
   private static void sendRequest(CoordinatorConnection connection) throws InterruptedException {
     connection.sendRequest(
         new Request("GET", "/v1/jobs"), body -> new String(body.readAllBytes(), UTF_8));
   }
 
-  private CoordinatorConnection createConnection(Duration retryTimeout, URI... urls)
+  private CoordinatorConnection createConnection(@Nullable Duration retryTimeout, URI... urls)
       throws IOException {
     ClusterCredentials.generate(directory);
     return new CoordinatorConnection(
