@@ -42,8 +42,8 @@ public final class CoordinatorConnection {
   private static final int MAX_REDIRECTS = 4;
 
   /**
-   * Applies until a coordinator has accepted the token or may be processing a request body, so that a wrong address is reported
-   * quickly.
+   * Applies until a coordinator has accepted the token or may be processing a request body, so that
+   * a wrong address is reported quickly.
    */
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(8);
 

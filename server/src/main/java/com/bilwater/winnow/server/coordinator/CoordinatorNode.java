@@ -136,9 +136,7 @@ public final class CoordinatorNode implements AutoCloseable {
         (target, request, timeout) ->
             ((PeerMessage.RaftFrame)
                     peerClient.call(
-                        peerAddresses.getAddress(target),
-                        createRaftFrame(request),
-                        timeout))
+                        peerAddresses.getAddress(target), createRaftFrame(request), timeout))
                 .bytes();
     Path backupFile = configuration.backupFile();
     raftConfiguration =

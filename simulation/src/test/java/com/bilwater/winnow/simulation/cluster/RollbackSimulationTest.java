@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.WorkerSelector;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.worker.relay.RelayLimits;
@@ -91,6 +92,41 @@ class RollbackSimulationTest {
           NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
 
           assertThat(submitJob(cluster, "unwitnessed").isSuccessful()).isFalse();
+        });
+  }
+
+  @Test
+  void confirmsASubmissionWithoutDrainedWorkersAndDetectsItsLoss() {
+    Seeds.runSeeds(
+        2,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> drainedWorkers = cluster.getWorkers().subList(0, 3);
+          WorkerHost activeWorker = cluster.getWorkers().get(3);
+          for (WorkerHost worker : drainedWorkers) {
+            cluster
+                .getClient()
+                .callLeader("POST", "/v1/workers/drain", new WorkerSelector(worker.getId(), null));
+          }
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+          drainedWorkers.forEach(worker -> worker.getMachine().losePower());
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          int entryCount = cluster.getConsensus().countEntries();
+          submitJob(cluster, "lost").parseBody(JobStatus.class);
+
+          cluster.getNodes().forEach(node -> node.getMachine().losePower());
+          cluster.getConsensus().truncateLog(entryCount);
+          for (SimulatedNode<?> node : cluster.getNodes()) {
+            if (!node.equals(activeWorker)) {
+              node.startProcess();
+            }
+          }
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+          assertThat(submitJob(cluster, "new").getText()).contains("must register");
+
+          activeWorker.startProcess();
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+          assertThat(submitJob(cluster, "new").getText()).contains("have lost data");
         });
   }
 

@@ -15,8 +15,9 @@ import java.util.function.Predicate;
 
 /**
  * Makes workers store a version of the catalog before a client learns of its change. After a
- * possible rollback the leader waits for more than half of the {@link CatalogWitnesses} and of all
- * workers, so a version that half of either set has stored reveals the rollback.
+ * possible rollback the leader waits for more than half of the {@link CatalogWitnesses}, of all
+ * workers and of those that are not draining, so a version that half of one set has stored reveals
+ * the rollback.
  *
  * <p>Calls are made only for a waiting client, and concurrent clients share them.
  */
@@ -63,13 +64,12 @@ public final class WitnessQuorum {
 
   /** Like {@link #pollWitnesses}, but only a stored {@code version} counts, on any quorum. */
   public boolean pollQuorum(long version) {
-    return pollWitnesses(version) && pollWorkers(version, members);
+    return pollWitnesses(version) && pollWorkers(version, selectFallbackWorkers());
   }
 
   /** Throws if so many workers are down that {@link #pollQuorum} cannot succeed. */
   public void requireLiveQuorum() {
-    Predicate<WorkerEntry> live = worker -> !worker.down();
-    if (!isHalf(getWitnesses(), live) && !isHalf(members, live)) {
+    if (!isHalfLive(getWitnesses()) && !isHalfLive(selectFallbackWorkers())) {
       throw createUnavailable("are down", WorkerEntry::down);
     }
   }
@@ -80,6 +80,20 @@ public final class WitnessQuorum {
       throw createUnavailable(
           "have not stored it", worker -> getCalls(worker).storedVersion < version);
     }
+  }
+
+  /** Returns all workers, or only the active ones if most of all are down, as after a drain. */
+  private List<WorkerEntry> selectFallbackWorkers() {
+    if (isHalfLive(members)) {
+      return members;
+    }
+    List<WorkerEntry> active =
+        members.stream().filter(worker -> worker.mode() == WorkerEntry.Mode.ACTIVE).toList();
+    return active.isEmpty() ? members : active;
+  }
+
+  private static boolean isHalfLive(List<WorkerEntry> group) {
+    return isHalf(group, worker -> !worker.down());
   }
 
   private WinnowException createUnavailable(String state, Predicate<WorkerEntry> missing) {

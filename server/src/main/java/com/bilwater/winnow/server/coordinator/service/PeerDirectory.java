@@ -73,8 +73,12 @@ public final class PeerDirectory implements AutoCloseable {
               ? localDescription.get()
               : (PeerMessage.NodeDescription)
                   client.call(
-address,
-                      new PeerMessage.DescribeNode(localIndex, addresses.getConfiguredAddresses(), log.getProcessId(), log.isUnadmittedReplacement()),
+                      address,
+                      new PeerMessage.DescribeNode(
+                          localIndex,
+                          addresses.getConfiguredAddresses(),
+                          log.getProcessId(),
+                          log.isUnadmittedReplacement()),
                       REFRESH_INTERVAL);
       addresses.recordReply(index, address, description.raftAddress());
       descriptions.put(index, description);

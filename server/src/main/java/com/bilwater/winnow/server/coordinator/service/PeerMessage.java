@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request or reply on the Raft port. */
 public sealed interface PeerMessage {
-  /** A request or reply of the replicated log, with the address that its sender lists for itself. */
+  /**
+   * A request or reply of the replicated log, with the address that its sender lists for itself.
+   */
   @SuppressWarnings("ArrayRecordComponent")
   record RaftFrame(int senderIndex, String senderAddress, byte[] bytes) implements PeerMessage {}
 
@@ -16,7 +18,9 @@ public sealed interface PeerMessage {
    * @param raftAddresses the sender's list of coordinators, which has its own current address
    * @param replacement see {@code ReplicatedLog.isUnadmittedReplacement}
    */
-  record DescribeNode(int senderIndex, List<String> raftAddresses, long processId, boolean replacement) implements PeerMessage {}
+  record DescribeNode(
+      int senderIndex, List<String> raftAddresses, long processId, boolean replacement)
+      implements PeerMessage {}
 
   /**
    * Where a coordinator serves workers and clients, and what the cluster status shows of it.

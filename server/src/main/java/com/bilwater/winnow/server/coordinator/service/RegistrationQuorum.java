@@ -7,6 +7,7 @@ import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,9 @@ final class RegistrationQuorum {
     }
   }
 
-  /** Returns the missing workers, or else the missing witnesses, if they are half or more. */
+  /**
+   * Returns the missing ones of all workers, the witnesses or the active workers, if half or more.
+   */
   Set<String> listBlockingIds() {
     Set<String> missingIds = getMissingIds();
     if (2 * missingIds.size() >= listedIds.size()) {
@@ -68,7 +71,21 @@ final class RegistrationQuorum {
     }
     Set<String> missingWitnessIds = new HashSet<>(witnessIds);
     missingWitnessIds.retainAll(missingIds);
-    return 2 * missingWitnessIds.size() >= witnessIds.size() ? missingWitnessIds : Set.of();
+    if (!missingWitnessIds.isEmpty() && 2 * missingWitnessIds.size() >= witnessIds.size()) {
+      return missingWitnessIds;
+    }
+    Set<String> missingActiveIds = selectActiveIds(missingIds);
+    return 2 * missingActiveIds.size() >= selectActiveIds(listedIds).size()
+        ? missingActiveIds
+        : Set.of();
+  }
+
+  private Set<String> selectActiveIds(Set<String> workerIds) {
+    return catalog.getWorkers().getEntries().stream()
+        .filter(worker -> worker.mode() == WorkerEntry.Mode.ACTIVE)
+        .map(WorkerEntry::getId)
+        .filter(workerIds::contains)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the listed workers that have neither registered nor been removed. */

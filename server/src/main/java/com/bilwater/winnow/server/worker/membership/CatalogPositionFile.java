@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -184,7 +185,21 @@ public final class CatalogPositionFile implements AutoCloseable {
   /** Creates no directory, because the data directory may be absent during a remount. */
   private void writeFile(long newCatalogId, long newVersion, long newUpgradeId) throws IOException {
     Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
-    Files.writeString(temporaryFile, formatContent(newCatalogId, newVersion, newUpgradeId));
+    String content = formatContent(newCatalogId, newVersion, newUpgradeId);
+    try {
+      Files.writeString(temporaryFile, content);
+    } catch (IOException exception) {
+      if (newCatalogId != catalogId
+          || Files.notExists(file)
+          || Files.size(file) > content.length()) {
+        throw exception;
+      }
+      // A full disk has no block for a new file, and content fits the first sector of the old one.
+      guard.requireSameDirectory();
+      Files.writeString(file, content, StandardOpenOption.WRITE);
+      DurableFiles.syncPath(file, DurableFiles.Purpose.CATALOG_POSITION);
+      return;
+    }
     DurableFiles.syncPath(temporaryFile, DurableFiles.Purpose.CATALOG_POSITION);
     guard.requireSameDirectory();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

@@ -38,6 +38,22 @@ class CatalogPositionFileTest {
     }
   }
 
+  @Test
+  void overwritesTheVersionIfNoTemporaryFileCanBeWritten() throws Exception {
+    try (var position = new CatalogPositionFile(directory)) {
+      position.writeCatalogId(0x12ab);
+      Files.createDirectory(directory.resolve("catalog-id.tmp"));
+
+      position.storeVersion(10, () -> position.advanceVersion(10, 0, false));
+      assertThatThrownBy(() -> position.writeCatalogId(0x34cd)).isInstanceOf(IOException.class);
+    }
+
+    try (var position = new CatalogPositionFile(directory)) {
+      assertThat(position.getCatalogId()).isEqualTo(0x12ab);
+      assertThat(position.getVersion()).isEqualTo(10);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"7, true, 0", "7, false, 7", "8, true, 8"})
   void bindsAnUpgradedWorkerWithBlocksOnlyAfterAChange(
