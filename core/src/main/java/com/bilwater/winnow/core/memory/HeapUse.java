@@ -89,6 +89,10 @@ public enum HeapUse {
     return Math.min(maxBytes, (long) (maxFraction * heapBytes));
   }
 
+  boolean isDownload() {
+    return this == DOWNLOADS || this == DOWNLOAD_BUFFERS;
+  }
+
   /** Later frames pass one that does not fit, because a paused sender may hold what it lacks. */
   boolean isGrantedInOrder() {
     return this != LARGE_FRAMES;
