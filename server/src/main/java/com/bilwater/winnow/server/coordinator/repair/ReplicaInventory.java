@@ -37,6 +37,7 @@ final class ReplicaInventory {
     boolean listed;
     boolean failed;
     boolean rejectingCopies;
+    boolean failingSyncs;
 
     /** Whether it has a file of an unavailable block, which may yet prove to be a replica. */
     boolean awaited;
@@ -61,6 +62,9 @@ final class ReplicaInventory {
   /** The workers whose listing has another checksum for the block, or none. */
   private final List<List<Holder>> uncheckedHoldersByIndex;
 
+  /** The workers whose process has not fsynced the file that it listed. */
+  private final List<List<Holder>> unsyncedHoldersByIndex;
+
   private final Map<String, Long> manifestRecordsByWorkerId = new HashMap<>();
   private long manifestRecordCount;
 
@@ -71,6 +75,7 @@ final class ReplicaInventory {
     checksums = new int[blocks.size()];
     holdersByIndex = new ArrayList<>(Collections.nCopies(blocks.size(), List.of()));
     uncheckedHoldersByIndex = new ArrayList<>(holdersByIndex);
+    unsyncedHoldersByIndex = new ArrayList<>(holdersByIndex);
     for (int index = 0; index < blocks.size(); index++) {
       Replicas replicas = blocks.get(index);
       long recordCount = getCappedRecords(replicas.block());
@@ -95,6 +100,9 @@ final class ReplicaInventory {
                 : uncheckedHoldersByIndex,
             index,
             holder);
+        if (!listing.durableIds().contains(file.blockId())) {
+          addHolder(unsyncedHoldersByIndex, index, holder);
+        }
       }
     }
     holder.unreadableIds.addAll(listing.unreadableIds());
@@ -107,6 +115,12 @@ final class ReplicaInventory {
 
   List<Holder> getUncheckedHolders(int blockIndex) {
     return uncheckedHoldersByIndex.get(blockIndex);
+  }
+
+  /** Returns true, once, if {@code holder} has listed a file that its process has not fsynced. */
+  boolean removeUnsyncedHolder(Holder holder, int blockIndex) {
+    return !unsyncedHoldersByIndex.get(blockIndex).isEmpty()
+        && removeHolder(unsyncedHoldersByIndex, blockIndex, holder);
   }
 
   /** Returns every worker with a file of the block, whatever its checksum. */

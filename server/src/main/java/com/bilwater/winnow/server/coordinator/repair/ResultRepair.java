@@ -410,6 +410,15 @@ final class ResultRepair {
         }
       }
       List<Holder> sources = listSources();
+      for (Holder holder : sources) {
+        if (wasDurable(holder)
+            && !holder.failingSyncs
+            && targets.isRetaining(holder.info.id())
+            && inventory.removeUnsyncedHolder(holder, blockIndex)) {
+          syncReplica(holder);
+          return;
+        }
+      }
       if (!compared && mode != Mode.AUDIT && matchesManifest(sources)) {
         finishBlock(previousIds);
         return;
@@ -560,13 +569,11 @@ final class ResultRepair {
     }
 
     private void storeReplica(Holder holder, List<Holder> sources) {
-      List<String> addresses = sources.stream().map(source -> source.info.address()).toList();
       // The replica counts against the cap from now on.
       boolean copying = inventory.addReplica(holder, blockIndex);
       callHolder(
           holder,
-          new BlockMessage.StoreBlock(
-              lease, block.blockId(), addresses, true, ++lastSequence, block.checksum()),
+          createStoreRequest(sources),
           reply -> {
             if (reply instanceof BlockMessage.StoreOutcome outcome) {
               applyStoreOutcome(holder, sources, outcome);
@@ -579,6 +586,23 @@ final class ResultRepair {
               holder.failed = true;
             }
           });
+    }
+
+    /**
+     * A listed holder's file may be a new copy, whose repair ended before the fsync. After a
+     * failure the holder stays listed, because its file may as well be the last durable one.
+     */
+    private void syncReplica(Holder holder) {
+      callHolder(
+          holder,
+          createStoreRequest(List.of(holder)),
+          reply -> holder.failingSyncs |= !(reply instanceof BlockMessage.StoreOutcome));
+    }
+
+    private BlockMessage.StoreBlock createStoreRequest(List<Holder> sources) {
+      List<String> addresses = sources.stream().map(source -> source.info.address()).toList();
+      return new BlockMessage.StoreBlock(
+          lease, block.blockId(), addresses, true, ++lastSequence, block.checksum());
     }
 
     private void applyStoreOutcome(

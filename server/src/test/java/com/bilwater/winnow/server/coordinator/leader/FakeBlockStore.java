@@ -36,7 +36,9 @@ public final class FakeBlockStore {
       case BlockMessage.ListBlocks(JobLease lease) ->
           new BlockMessage.BlockList(
               Stream.ofNullable(blocksByJobId.get(lease.jobId())).toList(),
-              Set.of(),
+              Stream.ofNullable(blocksByJobId.get(lease.jobId()))
+                  .map(BlockInfo::blockId)
+                  .collect(Collectors.toSet()),
               Stream.ofNullable(unreadableByJobId.get(lease.jobId()))
                   .map(BlockInfo::blockId)
                   .collect(Collectors.toSet()),

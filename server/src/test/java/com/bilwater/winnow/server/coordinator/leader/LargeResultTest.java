@@ -153,9 +153,11 @@ class LargeResultTest {
     cluster.blockHandler =
         (workerId, request) ->
             switch (request) {
-              case BlockMessage.ListBlocks _ ->
-                  new BlockMessage.BlockList(
-                      filesByWorkerId.getOrDefault(workerId, List.of()), Set.of());
+              case BlockMessage.ListBlocks _ -> {
+                List<BlockInfo> files = filesByWorkerId.getOrDefault(workerId, List.of());
+                yield new BlockMessage.BlockList(
+                    files, Set.copyOf(files.stream().map(BlockInfo::blockId).toList()));
+              }
               case BlockMessage.VerifyBlock verify ->
                   new BlockMessage.BlockVerified(verify.checksum());
               case BlockMessage.StoreBlock store -> {
