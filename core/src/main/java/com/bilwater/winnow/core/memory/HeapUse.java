@@ -32,7 +32,7 @@ public enum HeapUse {
   /** The columns, blocks and row groups of the results that are being downloaded. */
   DOWNLOADS(HeapLevel.REQUESTS, 1 / 6.0),
 
-  /** The connection and one batch of each download. Further downloads are refused. */
+  /** The connection and one batch of each download. Its limit sets the number of downloads. */
   DOWNLOAD_BUFFERS(HeapLevel.REQUESTS, 0.42),
 
   /** The footers of wide Parquet files, for as long as they are read. */

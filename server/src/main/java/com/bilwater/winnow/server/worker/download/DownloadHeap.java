@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ final class DownloadHeap {
   /** What a download without a slot keeps for its connection and one batch. */
   private static final long BUFFER_BYTES = 256 << 10;
 
-  /** These downloads need no reservation for their buffers, so they are never refused. */
+  /** This many downloads are admitted beyond those whose buffers the account can grant. */
   private static final int UNRESERVED_BUFFER_COUNT = 4;
 
   private static final int MANIFEST_COLUMN_BYTES = 64;
@@ -41,7 +40,7 @@ final class DownloadHeap {
   private static final int ROW_GROUP_BYTES = 80;
 
   private final HeapAccount heap;
-  private final AtomicInteger downloadCount = new AtomicInteger();
+  private final Semaphore downloadPermits;
   private final Semaphore lookupPermits;
   private final Duration timeout;
 
@@ -49,31 +48,36 @@ final class DownloadHeap {
   final class Reservation implements AutoCloseable {
     final CatalogMessage.PublishedResult result;
     private final HeapAccount.Reservation tableHeap;
-    private final HeapAccount.Reservation bufferHeap;
+    private final HeapAccount.@Nullable Reservation bufferHeap;
 
     private Reservation(
         CatalogMessage.PublishedResult result,
         HeapAccount.Reservation tableHeap,
-        HeapAccount.Reservation bufferHeap) {
+        HeapAccount.@Nullable Reservation bufferHeap) {
       this.result = result;
       this.tableHeap = tableHeap;
       this.bufferHeap = bufferHeap;
-      downloadCount.incrementAndGet();
     }
 
     @Override
     public void close() {
-      downloadCount.decrementAndGet();
       tableHeap.close();
-      bufferHeap.close();
+      if (bufferHeap != null) {
+        bufferHeap.close();
+      }
+      downloadPermits.release();
     }
   }
 
-  /** Has no reservation if {@code requiredBytes} are not free, or if that is 0 and no buffer is. */
+  /** Has no reservation if {@code requiredBytes} are not free, or if that is 0 and no permit is. */
   private record Lookup(@Nullable Reservation reservation, long requiredBytes) {}
 
   DownloadHeap(HeapAccount heap, Duration timeout) {
     this.heap = heap;
+    downloadPermits =
+        new Semaphore(
+            UNRESERVED_BUFFER_COUNT
+                + (int) (heap.getMaxBytes(HeapUse.DOWNLOAD_BUFFERS) / BUFFER_BYTES));
     lookupPermits =
         new Semaphore(
             (int) Math.ceilDiv(heap.getMaxBytes(HeapUse.DOWNLOADS), CAPACITY_BYTES_PER_LOOKUP),
@@ -104,7 +108,7 @@ final class DownloadHeap {
 
   /**
    * Returns the result of {@code lookup} once its download fits, or null after the timeout or
-   * without a buffer. One that exceeds the capacity takes all of it.
+   * without a permit. One that exceeds the capacity takes all of it.
    */
   @Nullable Reservation reserveDownload(
       Supplier<CatalogMessage.PublishedResult> lookup,
@@ -154,11 +158,11 @@ final class DownloadHeap {
     if (!tableHeap.tryGrowTo(requiredBytes)) {
       return new Lookup(null, requiredBytes);
     }
-    HeapAccount.Reservation bufferHeap =
-        heap.tryReserve(
-            HeapUse.DOWNLOAD_BUFFERS,
-            downloadCount.get() < UNRESERVED_BUFFER_COUNT ? 0 : BUFFER_BYTES);
-    return new Lookup(
-        bufferHeap == null ? null : new Reservation(result, tableHeap, bufferHeap), 0);
+    if (!downloadPermits.tryAcquire()) {
+      return new Lookup(null, 0);
+    }
+    // Jobs fill this level for as long as they run, so only the permits refuse a download.
+    HeapAccount.Reservation bufferHeap = heap.tryReserve(HeapUse.DOWNLOAD_BUFFERS, BUFFER_BYTES);
+    return new Lookup(new Reservation(result, tableHeap, bufferHeap), 0);
   }
 }

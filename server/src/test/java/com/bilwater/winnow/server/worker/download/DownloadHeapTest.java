@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.memory.HeapAccount;
+import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -11,6 +12,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class DownloadHeapTest {
@@ -28,6 +31,24 @@ class DownloadHeapTest {
     assertThat(heap.reserveDownload(() -> RESULT, _ -> 10_000)).isNotNull();
     first.close();
     assertThat(heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES)).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Long.MAX_VALUE})
+  void admitsTheSameDownloadCountBesideJobs(long jobBytes) throws Exception {
+    HeapAccount account = new HeapAccount(35 << 20);
+    var _ = account.tryReserve(HeapUse.LOADING_DRIVERS, jobBytes);
+    var _ = account.tryReserve(HeapUse.ATTEMPTS, jobBytes);
+    DownloadHeap heap = new DownloadHeap(account, Duration.ofSeconds(30));
+    DownloadHeap.Reservation last = null;
+    for (int index = 0; index < 62; index++) {
+      last = heap.reserveDownload(() -> RESULT, _ -> 0);
+      assertThat(last).as("download %d", index).isNotNull();
+    }
+
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> 0)).isNull();
+    last.close();
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> 0)).isNotNull();
   }
 
   @Test
