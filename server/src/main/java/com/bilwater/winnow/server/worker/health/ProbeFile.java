@@ -118,7 +118,17 @@ final class ProbeFile {
   }
 
   private void alignBuffer() throws IOException {
-    long blockBytes = fileSystem.getBlockBytes();
+    long blockBytes;
+    try {
+      blockBytes = fileSystem.getBlockBytes();
+    } catch (IOException e) {
+      if (pageBytes == 0) {
+        throw e;
+      }
+      // Without a free file descriptor this is "Mount point not found". The probe names the cause.
+      LOG.debug("Keeping the alignment of {} bytes", pageBytes, e);
+      return;
+    }
     boolean alignable = blockBytes <= MAX_PAGE_BYTES && Long.bitCount(blockBytes) == 1;
     directIoSupported &= alignable;
     int newPageBytes = alignable ? Math.max(MIN_PAGE_BYTES, (int) blockBytes) : MIN_PAGE_BYTES;

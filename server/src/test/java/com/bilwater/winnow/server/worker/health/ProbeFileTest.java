@@ -105,6 +105,36 @@ class ProbeFileTest {
         .contains(blockDirectory.toString());
   }
 
+  @Test
+  void reportsTheErrorOfTheFileWhileTheMountTableIsUnreadable() throws IOException {
+    var fileSystem =
+        new ProbeFile.FileSystemInfo() {
+          private int lookupCount;
+
+          @Override
+          public long getBlockBytes() throws IOException {
+            if (lookupCount++ > 0) {
+              throw new IOException("Mount point not found");
+            }
+            return 4096;
+          }
+
+          @Override
+          public long getUsableBytes() throws IOException {
+            throw new IOException("Mount point not found");
+          }
+        };
+    Path path = directory.resolve(ProbeFile.FILE_NAME);
+    Files.createSymbolicLink(path, path);
+    var file = new ProbeFile(directory, MEMORY_BYTES, fileSystem);
+    for (int probeCount = 0; probeCount < 2; probeCount++) {
+      assertThat(file.probeDisk(FILE_BYTES, false, true, () -> {})).contains(path.toString());
+    }
+
+    Files.delete(path);
+    assertThat(file.probeDisk(FILE_BYTES, false, true, () -> {})).isNull();
+  }
+
   private String probeDisk(long usableBytes) {
     return new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, usableBytes))
         .probeDisk(FILE_BYTES, false, true, () -> {});
