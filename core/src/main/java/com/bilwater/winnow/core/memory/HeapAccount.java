@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Reservations cannot deadlock if their holders keep the order of {@link HeapLevel}. A request
  * for more than the earlier levels have left is reduced to that, and so is granted only while its
- * level is otherwise empty. Clients decide how long a download lasts, so what downloads hold reduces
- * a request in the same way. See journal/heap-account.md.
+ * level is otherwise empty. Clients decide how long a download lasts, so what downloads hold
+ * reduces a request in the same way. See journal/heap-account.md.
  */
 public final class HeapAccount {
   private static final NodeLocal<HeapAccount> INSTANCE =

@@ -42,7 +42,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   final SimulatedHealth health = new SimulatedHealth(this, this::requestHeartbeat);
   final OutputReplicator replicator = new OutputReplicator(this);
   final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
-  DriverHeap driverHeap = new DriverHeap(new HeapAccount(Runtime.getRuntime().maxMemory()));
+  DriverHeap driverHeap = new DriverHeap(new HeapAccount(36 << 20));
   final ListingBudget listingBudget = new ListingBudget(1 << 20);
   VersionedView view = VersionedView.EMPTY;
   int slowdownFactor = 1;
