@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -126,6 +127,21 @@ final class ReplicaInventory {
   /** Returns every worker with a file of the block, whatever its checksum. */
   Stream<Holder> streamAllHolders(int blockIndex) {
     return Stream.concat(getHolders(blockIndex).stream(), getUncheckedHolders(blockIndex).stream());
+  }
+
+  /** Returns whether every holder in the manifest's {@code blocks} has listed a file. */
+  boolean hasAllFiles(List<Replicas> blocks) {
+    return IntStream.range(0, blocks.size())
+        .allMatch(
+            index ->
+                streamAllHolders(index)
+                    .map(holder -> holder.info.id())
+                    .toList()
+                    .containsAll(blocks.get(index).workerIds()));
+  }
+
+  boolean hasLastFile(int blockIndex) {
+    return getHolders(blockIndex).size() + getUncheckedHolders(blockIndex).size() < 2;
   }
 
   /** Counts a file of {@code holder} as a replica, and returns whether it had listed none. */

@@ -32,7 +32,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,19 +149,9 @@ final class ResultRepair {
     listReplicas(
         workerIds.stream().map(targets::findAnsweringWorker).filter(Objects::nonNull).toList(),
         () -> {
-          copyingToDegraded =
-              mode == Mode.FALLBACK
-                  && IntStream.range(0, blocks.size()).allMatch(this::hasAllFiles);
+          copyingToDegraded = mode == Mode.FALLBACK && inventory.hasAllFiles(blocks);
           startBlocks();
         });
-  }
-
-  private boolean hasAllFiles(int blockIndex) {
-    return inventory
-        .streamAllHolders(blockIndex)
-        .map(holder -> holder.info.id())
-        .toList()
-        .containsAll(blocks.get(blockIndex).workerIds());
   }
 
   /** Ends a fallback repair with the blocks that it has finished, and ignores later replies. */
@@ -240,7 +229,7 @@ final class ResultRepair {
         return;
       }
       int index = scanPosition % blocks.size();
-      if (scanPosition < blocks.size() ? hasLastFile(index) : !startedBlocks.get(index)) {
+      if (scanPosition < blocks.size() ? inventory.hasLastFile(index) : !startedBlocks.get(index)) {
         if (!canStartBlock(index)) {
           break;
         }
@@ -261,10 +250,6 @@ final class ResultRepair {
               .map(holder -> new WorkerProcess(holder.info.id(), holder.info.incarnation()))
               .collect(Collectors.toSet()));
     }
-  }
-
-  private boolean hasLastFile(int index) {
-    return inventory.getHolders(index).size() + inventory.getUncheckedHolders(index).size() < 2;
   }
 
   /** Concurrent large copies over the slow link of a degraded worker would all time out. */
