@@ -30,7 +30,8 @@ A forest whose header declares more vertices now reports `unlisted_vertex_count`
 **Tests.** `ReplaySequenceTest` runs real drivers through all 333 sequences of up to three failovers, replans and lost outputs in three rounds.
 `ReplanSequenceTest` runs the real programs through all sequences of up to three replans between two sets of limits.
 `RepeatedRoundsTest` covers the keys and the repetition, and `ResultCheckTest` the checks. `InProcessEngine` applies the check to every job of the algorithms' tests.
-Without the fix, 14 of the 333 sequences failed, and so did the four programs with colliding names. The three scripts pass.
+Without the fix, 14 of the 333 sequences failed, and so did the four programs with colliding names. The three scripts passed with the fix. On later code, `two_outages_empty_result` exits with 2: the job publishes the right result
+after one replan, so its second one never happens. `second_replan_empty_result` still has two.
 On real processes, 467 random jobs with `--where`, invalid rows, weight ranges, self-loops, declared counts and all side inputs passed the check; 33 more were refused because k exceeded their rows.
 
 **The tester's leads.**

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DifferentAttributeAlgorithmTest {
   private static final Algorithm ALGORITHM =
@@ -243,6 +244,16 @@ class DifferentAttributeAlgorithmTest {
     assertThat(outcome.metrics().labels()).containsEntry("exact_weight_order", "" + exact);
     assertThat(outcome.rounds().stream().anyMatch(round -> round.name().equals("match by rank")))
         .isEqualTo(!exact);
+  }
+
+  @Test
+  @ExpectedToFail("Tasks cannot count the names that keep an edge as the loader would")
+  void fallsBackAtTheSameEdgeIfNamedVerticesLoseAllTheirEdges() {
+    var _ =
+        compareWithPrefilteredInput(
+            Graph.createSlowlyShrinkingGraph(700_000, 20_000, 30_000),
+            IdKind.NAME,
+            createSpec("matching", SEED, Map.of()));
   }
 
   /** Many vertices of these sparse graphs, and the extreme ids, have only excluded edges. */
