@@ -1,9 +1,58 @@
 # Bugs by mechanism
 
-Each file records one bug of releases 1.0.0 to 3.0.0: who found it, how it showed, its cause, its fix, its test and the cost. Its status is that of the time of writing.
+Each file records one bug of releases 1.0.0 to 4.0.0, or of a fix: who found it, how it showed, its cause, its fix, its test and the cost. Its status is that of the time of writing.
 A model assigned the mechanisms from the titles. After a mechanism's third bug, review its design before patching it.
 
-## s3-output (36)
+## replicas (44)
+
+**Invariant.** Confirmed data keeps its replicas, and a replica counts only while its holder confirms it.
+
+- [1](replicas/bug-1-reinstall-input.md): A rolling reinstall loses accepted input
+- [2](replicas/bug-2-exporting-result.md): Nothing repairs the result of an exporting job
+- [3](replicas/bug-3-address-reuse.md): Repair deletes every replica after workers swap addresses
+- [6](replicas/bug-6-dead-disk.md): A driver counts the replicas of a dead disk
+- [10](replicas/bug-10-read-error-deletion.md): A transient read error deletes intact replicas
+- [11](replicas/bug-11-failed-fsync.md): A failed fsync deletes replicas that were already durable
+- [12](replicas/bug-12-drain-last-replica.md): A drain finishes although the worker has a result's last replicas
+- [14](replicas/bug-14-moved-worker.md): A moved worker counts as its former machine
+- [60](replicas/bug-60-unreadable-file.md): One unreadable file fails a job, or is never repaired
+- [69](replicas/bug-69-stale-fences-after-recovery.md): Intact results are reported as lost after a recovery
+- [80](replicas/bug-80-failed-unlink.md): A failed unlink is not retried
+- [95](replicas/bug-95-damaged-input.md): Damage to a running job's input is never repaired
+- [117](replicas/bug-117-slow-error-scan.md): A slow read error postpones the retry of intact files
+- [119](replicas/bug-119-absent-directory.md): Files that are briefly absent are forgotten
+- [120](replicas/bug-120-moves-fail-a-job.md): Workers that move to other machines fail an accepted job
+- [125](replicas/bug-125-check-of-an-export.md): `cluster check` accepts an exporting result with 2 replicas
+- [131](replicas/bug-131-overlapping-checks.md): A check accepts a repair that began before it
+- [132](replicas/bug-132-check-of-inputs.md): `cluster check` does not read input replicas
+- [133](replicas/bug-133-drain-and-later-jobs.md): A drain ignores the blocks of later jobs
+- [134](replicas/bug-134-starved-repairs.md): Repeated checks starve the repairs of newer results
+- [135](replicas/bug-135-export-attempts.md): A change of holders resets the driver attempts of an export
+- [136](replicas/bug-136-older-block-file.md): A starting worker deletes the older file of a block unverified
+- [138](replicas/bug-138-translated-errors.md): A lack of file descriptors counts as a read error in a translated locale
+- [167](replicas/bug-167-drained-worker-returns.md): A drained worker returns to DRAINING
+- [172](replicas/bug-172-degraded-publication.md): A result is published on two machines while a third is up
+- [184](replicas/bug-184-unreadable-drain.md): A worker with an unreadable last replica is reported as drained
+- [188](replicas/bug-188-false-result-loss.md): Transient read errors report an intact result as lost
+- [211](replicas/bug-211-loss-after-failed-export.md): The lost result of a failed export is not reported
+- [217](replicas/bug-217-rack-move-beside-cut.md): A cut rack keeps a result out of every other rack
+- [219](replicas/bug-219-wrong-loss-reason.md): Intact but unreadable replicas are reported as absent or corrupt
+- [223](replicas/bug-223-deleted-replica-drain.md): A deleted last replica blocks a drain
+- [263](replicas/bug-263-hidden-block-directory.md): A worker is drained while a mount hides its last replica
+- [336](replicas/bug-336-stale-loss-reason.md): `RESULT_LOST` denies intact replicas after a restart
+- [363](replicas/bug-363-slow-draining-holder.md): A slow holder delays repairs even if it is drained
+- [526](replicas/bug-526-small-zone-fails-accepted-job.md): A zone with few workers fails accepted jobs
+- [527](replicas/bug-527-cut-between-zones.md): A cut between two zones fails accepted jobs
+- [530](replicas/bug-530-stall-drops-third-replica.md): A stall drops the third replica of `input-replicas` 3
+- [531](replicas/bug-531-acceptance-without-input.md): A job is accepted after the holders of a block have died
+- [643](replicas/bug-643-restart-ends-impossible-drain.md): A restart ends a drain that has no target
+- [645](replicas/bug-645-restart-fills-other-disks.md): A short restart fills the other disks for good
+- [694](replicas/bug-694-third-replica-fails-job.md): Recreated third replicas fail a job after two losses
+- [K9](replicas/bug-k9-one-replica-beside-stopped-worker.md): A result block keeps one replica beside a stopped worker (open)
+- [note](replicas/bug-lead-interrupted-repair.md): An interrupted repair counts a replica that was never fsynced
+- [note](replicas/bug-r9-restarted-write-target.md): A round counts a first replica that a restart has erased
+
+## s3-output (42)
 
 **Invariant.** The objects under one name are the complete result of one job.
 
@@ -43,8 +92,14 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [350](s3-output/bug-350-format-change-deletes-table.md): An S3 batch in another format deletes a later result's extra table
 - [351](s3-output/bug-351-format-change-overlapping-batch.md): A late S3 batch deletes the tables of a running batch in another format
 - [352](s3-output/bug-352-format-change-denied-deletion.md): Every S3 batch after a change of format fails if the client may not delete tables
+- [513](s3-output/bug-513-rerun-beside-other-object.md): a rerun succeeds beside a foreign or absent object
+- [534](s3-output/bug-534-truncated-head.md): a truncated `HEAD` response deletes a committed table
+- [535](s3-output/bug-535-mixed-results.md): an export leaves a mixed result, or loses its manifest
+- [622](s3-output/bug-622-throttled-head.md): a `HEAD` that is throttled with status 400 counts as denied
+- [630](s3-output/bug-630-stale-key-leaves-tables.md): a worker with a revoked key leaves obsolete immutable tables
+- [631](s3-output/bug-631-stale-key-fails-export.md): a worker with a revoked key fails exports on a busy cluster
 
-## waiting-for-input (34)
+## waiting-for-input (38)
 
 **Invariant.** A job reads an export only once it is complete.
 
@@ -82,47 +137,93 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [339](waiting-for-input/bug-339-second-listing-with-down-worker.md): With `--min-records`, a down worker delays the refusal by two timeouts
 - [340](waiting-for-input/bug-340-returned-job-beside-empty-parts.md): A returned job does not await the only holder beside empty parts
 - [354](waiting-for-input/bug-354-repeated-export-with-down-worker.md): A job is refused although a down worker's part was exported again
+- [504](waiting-for-input/bug-504-forgotten-listing.md): A job that returns to its wait forgets its listing
+- [506](waiting-for-input/bug-506-stale-marker-ends-wait.md): A waiting job takes last night's export
+- [506b](waiting-for-input/bug-506b-deferred-failure-is-lost.md): A loading job hangs after a failure that precedes the consumption of its markers
+- [557](waiting-for-input/bug-557-client-refuses-waiting-job.md): A client's listing refuses a job that should wait
 
-## replicas (34)
+## input-detection (37)
 
-**Invariant.** Confirmed data keeps its replicas, and a replica counts only while its holder confirms it.
+**Invariant.** A file is read as its author meant it, or refused.
 
-- [1](replicas/bug-1-reinstall-input.md): A rolling reinstall loses accepted input
-- [2](replicas/bug-2-exporting-result.md): Nothing repairs the result of an exporting job
-- [3](replicas/bug-3-address-reuse.md): Repair deletes every replica after workers swap addresses
-- [6](replicas/bug-6-dead-disk.md): A driver counts the replicas of a dead disk
-- [10](replicas/bug-10-read-error-deletion.md): A transient read error deletes intact replicas
-- [11](replicas/bug-11-failed-fsync.md): A failed fsync deletes replicas that were already durable
-- [12](replicas/bug-12-drain-last-replica.md): A drain finishes although the worker has a result's last replicas
-- [14](replicas/bug-14-moved-worker.md): A moved worker counts as its former machine
-- [60](replicas/bug-60-unreadable-file.md): One unreadable file fails a job, or is never repaired
-- [69](replicas/bug-69-stale-fences-after-recovery.md): Intact results are reported as lost after a recovery
-- [80](replicas/bug-80-failed-unlink.md): A failed unlink is not retried
-- [95](replicas/bug-95-damaged-input.md): Damage to a running job's input is never repaired
-- [117](replicas/bug-117-slow-error-scan.md): A slow read error postpones the retry of intact files
-- [119](replicas/bug-119-absent-directory.md): Files that are briefly absent are forgotten
-- [120](replicas/bug-120-moves-fail-a-job.md): Workers that move to other machines fail an accepted job
-- [125](replicas/bug-125-check-of-an-export.md): `cluster check` accepts an exporting result with 2 replicas
-- [131](replicas/bug-131-overlapping-checks.md): A check accepts a repair that began before it
-- [132](replicas/bug-132-check-of-inputs.md): `cluster check` does not read input replicas
-- [133](replicas/bug-133-drain-and-later-jobs.md): A drain ignores the blocks of later jobs
-- [134](replicas/bug-134-starved-repairs.md): Repeated checks starve the repairs of newer results
-- [135](replicas/bug-135-export-attempts.md): A change of holders resets the driver attempts of an export
-- [136](replicas/bug-136-older-block-file.md): A starting worker deletes the older file of a block unverified
-- [138](replicas/bug-138-translated-errors.md): A lack of file descriptors counts as a read error in a translated locale
-- [167](replicas/bug-167-drained-worker-returns.md): A drained worker returns to DRAINING
-- [172](replicas/bug-172-degraded-publication.md): A result is published on two machines while a third is up
-- [184](replicas/bug-184-unreadable-drain.md): A worker with an unreadable last replica is reported as drained
-- [188](replicas/bug-188-false-result-loss.md): Transient read errors report an intact result as lost
-- [211](replicas/bug-211-loss-after-failed-export.md): The lost result of a failed export is not reported
-- [217](replicas/bug-217-rack-move-beside-cut.md): A cut rack keeps a result out of every other rack
-- [219](replicas/bug-219-wrong-loss-reason.md): Intact but unreadable replicas are reported as absent or corrupt
-- [223](replicas/bug-223-deleted-replica-drain.md): A deleted last replica blocks a drain
-- [263](replicas/bug-263-hidden-block-directory.md): A worker is drained while a mount hides its last replica
-- [336](replicas/bug-336-stale-loss-reason.md): `RESULT_LOST` denies intact replicas after a restart
-- [363](replicas/bug-363-slow-draining-holder.md): A slow holder delays repairs even if it is drained
+- [29](input-detection/bug-29-empty-rows.md): Rows of nulls were dropped without being counted
+- [33](input-detection/bug-33-codec-checksums.md): A corrupt gzip or zstd page of a Parquet file was accepted
+- [34](input-detection/bug-34-headers-and-comments.md): Headers, comments and records were mistaken for each other
+- [35](input-detection/bug-35-guessed-layouts.md): Count lines, attributes and columns were guessed wrongly
+- [89](input-detection/bug-89-names-in-two-cases.md): Columns `t` and `T` were matched by position
+- [91](input-detection/bug-91-decimal-ids.md): Ids of the type `DECIMAL(p,3)` were refused
+- [94](input-detection/bug-94-uuid-and-binary.md): One id became two vertices if it was a UUID in one part and binary in another
+- [100](input-detection/bug-100-rounded-float-ids.md): Rounded floating-point ids merged as string ids
+- [105](input-detection/bug-105-prose-above-header.md): A sentence in a comment outranked the header below it
+- [111](input-detection/bug-111-renamed-second-header.md): A second header with other known names became an edge
+- [121](input-detection/bug-121-centers-by-position.md): Initial centers were matched by position although their order was unknown
+- [200](input-detection/bug-200-zstd-skippable-frame.md): A zstd file that starts with a skippable frame is refused
+- [204](input-detection/bug-204-long-skippable-frame.md): A skippable zstd frame of 100 bytes is refused
+- [205](input-detection/bug-205-parquet-identifiers.md): Ascending ids with gaps become a coordinate in Parquet
+- [206](input-detection/bug-206-undetectable-inputs.md): Three wrong inputs equal valid ones
+- [249](input-detection/bug-249-repeated-integers.md): Repeated integers in Parquet are refused as row numbers
+- [257](input-detection/bug-257-unpadded-parquet-pages.md): A Parquet page without its final padding is refused
+- [275](input-detection/bug-275-one-column-header.md): The header of a one-column part becomes a vertex
+- [298](input-detection/bug-298-unsampled-row-numbers.md): Row numbers outside the sample become a coordinate
+- [303](input-detection/bug-303-numbered-header.md): The header `node1,node2` becomes an edge
+- [338](input-detection/bug-338-short-parts-with-row-groups.md): Ids in short Parquet parts with several row groups become a coordinate
+- [355](input-detection/bug-355-reordered-short-parts.md): Ids in short parts with another column order become a coordinate
+- [507](input-detection/bug-507-conditions-compare-bytes.md): `--where` compares bytes instead of values
+- [508](input-detection/bug-508-partition-values-from-paths.md): A table's partition values come from directory names
+- [509](input-detection/bug-509-root-of-another-version.md): A table's root is read at a failed commit, as a dropped table, or by an obsolete log
+- [510](input-detection/bug-510-columns-of-another-schema.md): A table's columns are resolved by the wrong schema
+- [514](input-detection/bug-514-missing-values-as-data.md): A missing value becomes data, and a pandas range index is overlooked
+- [515](input-detection/bug-515-json-member-case.md): A JSON member in another letter case counts as absent
+- [516](input-detection/bug-516-geoparquet-reference-system.md): GeoParquet's reference system is ignored
+- [518](input-detection/bug-518-changes-as-previous.md): `--previous` accepts a table of changes
+- [562](input-detection/bug-562-valid-tables-refused.md): Valid tables are refused
+- [563](input-detection/bug-563-valid-side-inputs-refused.md): Valid inputs and options are refused
+- [624](input-detection/bug-624-replaced-version-hint.md): A concurrent Iceberg commit refuses a job
+- [661 and 667](input-detection/bug-661-reload-under-new-conditions.md): A job of release 4.0.0 with `--where` cannot reload its input
+- [662, 663 and 666](input-detection/bug-662-further-notations.md): `--where` misses further notations, and refuses some labels
+- [664, 665 and 668](input-detection/bug-664-valid-tables-refused.md): The fixes for tables and range indexes refuse valid inputs
+- [707](input-detection/bug-707-weight-column-ignored.md): A weight column is silently ignored
 
-## health (29)
+## listings (34)
+
+**Invariant.** A job reads each part of its input exactly once, and all parts are of one version.
+
+- [19](listings/bug-19-resumed-upload.md): A resumed upload mixes two exports
+- [20](listings/bug-20-lookup-error.md): An I/O error counts as absent parts
+- [21](listings/bug-21-holder-dependent-layout.md): The layout of a worker input depends on its holders
+- [22](listings/bug-22-forgotten-workers.md): After a recovery, a job omits the parts of forgotten workers
+- [25](listings/bug-25-independent-offers.md): A remote input disables the upload of a local one
+- [30](listings/bug-30-compressed-copy.md): A part that one holder has compressed is read twice
+- [88](listings/bug-88-dropped-offer.md): A client whose listing fails leaves the input to the workers
+- [110](listings/bug-110-invalid-glob-aborts-batch.md): One invalid glob aborts a batch
+- [128](listings/bug-128-worker-copy.md): Files with one size and modification time are taken for the same
+- [129](listings/bug-129-object-and-prefix.md): An S3 key that is also a prefix silently means the object
+- [141](listings/bug-141-dangling-link.md): A dangling link above a `worker://` input counts as no parts
+- [183](listings/bug-183-batch-parses-globs-repeatedly.md): A batch of many globs takes minutes before its first submission
+- [199](listings/bug-199-python-many-files.md): Python leaves over 50,000 files to the workers without a comparison
+- [216](listings/bug-216-long-listing.md): A listing that outlasts `wait-timeout` starts again
+- [221](listings/bug-221-reason-of-absent-input.md): An absent input ends with INSUFFICIENT_WORKERS
+- [239](listings/bug-239-client-lookup-error.md): A client that cannot look up its input leaves it to the workers
+- [245](listings/bug-245-glob-matching-time.md): A batch of 1,000 globs takes minutes to submit
+- [252](listings/bug-252-java-offer-of-many-files.md): The Java client rejects a shared input of over 50,000 files
+- [271](listings/bug-271-empty-export-with-other-entries.md): An empty export with other entries is left to the workers
+- [503](listings/bug-503-lost-disk-unnoticed.md): A job succeeds without the parts of a lost disk
+- [505](listings/bug-505-skipped-copy-decides.md): A paused or busy holder decides which copy is read
+- [517](listings/bug-517-distinct-parts-repeat-side-input.md): `--worker-parts distinct` repeats a side input
+- [519](listings/bug-519-seal-accepts-old-part.md): A seal accepts an old part of equal size
+- [551](listings/bug-551-skipped-worker-hides-copies.md): One late worker hides its machine's copies, or repeats the load
+- [553](listings/bug-553-side-inspection-adopted.md): A successor adopts one side input's inspection for another
+- [559](listings/bug-559-missing-side-input.md): A missing side input uploads the main input
+- [561](listings/bug-561-counted-input-refused.md): An exact count does not lift a disk change after a second listing
+- [601](listings/bug-601-unreadable-copy-refuses-job.md): One unreadable copy refuses a sealed job
+- [628](listings/bug-628-denied-lookup-hides-table.md): A denied request makes a job read a table as a plain directory
+- [629](listings/bug-629-checksum-files-hide-table.md): Checksum files hide an Iceberg table
+- [679](listings/bug-679-sealed-part-changes-during-load.md): a waiting job is refused when its sealed part arrives during a load
+- [682](listings/bug-682-new-seal-never-ends-wait.md): a new seal does not end the wait
+- [709](listings/bug-709-sharded-side-input.md): The refusal of a side input with one part per machine names no remedy
+- [note](listings/lost-part-advises-worker-path.md): The refusal for a lost `worker://` part advises `worker:///PATH`
+
+## health (32)
 
 **Invariant.** One faulty worker, link or mount delays no job indefinitely.
 
@@ -155,8 +256,11 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [277](health/bug-277-permit-across-reads.md): A stalled footer in one bucket blocks wide inputs in another
 - [325](health/bug-325-short-worker-timeout.md): `--worker-timeout=1ms` makes healthy workers unreachable
 - [326](health/bug-326-short-terms-unreachable-workers.md): With 10 s terms, a job without reachable workers is not refused
+- [550](health/bug-550-failed-thread-creation.md): One failed thread creation leaves a node alive and useless
+- [693](health/bug-693-open-file-limit.md): a worker at its limit of open files reports "Mount point not found"
+- [W3](health/bug-w3-driver-exception-fails-job.md): An exception in a driver fails its job
 
-## coordinator-restart (26)
+## coordinator-restart (32)
 
 **Invariant.** No commit is lost while at most a minority of the coordinators has old disks.
 
@@ -186,8 +290,51 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [353](coordinator-restart/bug-353-empty-directory-acknowledges-omission.md): A late mount of the fifth coordinator makes a lost commit silent
 - [361](coordinator-restart/bug-361-pause-in-staggered-restart.md): A short pause in a staggered restart leaves five coordinators without a leader
 - [362](coordinator-restart/bug-362-divergent-log-after-late-mount.md): After a late mount, the fifth coordinator continues a divergent log
+- [532](coordinator-restart/bug-532-failed-log-fsync.md): a failed fsync leaves a hole in the log
+- [549](coordinator-restart/bug-549-replacement-at-new-address.md): a replacement at a new address stops three coordinators
+- [560](coordinator-restart/bug-560-restart-during-first-start.md): a new cluster that restarts early waits for an operator
+- [706](coordinator-restart/bug-706-replaced-coordinator-adopted-again.md): a replaced coordinator that resumes is adopted again
+- [K36](coordinator-restart/bug-k36-cluster-up-waits-for-operator.md): `cluster up` waits five minutes for a resume
+- [K39](coordinator-restart/bug-k39-restart-during-second-resume.md): a restart during a second resume strands a coordinator
 
-## catalog-identity (25)
+## batches (32)
+
+**Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
+
+- [5](batches/bug-5-retry-deletes-result.md): `--retry-failed` deletes a succeeded job
+- [13](batches/bug-13-stale-uploader.md): A paused uploader cancels an accepted job
+- [17](batches/bug-17-cancel-during-upgrade.md): `cancel --request-id` cancels every job
+- [37](batches/bug-37-submission-race.md): A submission returns a job with other options
+- [70](batches/bug-70-batch-totals.md): A night looks complete although results are lost or jobs never ran
+- [71](batches/bug-71-lost-delete-response.md): One lost response aborts `--retry-failed`
+- [75](batches/bug-75-cancelled-batch.md): A cancelled batch continues
+- [159](batches/bug-159-python-night-ignores-cancellation.md): A Python night continues after its cancellation
+- [161](batches/bug-161-cancel-on-earlier-cluster.md): `cancel --request-id` fails on earlier clusters
+- [327](batches/bug-327-eviction-order.md): `max-retained-jobs` deletes a new result before older ones
+- [328](batches/bug-328-delayed-batch-cancellation.md): A delayed attempt of `cancel --request-id` cancels the next run
+- [329](batches/bug-329-detached-job-identity.md): The submitting client does not find its detached job
+- [331](batches/bug-331-concurrent-deletion.md): A concurrent deletion aborts `batch --retry-failed`
+- [332](batches/bug-332-evicted-batch-run.md): A batch survives `cancel` after 32 repetitions
+- [341](batches/bug-341-evicted-cancellation.md): 32 later runs undo the cancellation of a run
+- [358](batches/bug-358-cancelled-run-between-full-lists.md): A cancelled run submits after 32 runs before and 32 after the cancellation
+- [502](batches/bug-502-retry-replaces-complete-result.md): `--retry-failed` replaces a complete result with a partial one
+- [511](batches/bug-511-repeated-request-old-result.md): a repeated request id returns an old result
+- [512](batches/bug-512-retry-starts-from-discarded-result.md): a retry starts from the result that it discards
+- [524](batches/bug-524-retry-destroys-accepted-job.md): `--retry-failed` destroys an accepted job
+- [562](batches/bug-562-input-version-refuses-table.md): `batch --input-version` refuses a job on a table
+- [620](batches/bug-620-retry-with-new-options.md): `--retry-failed` rejects the new version of a corrected export
+- [621](batches/bug-621-dropped-table-with-snapshot.md): a dropped table counts as changed under `--snapshot`
+- [625](batches/bug-625-retry-attaches-to-old-snapshot.md): a repetition attaches to a superseded snapshot while the driver is replaced
+- [676 and 681](batches/bug-676-added-part-hides-lost-part.md): a count of files misjudges lost parts
+- [677, 678 and 684](batches/bug-677-own-result-as-side-input.md): a replacement still starts from the result that it discards
+- [680](batches/bug-680-unrelated-disk-change.md): an unrelated mount change hides the deletion of a part
+- [683](batches/bug-683-replacement-queues-behind-replaced-job.md): a replacement waits for the job that it replaces
+- [721](batches/bug-721-copy-of-unchanged-centers-refused.md): a copy of unchanged centers is refused (open)
+- [722](batches/bug-722-retry-starts-from-discarded-result.md): a retry starts from a discarded result after a replacement with another output
+- [723](batches/bug-723-renamed-parts-hide-lost-part.md): renamed parts hide a lost part
+- [K51](batches/bug-k51-changed-permissions.md): a repeated request id gets `INPUT_CHANGED` after `chmod`
+
+## catalog-identity (29)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
 
@@ -216,8 +363,141 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [300](catalog-identity/bug-300-restart-forgets-rollback.md): Restarted coordinators briefly forget a rollback
 - [301](catalog-identity/bug-301-stale-peer-rejection.md): A new leader inherits an expired rejection
 - [348](catalog-identity/bug-348-empty-catalog-submission.md): Coordinators on empty directories confirm a submission
+- [536](catalog-identity/bug-536-submission-without-witnesses.md): confirmed jobs vanish after all coordinators roll back
+- [648](catalog-identity/bug-648-earlier-release-opens-directory.md): Release 4.0.0 opens the data directories of the next release
+- [711](catalog-identity/bug-711-full-disks-block-submissions.md): full or drained workers block every submission
+- [K23](catalog-identity/bug-k23-foreign-input-manifest.md): Another catalog's manifest of equal size passes as a job's
 
-## local-output (24)
+## algorithms (29)
+
+**Invariant.** A result is valid, and `verify` accepts exactly the valid ones.
+
+- [36](algorithms/bug-36-no-data-values.md): One extreme value collapses k-means
+- [38](algorithms/bug-38-verify-accepts-wrong-results.md): `verify` accepts a heavy matching and wrong components
+- [39](algorithms/bug-39-resumed-matching.md): A matching that resumes after the upgrade has the result of neither release
+- [67](algorithms/bug-67-cubic-reclustering.md): Reclustering one-hot rows takes cubic time
+- [77](algorithms/bug-77-results-read-as-inputs.md): `verify` and `--initial-centers` rejected correct results
+- [78](algorithms/bug-78-duplicate-result-columns.md): A coordinate named `point_count` gave duplicate result columns
+- [144](algorithms/bug-144-saturated-probabilities.md): K-means fails on probabilities near 1e-200
+- [145](algorithms/bug-145-wide-ties.md): 1,200 one-hot columns still take minutes
+- [180](algorithms/bug-180-probabilities-with-spare-centers.md): K-means fails on saturated probabilities if k exceeds the class count
+- [203](algorithms/bug-203-probabilities-with-zeros.md): K-means fails on saturated probabilities with exact zeros
+- [226](algorithms/bug-226-verify-tied-string-ids.md): `verify` accepts a heavy matching with string ids and tied weights
+- [241](algorithms/bug-241-verify-hub.md): `verify` accepts the heaviest pair of a hub with string ids
+- [299](algorithms/bug-299-distant-initial-centers.md): A tiny coordinate fails a job with a distant initial center
+- [323](algorithms/bug-323-distant-initial-center.md): A distant initial center refuses or fails a job, depending on timing
+- [335](algorithms/bug-335-centers-from-a-spreadsheet.md): `verify` rejects centers that a spreadsheet saved
+- [349](algorithms/bug-349-result-dialects.md): `verify` rejects further dialects of correct results
+- [356](algorithms/bug-356-ambiguous-decimal-commas.md): `verify` rejects saved centers with ambiguous decimal commas
+- [357](algorithms/bug-357-saved-assignments.md): `verify` rejects assignments that a spreadsheet saved
+- [501](algorithms/bug-501-replan-publishes-empty-result.md): A job that is planned again publishes an empty result
+- [520](algorithms/bug-520-infinite-capacity.md): A capacity of `inf` becomes `--max-load`
+- [521](algorithms/bug-521-site-swaps-raise-cost.md): `--previous` replaces sites and raises the cost
+- [522](algorithms/bug-522-tiny-means.md): Means and medians of tiny weights underflow
+- [523](algorithms/bug-523-side-name-collision.md): Names of a side input merge on a hash collision
+- [554](algorithms/bug-554-quadratic-side-inputs.md): Names in `--previous`, and candidates at one position, take quadratic time
+- [567](algorithms/bug-567-verify-with-previous.md): `verify --previous` accepts wrong results and rejects right ones
+- [572](algorithms/bug-572-previous-ties-and-marks.md): A previous edge loses a decimal tie, or its byte order mark
+- [640](algorithms/bug-640-unchanged-algorithm-versions.md): Planners changed after release 4.0.0 without new algorithm versions
+- [K24](algorithms/bug-k24-different-after-fallback.md): `--different` differs from the matching of the prefiltered input
+- [K25](algorithms/bug-k25-verify-omits-threshold.md): `verify` omits the change threshold of k-means, and shares the readers
+
+## admission (27)
+
+**Invariant.** A job that cannot fit is refused, and an accepted job fits.
+
+- [56](admission/bug-56-listing-disk-deadlock.md): Jobs deadlock between the disk queue and the listing budget
+- [58](admission/bug-58-replan-for-workers.md): An accepted job fails for task memory that it does not need
+- [61](admission/bug-61-planned-maintenance.md): Planned maintenance fails an accepted job
+- [62](admission/bug-62-needless-room.md): An accepted job fails for room that it does not need
+- [76](admission/bug-76-plan-vertex-margin.md): `plan` accepts jobs that the cluster refuses
+- [96](admission/bug-96-admission-counts-down-workers.md): Admission counts workers that are down
+- [98](admission/bug-98-admission-counts-drained-workers.md): Admission counts drained workers that were stopped
+- [147](admission/bug-147-unequal-cores.md): The loss of the worker with many cores fails an accepted job
+- [173](admission/bug-173-upgrade-limits.md): An upgrade fails a job that larger workers could run
+- [220](admission/bug-220-load-on-full-disks.md): A load that does not fit outlasts the wait timeout
+- [258](admission/bug-258-third-replica-space.md): A result is published on two machines while a healthy third has no room
+- [265](admission/bug-265-result-manifest-size.md): A job whose manifest exceeds a log entry fails at its end
+- [273](admission/bug-273-result-name-bytes.md): A forest that repeats a long name outgrows its plan
+- [274](admission/bug-274-publication-entry-size.md): A publication that repeats the acceptance exceeds a log entry
+- [276](admission/bug-276-inspect-admission.md): `inspect` accepts inputs that the cluster refuses
+- [281](admission/bug-281-holder-bytes.md): Admission counts retained results as free space
+- [282](admission/bug-282-packed-result-size.md): A job is refused for a planned result three times its size
+- [321](admission/bug-321-manifest-limit.md): The limit on a result's manifest refuses jobs
+- [322](admission/bug-322-replan-repeats-rounds.md): A job that is planned again repeats its committed rounds
+- [528](admission/bug-528-disk-admission-ignores-zones.md): Disk admission and the check ignore zones
+- [566](admission/bug-566-plan-omits-rounds.md): `plan` prints too few rounds, and a matching ignores `--max-rounds` above 64
+- [603](admission/bug-603-narrow-stage-takes-the-core.md): A long task of a narrow stage takes the core from a job of equal priority
+- [641](admission/bug-641-drain-ignores-waiting-job.md): A drain ignores a job that waits for `worker://` parts
+- [642](admission/bug-642-disk-size-fixed-at-start.md): Admission uses the disk space of each worker's start
+- [644](admission/bug-644-side-names-in-disk-plan.md): The disk plan omits the names of `--previous`
+- [646](admission/bug-646-drain-fails-job-that-waited.md): A drain fails an accepted job that had waited for its input
+- [647](admission/bug-647-drain-refuses-loading-job.md): A drain refuses an earlier job that is loading
+
+## memory (27)
+
+**Invariant.** No input or request takes a process past its memory budget.
+
+- [45](memory/bug-45-catalog-columns.md): Retained wide k-means jobs crash every coordinator
+- [46](memory/bug-46-resident-memory.md): Workers of 256 MiB exceed their budget
+- [47](memory/bug-47-upload-offers.md): Upload offers within every limit crash the coordinators
+- [48](memory/bug-48-input-expansion.md): One input kills one worker after another
+- [49](memory/bug-49-parquet-footer.md): The Parquet export of a wide result crashes every worker
+- [50](memory/bug-50-download-heap.md): Concurrent downloads crash a worker
+- [51](memory/bug-51-task-splits.md): With unequal workers, a matching crashes the smaller one
+- [52](memory/bug-52-wide-jobs.md): Concurrent jobs with many columns crash workers
+- [53](memory/bug-53-request-expansion.md): One invalid request crashes the leader
+- [54](memory/bug-54-client-download-memory.md): `batch` runs out of memory on a client of 1 GiB
+- [174](memory/bug-174-long-column-names.md): Long column names crash workers
+- [190](memory/bug-190-concurrent-requests.md): Concurrent submissions crash the leader
+- [215](memory/bug-215-concurrent-job-lists.md): Concurrent job lists crash the leader
+- [253](memory/bug-253-wide-recovery.md): Recovering wide jobs crash their host
+- [254](memory/bug-254-slow-request-body.md): A slow request body blocks all large submissions
+- [256](memory/bug-256-replaced-offer.md): A replaced offer bypasses the catalog's budget
+- [309](memory/bug-309-wide-attempt-updates.md): Attempt updates of wide inputs exhaust the heap
+- [540](memory/bug-540-wide-inspections.md): concurrent inspections of wide Parquet files exhaust the heap
+- [541](memory/bug-541-part-reads.md): remote reads of parts exhaust their holder's heap
+- [542](memory/bug-542-many-parts.md): concurrent jobs with many parts crash their hosts
+- [543](memory/bug-543-small-driver-host.md): a driver that was planned for large workers crashes a small host
+- [544](memory/bug-544-large-table-metadata.md): wide or large Delta tables crash workers or exceed their budget
+- [545](memory/bug-545-json-lines-members.md): one JSON Lines file crashes one worker after another
+- [546](memory/bug-546-oversized-stage-messages.md): a stage's message exceeds 8 MiB
+- [547](memory/bug-547-mapped-snapshot.md): a backup takes a TLS coordinator past its budget
+- [691](memory/bug-691-slow-downloads-block-jobs.md): slow downloads block a job with many columns or files
+- [692](memory/bug-692-wide-jobs-refuse-downloads.md): wide jobs lower a worker's limit of downloads from about 60 to 4
+
+## interfaces (26)
+
+**Invariant.** Commands, clients, alerts and the web page do what the manual says.
+
+- [18](interfaces/bug-18-retention-suffix.md): `--retention 1M` means one minute
+- [79](interfaces/bug-79-pickled-error.md): `WinnowError` cannot be unpickled
+- [83](interfaces/bug-83-result-status.md): Status 400 for a job without a result
+- [84](interfaces/bug-84-curl-retry.md): The documented `curl` commands fail after one status 503
+- [85](interfaces/bug-85-web-page.md): Wrong plots, rounded totals and leftover content on the web page
+- [93](interfaces/bug-93-missing-alerts.md): No alert fires for a dead coordinator or a night without any retained success
+- [154](interfaces/bug-154-discarded-parameters.md): Python's `parameter` discards `parameters`
+- [158](interfaces/bug-158-small-client-faults.md): Five small faults of the clients and the API
+- [160](interfaces/bug-160-proxy-prefix-with-version.md): A proxy prefix with `/v1/` breaks redirects
+- [185](interfaces/bug-185-no-alert-after-loss.md): No alert fires while the cluster has stopped for a lost catalog
+- [222](interfaces/bug-222-node-configuration-errors.md): Configuration errors of a node exit with 1, or are accepted
+- [228](interfaces/bug-228-configure-exit-status.md): `cluster configure` exits with 1 for an invalid value
+- [283](interfaces/bug-283-undocumented-replies.md): Three replies differ from the manual
+- [330](interfaces/bug-330-inspection-without-k.md): `inspect` requires `--k` beside another parameter
+- [333](interfaces/bug-333-job-status-constructor.md): The changelog lacks a step for `JobStatus`
+- [564](interfaces/bug-564-unfinished-export-rejected.md): Clients of 3.0.0 are rejected when they wait for an export
+- [568](interfaces/bug-568-cancelled-wait-as-publishing.md): `explain` reports a cancelled wait as publishing
+- [568](interfaces/bug-568-missing-vertex-unnamed.md): The id that the vertex table lacks is not named
+- [568, in part](interfaces/bug-568-unreported-repetition.md): Repeated rounds are reported as `REPLANNED`
+- [569](interfaces/bug-569-explain-blames-healthy-worker.md): `explain` and the page blame a healthy worker
+- [570](interfaces/bug-570-page-defects.md): Four defects of the web page
+- [571](interfaces/bug-571-errors-in-the-manual.md): The manual has errors and contradictions
+- [623](interfaces/bug-623-python-starves-uploads.md): The Python client starves all but four uploads of a batch
+- [626](interfaces/bug-626-offer-exceeds-request.md): Neither client can submit a shared input of about 45,000 parts
+- [627](interfaces/bug-627-python-parquet-retry.md): Python gives up a long Parquet download at its second interruption
+- [708](interfaces/bug-708-upload-hangs-after-fork.md): The Python client's upload hangs in a forked process
+
+## local-output (25)
 
 **Invariant.** An output replaces no input, and a result file is whole or absent.
 
@@ -245,186 +525,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [292](local-output/bug-292-stale-result-beside-hung-input.md): A job with a hung input keeps its earlier result in place
 - [304](local-output/bug-304-stale-result-beside-hung-centers.md): A job with hung centers keeps its earlier result in place
 - [314](local-output/bug-314-unreadable-input-link.md): A batch deletes a file that an unreadable input links to
+- [525](local-output/bug-525-result-overwrites-side-input.md): A result overwrites a side input
 
-## input-detection (22)
-
-**Invariant.** A file is read as its author meant it, or refused.
-
-- [29](input-detection/bug-29-empty-rows.md): Rows of nulls were dropped without being counted
-- [33](input-detection/bug-33-codec-checksums.md): A corrupt gzip or zstd page of a Parquet file was accepted
-- [34](input-detection/bug-34-headers-and-comments.md): Headers, comments and records were mistaken for each other
-- [35](input-detection/bug-35-guessed-layouts.md): Count lines, attributes and columns were guessed wrongly
-- [89](input-detection/bug-89-names-in-two-cases.md): Columns `t` and `T` were matched by position
-- [91](input-detection/bug-91-decimal-ids.md): Ids of the type `DECIMAL(p,3)` were refused
-- [94](input-detection/bug-94-uuid-and-binary.md): One id became two vertices if it was a UUID in one part and binary in another
-- [100](input-detection/bug-100-rounded-float-ids.md): Rounded floating-point ids merged as string ids
-- [105](input-detection/bug-105-prose-above-header.md): A sentence in a comment outranked the header below it
-- [111](input-detection/bug-111-renamed-second-header.md): A second header with other known names became an edge
-- [121](input-detection/bug-121-centers-by-position.md): Initial centers were matched by position although their order was unknown
-- [200](input-detection/bug-200-zstd-skippable-frame.md): A zstd file that starts with a skippable frame is refused
-- [204](input-detection/bug-204-long-skippable-frame.md): A skippable zstd frame of 100 bytes is refused
-- [205](input-detection/bug-205-parquet-identifiers.md): Ascending ids with gaps become a coordinate in Parquet
-- [206](input-detection/bug-206-undetectable-inputs.md): Three wrong inputs equal valid ones
-- [249](input-detection/bug-249-repeated-integers.md): Repeated integers in Parquet are refused as row numbers
-- [257](input-detection/bug-257-unpadded-parquet-pages.md): A Parquet page without its final padding is refused
-- [275](input-detection/bug-275-one-column-header.md): The header of a one-column part becomes a vertex
-- [298](input-detection/bug-298-unsampled-row-numbers.md): Row numbers outside the sample become a coordinate
-- [303](input-detection/bug-303-numbered-header.md): The header `node1,node2` becomes an edge
-- [338](input-detection/bug-338-short-parts-with-row-groups.md): Ids in short Parquet parts with several row groups become a coordinate
-- [355](input-detection/bug-355-reordered-short-parts.md): Ids in short parts with another column order become a coordinate
-
-## listings (19)
-
-**Invariant.** A job reads each part of its input exactly once, and all parts are of one version.
-
-- [19](listings/bug-19-resumed-upload.md): A resumed upload mixes two exports
-- [20](listings/bug-20-lookup-error.md): An I/O error counts as absent parts
-- [21](listings/bug-21-holder-dependent-layout.md): The layout of a worker input depends on its holders
-- [22](listings/bug-22-forgotten-workers.md): After a recovery, a job omits the parts of forgotten workers
-- [25](listings/bug-25-independent-offers.md): A remote input disables the upload of a local one
-- [30](listings/bug-30-compressed-copy.md): A part that one holder has compressed is read twice
-- [88](listings/bug-88-dropped-offer.md): A client whose listing fails leaves the input to the workers
-- [110](listings/bug-110-invalid-glob-aborts-batch.md): One invalid glob aborts a batch
-- [128](listings/bug-128-worker-copy.md): Files with one size and modification time are taken for the same
-- [129](listings/bug-129-object-and-prefix.md): An S3 key that is also a prefix silently means the object
-- [141](listings/bug-141-dangling-link.md): A dangling link above a `worker://` input counts as no parts
-- [183](listings/bug-183-batch-parses-globs-repeatedly.md): A batch of many globs takes minutes before its first submission
-- [199](listings/bug-199-python-many-files.md): Python leaves over 50,000 files to the workers without a comparison
-- [216](listings/bug-216-long-listing.md): A listing that outlasts `wait-timeout` starts again
-- [221](listings/bug-221-reason-of-absent-input.md): An absent input ends with INSUFFICIENT_WORKERS
-- [239](listings/bug-239-client-lookup-error.md): A client that cannot look up its input leaves it to the workers
-- [245](listings/bug-245-glob-matching-time.md): A batch of 1,000 globs takes minutes to submit
-- [252](listings/bug-252-java-offer-of-many-files.md): The Java client rejects a shared input of over 50,000 files
-- [271](listings/bug-271-empty-export-with-other-entries.md): An empty export with other entries is left to the workers
-
-## admission (19)
-
-**Invariant.** A job that cannot fit is refused, and an accepted job fits.
-
-- [56](admission/bug-56-listing-disk-deadlock.md): Jobs deadlock between the disk queue and the listing budget
-- [58](admission/bug-58-replan-for-workers.md): An accepted job fails for task memory that it does not need
-- [61](admission/bug-61-planned-maintenance.md): Planned maintenance fails an accepted job
-- [62](admission/bug-62-needless-room.md): An accepted job fails for room that it does not need
-- [76](admission/bug-76-plan-vertex-margin.md): `plan` accepts jobs that the cluster refuses
-- [96](admission/bug-96-admission-counts-down-workers.md): Admission counts workers that are down
-- [98](admission/bug-98-admission-counts-drained-workers.md): Admission counts drained workers that were stopped
-- [147](admission/bug-147-unequal-cores.md): The loss of the worker with many cores fails an accepted job
-- [173](admission/bug-173-upgrade-limits.md): An upgrade fails a job that larger workers could run
-- [220](admission/bug-220-load-on-full-disks.md): A load that does not fit outlasts the wait timeout
-- [258](admission/bug-258-third-replica-space.md): A result is published on two machines while a healthy third has no room
-- [265](admission/bug-265-result-manifest-size.md): A job whose manifest exceeds a log entry fails at its end
-- [273](admission/bug-273-result-name-bytes.md): A forest that repeats a long name outgrows its plan
-- [274](admission/bug-274-publication-entry-size.md): A publication that repeats the acceptance exceeds a log entry
-- [276](admission/bug-276-inspect-admission.md): `inspect` accepts inputs that the cluster refuses
-- [281](admission/bug-281-holder-bytes.md): Admission counts retained results as free space
-- [282](admission/bug-282-packed-result-size.md): A job is refused for a planned result three times its size
-- [321](admission/bug-321-manifest-limit.md): The limit on a result's manifest refuses jobs
-- [322](admission/bug-322-replan-repeats-rounds.md): A job that is planned again repeats its committed rounds
-
-## algorithms (18)
-
-**Invariant.** A result is valid, and `verify` accepts exactly the valid ones.
-
-- [36](algorithms/bug-36-no-data-values.md): One extreme value collapses k-means
-- [38](algorithms/bug-38-verify-accepts-wrong-results.md): `verify` accepts a heavy matching and wrong components
-- [39](algorithms/bug-39-resumed-matching.md): A matching that resumes after the upgrade has the result of neither release
-- [67](algorithms/bug-67-cubic-reclustering.md): Reclustering one-hot rows takes cubic time
-- [77](algorithms/bug-77-results-read-as-inputs.md): `verify` and `--initial-centers` rejected correct results
-- [78](algorithms/bug-78-duplicate-result-columns.md): A coordinate named `point_count` gave duplicate result columns
-- [144](algorithms/bug-144-saturated-probabilities.md): K-means fails on probabilities near 1e-200
-- [145](algorithms/bug-145-wide-ties.md): 1,200 one-hot columns still take minutes
-- [180](algorithms/bug-180-probabilities-with-spare-centers.md): K-means fails on saturated probabilities if k exceeds the class count
-- [203](algorithms/bug-203-probabilities-with-zeros.md): K-means fails on saturated probabilities with exact zeros
-- [226](algorithms/bug-226-verify-tied-string-ids.md): `verify` accepts a heavy matching with string ids and tied weights
-- [241](algorithms/bug-241-verify-hub.md): `verify` accepts the heaviest pair of a hub with string ids
-- [299](algorithms/bug-299-distant-initial-centers.md): A tiny coordinate fails a job with a distant initial center
-- [323](algorithms/bug-323-distant-initial-center.md): A distant initial center refuses or fails a job, depending on timing
-- [335](algorithms/bug-335-centers-from-a-spreadsheet.md): `verify` rejects centers that a spreadsheet saved
-- [349](algorithms/bug-349-result-dialects.md): `verify` rejects further dialects of correct results
-- [356](algorithms/bug-356-ambiguous-decimal-commas.md): `verify` rejects saved centers with ambiguous decimal commas
-- [357](algorithms/bug-357-saved-assignments.md): `verify` rejects assignments that a spreadsheet saved
-
-## memory (17)
-
-**Invariant.** No input or request takes a process past its memory budget.
-
-- [45](memory/bug-45-catalog-columns.md): Retained wide k-means jobs crash every coordinator
-- [46](memory/bug-46-resident-memory.md): Workers of 256 MiB exceed their budget
-- [47](memory/bug-47-upload-offers.md): Upload offers within every limit crash the coordinators
-- [48](memory/bug-48-input-expansion.md): One input kills one worker after another
-- [49](memory/bug-49-parquet-footer.md): The Parquet export of a wide result crashes every worker
-- [50](memory/bug-50-download-heap.md): Concurrent downloads crash a worker
-- [51](memory/bug-51-task-splits.md): With unequal workers, a matching crashes the smaller one
-- [52](memory/bug-52-wide-jobs.md): Concurrent jobs with many columns crash workers
-- [53](memory/bug-53-request-expansion.md): One invalid request crashes the leader
-- [54](memory/bug-54-client-download-memory.md): `batch` runs out of memory on a client of 1 GiB
-- [174](memory/bug-174-long-column-names.md): Long column names crash workers
-- [190](memory/bug-190-concurrent-requests.md): Concurrent submissions crash the leader
-- [215](memory/bug-215-concurrent-job-lists.md): Concurrent job lists crash the leader
-- [253](memory/bug-253-wide-recovery.md): Recovering wide jobs crash their host
-- [254](memory/bug-254-slow-request-body.md): A slow request body blocks all large submissions
-- [256](memory/bug-256-replaced-offer.md): A replaced offer bypasses the catalog's budget
-- [309](memory/bug-309-wide-attempt-updates.md): Attempt updates of wide inputs exhaust the heap
-
-## batches (16)
-
-**Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
-
-- [5](batches/bug-5-retry-deletes-result.md): `--retry-failed` deletes a succeeded job
-- [13](batches/bug-13-stale-uploader.md): A paused uploader cancels an accepted job
-- [17](batches/bug-17-cancel-during-upgrade.md): `cancel --request-id` cancels every job
-- [37](batches/bug-37-submission-race.md): A submission returns a job with other options
-- [70](batches/bug-70-batch-totals.md): A night looks complete although results are lost or jobs never ran
-- [71](batches/bug-71-lost-delete-response.md): One lost response aborts `--retry-failed`
-- [75](batches/bug-75-cancelled-batch.md): A cancelled batch continues
-- [159](batches/bug-159-python-night-ignores-cancellation.md): A Python night continues after its cancellation
-- [161](batches/bug-161-cancel-on-earlier-cluster.md): `cancel --request-id` fails on earlier clusters
-- [327](batches/bug-327-eviction-order.md): `max-retained-jobs` deletes a new result before older ones
-- [328](batches/bug-328-delayed-batch-cancellation.md): A delayed attempt of `cancel --request-id` cancels the next run
-- [329](batches/bug-329-detached-job-identity.md): The submitting client does not find its detached job
-- [331](batches/bug-331-concurrent-deletion.md): A concurrent deletion aborts `batch --retry-failed`
-- [332](batches/bug-332-evicted-batch-run.md): A batch survives `cancel` after 32 repetitions
-- [341](batches/bug-341-evicted-cancellation.md): 32 later runs undo the cancellation of a run
-- [358](batches/bug-358-cancelled-run-between-full-lists.md): A cancelled run submits after 32 runs before and 32 after the cancellation
-
-## interfaces (15)
-
-**Invariant.** Commands, clients, alerts and the web page do what the manual says.
-
-- [18](interfaces/bug-18-retention-suffix.md): `--retention 1M` means one minute
-- [79](interfaces/bug-79-pickled-error.md): `WinnowError` cannot be unpickled
-- [83](interfaces/bug-83-result-status.md): Status 400 for a job without a result
-- [84](interfaces/bug-84-curl-retry.md): The documented `curl` commands fail after one status 503
-- [85](interfaces/bug-85-web-page.md): Wrong plots, rounded totals and leftover content on the web page
-- [93](interfaces/bug-93-missing-alerts.md): No alert fires for a dead coordinator or a night without any retained success
-- [154](interfaces/bug-154-discarded-parameters.md): Python's `parameter` discards `parameters`
-- [158](interfaces/bug-158-small-client-faults.md): Five small faults of the clients and the API
-- [160](interfaces/bug-160-proxy-prefix-with-version.md): A proxy prefix with `/v1/` breaks redirects
-- [185](interfaces/bug-185-no-alert-after-loss.md): No alert fires while the cluster has stopped for a lost catalog
-- [222](interfaces/bug-222-node-configuration-errors.md): Configuration errors of a node exit with 1, or are accepted
-- [228](interfaces/bug-228-configure-exit-status.md): `cluster configure` exits with 1 for an invalid value
-- [283](interfaces/bug-283-undocumented-replies.md): Three replies differ from the manual
-- [330](interfaces/bug-330-inspection-without-k.md): `inspect` requires `--k` beside another parameter
-- [333](interfaces/bug-333-job-status-constructor.md): The changelog lacks a step for `JobStatus`
-
-## old-directories (12)
-
-**Invariant.** A file counts as a replica only if it belongs to this catalog.
-
-- [164](old-directories/bug-164-upgraded-catalogs.md): Two upgraded catalogs are not told apart
-- [229](old-directories/bug-229-foreign-block-as-replica.md): A block of another earlier catalog passes for a replica
-- [242](old-directories/bug-242-quarantine-exceeds-cap.md): Quarantined files exceed the input-fraction cap
-- [251](old-directories/bug-251-deleted-quarantine.md): The space of a deleted quarantine counts twice
-- [285](old-directories/bug-285-bound-foreign-directory.md): A restored catalog accepts the bound directory of another one
-- [302](old-directories/bug-302-clock-skew-at-upgrade.md): A wrong clock under 2.0.0 blocks the upgrade
-- [311](old-directories/bug-311-foreign-directory-without-sample.md): A restored catalog accepts a foreign directory that sends no sample
-- [334](old-directories/bug-334-quarantine-after-old-backup.md): Restoring a backup of 2.0.0 leaves later results in quarantine
-- [337](old-directories/bug-337-moved-directory-after-restore.md): A restore rejects directories that were moved since the backup
-- [347](old-directories/bug-347-concurrent-foreign-job.md): A directory of another upgrade passes if a job ran at the same time
-- [359](old-directories/bug-359-second-legacy-directory.md): A second directory of another 2.0.0 catalog is accepted
-- [360](old-directories/bug-360-drain-beside-foreign-replicas.md): A drain copies a block on which two foreign holders agree
-
-## credentials (12)
+## credentials (15)
 
 **Invariant.** A revoked credential opens nothing, and no secret is printed.
 
@@ -440,8 +543,29 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [177](credentials/bug-177-running-worker-promotion.md): A running worker that missed a promotion accepts the revoked token
 - [194](credentials/bug-194-old-tls-session.md): A running Java client still trusts a removed authority
 - [227](credentials/bug-227-expired-certificate.md): Running nodes load an expired certificate
+- [537](credentials/bug-537-idle-connections.md): Idle connections lock clients out of an HTTP port
+- [538](credentials/bug-538-world-readable-data.md): Every local user can read blocks, logs and backups
+- [539](credentials/bug-539-revoked-token-accepted.md): A node that is cut off or restarted accepts a revoked token
 
-## input-fraction (5)
+## old-directories (13)
+
+**Invariant.** A file counts as a replica only if it belongs to this catalog.
+
+- [164](old-directories/bug-164-upgraded-catalogs.md): Two upgraded catalogs are not told apart
+- [229](old-directories/bug-229-foreign-block-as-replica.md): A block of another earlier catalog passes for a replica
+- [242](old-directories/bug-242-quarantine-exceeds-cap.md): Quarantined files exceed the input-fraction cap
+- [251](old-directories/bug-251-deleted-quarantine.md): The space of a deleted quarantine counts twice
+- [285](old-directories/bug-285-bound-foreign-directory.md): A restored catalog accepts the bound directory of another one
+- [302](old-directories/bug-302-clock-skew-at-upgrade.md): A wrong clock under 2.0.0 blocks the upgrade
+- [311](old-directories/bug-311-foreign-directory-without-sample.md): A restored catalog accepts a foreign directory that sends no sample
+- [334](old-directories/bug-334-quarantine-after-old-backup.md): Restoring a backup of 2.0.0 leaves later results in quarantine
+- [337](old-directories/bug-337-moved-directory-after-restore.md): A restore rejects directories that were moved since the backup
+- [347](old-directories/bug-347-concurrent-foreign-job.md): A directory of another upgrade passes if a job ran at the same time
+- [359](old-directories/bug-359-second-legacy-directory.md): A second directory of another 2.0.0 catalog is accepted
+- [360](old-directories/bug-360-drain-beside-foreign-replicas.md): A drain copies a block on which two foreign holders agree
+- [K8](old-directories/bug-k8-displaced-result.md): another catalog's copies hide an old result
+
+## input-fraction (10)
 
 **Invariant.** No machine holds more of a job than its cap.
 
@@ -450,3 +574,19 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [196](input-fraction/bug-196-uncharged-undeleted-files.md): Files whose unlink failed are not charged against the cap
 - [197](input-fraction/bug-197-planned-driver-change-cap.md): A later driver forgets the files of a stopped worker
 - [255](input-fraction/bug-255-incomplete-files.md): An incomplete file whose unlink fails is not charged against the cap
+- [552](input-fraction/bug-552-grants-of-a-wide-load.md): Load attempts fail on 1,000 workers without a fault
+- [555](input-fraction/bug-555-capped-upload-with-three-replicas.md): A capped upload with three replicas stalls
+- [565](input-fraction/bug-565-reported-peak-above-cap.md): The status reports a peak above the cap
+- [602](input-fraction/bug-602-admission-counts-full-machines.md): A successor accepts a job that cannot run beside stopped workers
+- [note](input-fraction/replan-page-exceeds-buffer.md): After a replan for fewer machines, a stored page exceeds a task's buffered records
+
+## waits (6)
+
+**Invariant.** A wait measures the thing that it waits for.
+
+- [529](waits/bug-529-wait-runs-without-a-leader.md): an accepted job failed while the coordinators waited for a resume
+- [533](waits/bug-533-reload-abandoned.md): a job failed with `INPUT_LOST` beside its intact source
+- [548](waits/bug-548-merge-waits-per-lost-worker.md): a merge waited 4 s for each silent worker in turn
+- [556 and 572](waits/bug-556-waiting-readers-block-rerun.md): waiting readers blocked a rerun or a reload
+- [558](waits/bug-558-retries-ignore-wait-timeout.md): retries ignored `wait-timeout`
+- [710](waits/bug-710-submit-fails-but-job-runs.md): `submit` fails during a pause of workers, and its job runs

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +50,13 @@ final class JobTable {
     return jobId == null ? null : jobs.get(jobId);
   }
 
+  /** Returns the jobs that had the request id before {@code job}, the latest first. */
+  List<JobEntry> listPredecessors(JobEntry job) {
+    return Stream.iterate(findPredecessor(job), Objects::nonNull, this::findPredecessor).toList();
+  }
+
   /** Returns the job that {@code job} has replaced, if the catalog still has it. */
-  @Nullable JobEntry findPredecessor(JobEntry job) {
+  private @Nullable JobEntry findPredecessor(JobEntry job) {
     String jobId = job.submission().origin().replacedJobId();
     return jobId == null ? null : jobs.get(Long.parseLong(jobId));
   }

@@ -37,10 +37,10 @@ final class ReplacementChecks {
   /**
    * Returns the refusal of {@code request} that is certain before any input is listed, or null.
    *
-   * @param predecessor the job that {@code replaced} has replaced
+   * @param predecessors the jobs that had the request id before {@code replaced}
    */
   static @Nullable Reason checkSubmission(
-      JobEntry replaced, @Nullable JobEntry predecessor, SubmitRequest request) {
+      JobEntry replaced, List<JobEntry> predecessors, SubmitRequest request) {
     Map<String, FileSetDigest> offers = digestSideOffers(request);
     for (Map.Entry<String, String> side : request.job().getSideInputs().entrySet()) {
       String name = side.getKey();
@@ -53,15 +53,15 @@ final class ReplacementChecks {
       if (overwritten && startsFromOtherResult(replaced, name, files)) {
         return describeOverwrite(replaced, name, location);
       }
-      // Until a replacement with a copy succeeds, the location has the result of its predecessor.
-      if (predecessor != null
-          && predecessor.getState() == JobState.SUCCEEDED
-          && replaced.getState() != JobState.SUCCEEDED
-          && hasSideInput(predecessor, name, location)
-          && !hasSideInput(replaced, name, location)
-          && (isOutput(predecessor, location) || files.fileCount() > 0)
-          && startsFromOtherResult(predecessor, name, files)) {
-        return describeOverwrite(predecessor, name, location);
+      // A replacement that read a copy may have left the result of a predecessor at the location.
+      for (JobEntry predecessor : predecessors) {
+        if (predecessor.getState() == JobState.SUCCEEDED
+            && hasSideInput(predecessor, name, location)
+            && !hasSideInput(replaced, name, location)
+            && (isOutput(predecessor, location) || files.fileCount() > 0)
+            && startsFromOtherResult(predecessor, name, files)) {
+          return describeOverwrite(predecessor, name, location);
+        }
       }
     }
     return null;
@@ -87,6 +87,7 @@ final class ReplacementChecks {
       return null;
     }
     JobSpec spec = replacement.submission().spec();
+    JobSpec replacedSpec = replaced.submission().spec();
     JobOrigin earlier = replaced.submission().origin();
     JobOrigin current = replacement.submission().origin();
     long recordCount =
@@ -94,10 +95,15 @@ final class ReplacementChecks {
     boolean provenComplete =
         spec.inputVersion() != null || (spec.minRecords() > 0 && spec.minRecords() == recordCount);
     Reason refusal =
-        !provenComplete && spec.input().equals(replaced.submission().spec().input())
-            ? findLostParts(
-                replaced, spec.input(), earlier.mainSource(), current.mainSource(), losses)
-            : null;
+        provenComplete
+            ? null
+            : findLostParts(
+                replaced,
+                replacedSpec.input(),
+                spec.input(),
+                earlier.mainSource(),
+                current.mainSource(),
+                losses);
     for (Map.Entry<String, String> entry : spec.getSideInputs().entrySet()) {
       String name = entry.getKey();
       String location = entry.getValue();
@@ -117,8 +123,15 @@ final class ReplacementChecks {
             ("%s has changed since the submission, and may now be the result of job %d, which this"
                     + " job would discard; repeat the command")
                 .formatted(location, replaced.id()));
-      } else if (refusal == null && hasSideInput(replaced, name, location)) {
-        refusal = findLostParts(replaced, location, earlier.sideSources().get(name), side, losses);
+      } else if (refusal == null) {
+        refusal =
+            findLostParts(
+                replaced,
+                replacedSpec.getSideInputs().get(name),
+                location,
+                earlier.sideSources().get(name),
+                side,
+                losses);
       }
     }
     return refusal;
@@ -158,12 +171,15 @@ final class ReplacementChecks {
 
   private static @Nullable Reason findLostParts(
       JobEntry replaced,
+      @Nullable String earlierLocation,
       String location,
       @Nullable SourceIdentity earlier,
       @Nullable SourceIdentity current,
       PartLossTable losses) {
     if (earlier == null
         || current == null
+        || earlierLocation == null
+        || !earlierLocation.startsWith(WorkerPartMode.SCHEME)
         || !location.startsWith(WorkerPartMode.SCHEME)
         || earlier.partNameSum() == current.partNameSum()) {
       return null;
@@ -178,8 +194,10 @@ final class ReplacementChecks {
     Map<Integer, Long> earlierCounts = countPartNames(earlier);
     Map<Integer, Long> currentCounts = countPartNames(current);
     boolean namesKnown = !earlierCounts.isEmpty() && !currentCounts.isEmpty();
-    // An input without a common part name is a new export, which needs no lost worker.
-    if (namesKnown && Collections.disjoint(earlierCounts.keySet(), currentCounts.keySet())) {
+    // Another location without a common part needs no lost worker. At the same location, a new
+    // export cannot be distinguished from the remaining parts under new names.
+    if (!normalizeLocation(location).equals(normalizeLocation(earlierLocation))
+        && Collections.disjoint(earlierCounts.keySet(), currentCounts.keySet())) {
       return null;
     }
     Predicate<Integer> isMissing =
@@ -203,7 +221,12 @@ final class ReplacementChecks {
         .orElse(null);
   }
 
-  /** With {@link WorkerPartMode#DISTINCT}, the parts of several machines may have one name. */
+  /** Removes the empty segments and those named ".". The path is on the workers, not here. */
+  private static String normalizeLocation(String location) {
+    return location.replaceAll("/\\.?(?=/|$)", "");
+  }
+
+  /** With {@link WorkerPartMode#DISTINCT}, the parts of several machines may have one hash. */
   private static Map<Integer, Long> countPartNames(SourceIdentity source) {
     return source.listings().stream()
         .flatMap(listing -> listing.partNameHashes().stream())

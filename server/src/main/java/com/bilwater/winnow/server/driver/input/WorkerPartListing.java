@@ -287,7 +287,9 @@ final class WorkerPartListing {
     Map<String, List<Integer>> nameHashesByWorkerId = new HashMap<>();
     long partNameSum = 0;
     for (SourcePart part : parts) {
-      long nameHash = MarkerIdentity.hashText(part.file().location());
+      // The name of a distinct part does not identify it: every machine may use that name.
+      String sizeSuffix = mode == WorkerPartMode.DISTINCT ? "\0" + part.file().sizeBytes() : "";
+      long nameHash = MarkerIdentity.hashText(part.file().location() + sizeSuffix);
       partNameSum += nameHash;
       if (parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT) {
         nameHashesByWorkerId

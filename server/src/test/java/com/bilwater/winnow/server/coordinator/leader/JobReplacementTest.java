@@ -324,6 +324,30 @@ class JobReplacementTest {
         .contains("has overwritten its side input 'previous'");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void rejectsTheOverwrittenSideInputAfterReplacementsWithAnotherOutput(int replacementCount) {
+    JobSpec original = spec.toBuilder().output(OUTPUT).sideInput("previous", OUTPUT).build();
+    spec = original;
+    long jobId = acceptFirstJob();
+    exportResult(jobId);
+    spec =
+        original.toBuilder()
+            .output("s3://bucket/corrected.csv")
+            .sideInput("previous", "s3://bucket/copy.csv")
+            .build();
+    for (int index = 0; index < replacementCount; index++) {
+      jobId = submitJob("replacement" + index, jobId);
+      acceptJob(jobId, "a2", "1");
+      exportResult(jobId);
+    }
+    spec = original;
+
+    assertThat(harness.catalog.findRejection(createRequest("last", jobId)))
+        .asString()
+        .contains("has overwritten its side input 'previous'");
+  }
+
   private void exportResult(long jobId) {
     publishResult(jobId);
     acquireExportLease(jobId);
@@ -344,21 +368,26 @@ class JobReplacementTest {
   /** Worker d is removed, and then joins again without its parts. */
   @ParameterizedTest
   @CsvSource({
-    "a1 b2, false",
-    "a2 b2, false",
-    "a1 b1 c1, false",
-    "a1 b2 c1d, true",
-    "a1d b2, true",
-    "a2x b2y, true"
+    "/input, a1 b2, false",
+    "/input, a2 b2, false",
+    "/input, a1 b1 c1, false",
+    "/input, a1 b2 c1d, true",
+    "/input, a1d b2, true",
+    "/input, a2x b2y, false",
+    "/input/, a1 b2, false",
+    "/input/, a2x b2y, false",
+    "/input/*.csv, a1 b2, false",
+    "/other, a2x b2y, true"
   })
-  void acceptsNoReplacementThatLacksTheLostParts(String parts, boolean expectedAccepted)
-      throws IOException {
+  void acceptsNoReplacementThatLacksTheLostParts(
+      String path, String parts, boolean expectedAccepted) throws IOException {
     long firstId = acceptFirstJob();
     publishResult(firstId);
     harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.REMOVED));
     harness.startWorker("d");
     harness.failOver();
     harness.advanceTime(1_000);
+    spec = JobSpec.builder("test", "worker://" + path).name("job").build();
     long secondId = submitJob("second", firstId);
 
     acceptJob(secondId, parts, "1");
