@@ -25,3 +25,12 @@ The medians differ by 1.03x and 0.99x, well inside the ranges. Two counters rose
 
 - The workers' fsyncs rose from 5,793 to 7,354 per night, probably because witnesses now confirm each submission (bug 536).
 - The client's CPU time rose from 5.45 to 6.92 s. One candidate is the extra serialization of each offer (bug 626).
+
+A second series with the same command, on a noisier machine, covers the later fixes too. Every result was valid.
+
+| Commit | First night, s | Second night, s | Median CPU-s: first; second | Highest `VmHWM`, MiB |
+|---|---|---|---|---|
+| 4dc3f606 | 10.77, 14.65, 10.67, 9.53 | 9.27, 13.33, 10.93, 9.21 | 158; 150 | 221 |
+| abf62993 | 11.76, 14.01, 12.57, 9.88 | 11.30, 12.48, 9.40, 9.01 | 181; 154 | 220 |
+
+The medians differ by 1.13x and 1.02x, and the ranges overlap. The pair with the least wait for the host's cores gives 1.04x and 0.98x. Beside the two counters above, the requests of the first night rose from 13,290–14,232 to 14,436–15,159.
