@@ -13,6 +13,6 @@ Each Raft request names its sender's address, and only the current address of an
 
 **What remains.** An adopted address is not stored. A coordinator that restarts with the old list rejects the replacement, and accepts the old process if that still runs, until its list is updated.
 
-**Tests.** `PeerAddressesTest`. The scripts of 706 and 549 pass.
+**Tests.** `PeerAddressesTest`, whose `rejectsAReplacedProcessAfterARestartWithAnOutdatedList` is marked `@ExpectedToFail` and shows what remains. The scripts of 706 and 549 pass.
 
 **Cost.** A Raft message carries an index and an address. There is no further round trip, and no stored format changes.

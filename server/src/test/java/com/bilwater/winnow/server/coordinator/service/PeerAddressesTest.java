@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerAddressesTest {
   private final PeerAddresses addresses = new PeerAddresses(List.of("a:1", "b:1", "c:1"));
@@ -76,6 +77,21 @@ class PeerAddressesTest {
 
     addresses.requireCurrentSender(2, "d:1");
     assertThatIOException().isThrownBy(() -> addresses.requireCurrentSender(2, "c:1"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "An adopted address is not stored", withExceptions = AssertionError.class)
+  void rejectsAReplacedProcessAfterARestartWithAnOutdatedList() {
+    List<String> updatedAddresses = List.of("a:1", "b:1", "d:1");
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    addresses.recordFailure(2);
+
+    // CoordinatorNode passes only the configured list. Both current peers announce the updated one.
+    PeerAddresses restartedAddresses = new PeerAddresses(addresses.getConfiguredAddresses());
+    restartedAddresses.recordAnnouncement(new PeerMessage.DescribeNode(1, updatedAddresses, 2, false));
+    restartedAddresses.recordAnnouncement(new PeerMessage.DescribeNode(2, updatedAddresses, 1, false));
+
+    assertThatIOException().isThrownBy(() -> restartedAddresses.requireCurrentSender(2, "c:1"));
   }
 
   @Test
