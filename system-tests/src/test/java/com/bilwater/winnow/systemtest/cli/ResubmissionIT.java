@@ -470,6 +470,27 @@ class ResubmissionIT {
   }
 
   @Test
+  @ExpectedToFail(value = "A batch moves earlier results to _previous before it submits its jobs", withExceptions = AssertionError.class)
+  void refusedBatchRetryKeepsTheEarlierLocalResult() throws Exception {
+    writePart(0, "1,2,5");
+    Path manifest = directory.resolve(name + ".json");
+    String manifestTemplate =
+        """
+        {"jobs": [{"name": "forest", "type": "msf", "input": "%s", "seed": %d}]}
+        """;
+    Files.writeString(manifest, manifestTemplate.formatted(name, 1));
+    String batch = "batch %s.json --output %1$s-out --request-id %1$s --retry-failed".formatted(name);
+    runOnCluster(0, batch);
+    Path result = directory.resolve(name + "-out/forest.csv");
+    String expectedContent = Files.readString(result);
+
+    Files.writeString(manifest, manifestTemplate.formatted(name, 2));
+    assertThat(runOnCluster(1, batch).readStdout()).contains("REQUEST_ID_CONFLICT");
+
+    assertThat(result).hasContent(expectedContent);
+  }
+
+  @Test
   void pythonExampleReplacesOnlyTheJobsWhoseInputsChanged() throws Exception {
     Path output = directory.resolve(name + "-out").resolve(name);
     String arguments =
