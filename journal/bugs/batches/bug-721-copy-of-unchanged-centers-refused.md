@@ -7,3 +7,5 @@
 **Cause.** The copy has the bytes of the result. A forest or matching is exempt through its empty table of changes, which k-means lacks.
 
 **Workaround.** `winnow delete` the job, or use a new request id.
+
+**Test.** `ResubmissionIT.retryAcceptsACopyOfInitialCentersThatTheJobReproduced` is marked `@ExpectedToFail`.

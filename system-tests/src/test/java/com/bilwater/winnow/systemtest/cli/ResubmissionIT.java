@@ -271,6 +271,23 @@ class ResubmissionIT {
   }
 
   @Test
+  @ExpectedToFail(value = "A copy of unchanged initial centers has the bytes of the discarded result", withExceptions = AssertionError.class)
+  void retryAcceptsACopyOfInitialCentersThatTheJobReproduced() throws Exception {
+    Path points = Files.writeString(directory.resolve(name + "-points.csv"), POINTS);
+    Path centers = directory.resolve(name + ".csv");
+    String run = "run kmeans --k 2 --input %s --output %s".formatted(points, centers);
+    runJob(run);
+    Path copy = Files.copy(centers, directory.resolve(name + "-copy.csv"));
+    String retry = run + " --request-id %s --retry-failed --initial-centers ".formatted(name);
+    String firstId = runJob(retry + centers);
+    assertThat(centers).hasSameBinaryContentAs(copy);
+
+    Files.writeString(points, POINTS + "11.5,9.5\n");
+
+    assertThat(runJob(retry + copy)).isNotEqualTo(firstId);
+  }
+
+  @Test
   void refusesAnIdThatTheVertexTableLacks() throws Exception {
     Files.writeString(directory.resolve(name + "-edges.csv"), HEADER + "1,2,5\n2,3,5\n");
     Files.writeString(directory.resolve(name + "-sites.csv"), "id,city\n1,Oslo\n3,Rome\n");
