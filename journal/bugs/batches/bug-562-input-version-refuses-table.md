@@ -8,6 +8,6 @@
 
 **Fix.** A job with a `snapshot` does not get it. A table without one is still refused, because nothing shows that its current version is the night's.
 
-**Tests.** The tester's script, and `SealedInputIT.givesTheInputVersionOfABatchToNoJobWithASnapshot`.
+**Tests.** The tester's script, and `SealedInputIT.givesTheInputVersionOfABatchToNoJobWithASnapshot`. `SealedInputIT.runsAJobOnATableWithoutASnapshotInABatchWithAnInputVersion` is marked `@ExpectedToFail` and shows the remaining refusal.
 
 **Cost.** None.

@@ -271,7 +271,9 @@ class ResubmissionIT {
   }
 
   @Test
-  @ExpectedToFail(value = "A copy of unchanged initial centers has the bytes of the discarded result", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A copy of unchanged initial centers has the bytes of the discarded result",
+      withExceptions = AssertionError.class)
   void retryAcceptsACopyOfInitialCentersThatTheJobReproduced() throws Exception {
     Path points = Files.writeString(directory.resolve(name + "-points.csv"), POINTS);
     Path centers = directory.resolve(name + ".csv");
@@ -487,7 +489,9 @@ class ResubmissionIT {
   }
 
   @Test
-  @ExpectedToFail(value = "A batch moves earlier results to _previous before it submits its jobs", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A batch moves earlier results to _previous before it submits its jobs",
+      withExceptions = AssertionError.class)
   void refusedBatchRetryKeepsTheEarlierLocalResult() throws Exception {
     writePart(0, "1,2,5");
     Path manifest = directory.resolve(name + ".json");
@@ -496,7 +500,8 @@ class ResubmissionIT {
         {"jobs": [{"name": "forest", "type": "msf", "input": "%s", "seed": %d}]}
         """;
     Files.writeString(manifest, manifestTemplate.formatted(name, 1));
-    String batch = "batch %s.json --output %1$s-out --request-id %1$s --retry-failed".formatted(name);
+    String batch =
+        "batch %s.json --output %1$s-out --request-id %1$s --retry-failed".formatted(name);
     runOnCluster(0, batch);
     Path result = directory.resolve(name + "-out/forest.csv");
     String expectedContent = Files.readString(result);

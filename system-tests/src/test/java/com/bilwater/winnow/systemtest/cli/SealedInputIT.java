@@ -145,6 +145,24 @@ class SealedInputIT {
     runWinnow(0, "batch table.json --output table-results --input-version 9");
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "A job on a table without a snapshot gets the batch's --input-version, which requires a"
+              + " seal",
+      withExceptions = AssertionError.class)
+  void runsAJobOnATableWithoutASnapshotInABatchWithAnInputVersion() throws Exception {
+    writeFile(
+        "latest.json",
+        """
+        {"jobs": [{"name": "latest", "type": "msf", "input": "%s"}]}
+        """
+            .formatted(
+                CommandRunner.REPOSITORY.resolve("formats/src/test/resources/tables/delta")));
+
+    runWinnow(0, "batch latest.json --output latest-results --input-version 9");
+  }
+
   private static void assertRefused(Execution night, String expectedText) throws Exception {
     assertThat(
             night

@@ -88,8 +88,10 @@ class PeerAddressesTest {
 
     // CoordinatorNode passes only the configured list. Both current peers announce the updated one.
     PeerAddresses restartedAddresses = new PeerAddresses(addresses.getConfiguredAddresses());
-    restartedAddresses.recordAnnouncement(new PeerMessage.DescribeNode(1, updatedAddresses, 2, false));
-    restartedAddresses.recordAnnouncement(new PeerMessage.DescribeNode(2, updatedAddresses, 1, false));
+    restartedAddresses.recordAnnouncement(
+        new PeerMessage.DescribeNode(1, updatedAddresses, 2, false));
+    restartedAddresses.recordAnnouncement(
+        new PeerMessage.DescribeNode(2, updatedAddresses, 1, false));
 
     assertThatIOException().isThrownBy(() -> restartedAddresses.requireCurrentSender(2, "c:1"));
   }
