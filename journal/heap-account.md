@@ -23,7 +23,6 @@ A level and all earlier ones stay below its ceiling, so the last level can alway
 The cache of output records has a further sixteenth. That leaves 8 MiB of the smallest heap, of which classes and the directories of jars take 6 to 7. `HeapAccountTest` asserts both the sum and the progress of each level.
 
 A request above what the earlier levels leave is charged only that much, and runs alone in its level. That keeps every documented limit, but its real size can exceed its charge. The estimates are generous to make up for it.
-The bytes of downloads reduce a charge in the same way, because clients decide how long they are held ([bug 691](bugs/memory/bug-691-slow-downloads-block-jobs.md)).
 
 A driver learns its demand in steps: files, columns, then tasks. If its reservation cannot grow, it discards its state and queues for the larger size, so it never waits while it holds heap.
 `HeapDemand` has the sizes, from dumps: 1.15 KB per load task in the driver, 370 bytes per block on each holder, and 20 bytes per retained run.
@@ -35,7 +34,6 @@ The account replaces `MemoryAccount` with its seven instances, `ColumnBudget`, a
 - The index of a worker's blocks and the statuses of its attempts are charged to the hosts of their drivers. That holds on average if workers are alike, and not for a small worker among large ones.
 - A driver's rounds are estimated as six of its full width. A k-means job with many more passes exceeds that.
 - Replies and calls at their sender, decoded stage messages that wait for their thread, and the runs of queued attempts have limits per message and per driver only.
-- The buffers of downloads are charged only while they are free, and are otherwise limited by their number ([bug 692](bugs/memory/bug-692-wide-jobs-refuse-downloads.md)).
 - Idle connections, small listings and read streams have limits on their numbers, or on those of their tasks.
 - `ListingBudget` still admits one large listing per host at a time, because a driver knows its size only afterwards.
 - Native buffers keep their fixed pools within the reserve of [worker-memory](worker-memory.md).

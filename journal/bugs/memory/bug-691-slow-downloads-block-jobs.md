@@ -1,4 +1,4 @@
-# Bug 691: slow downloads block a job with many columns or files
+# Bug 691: slow downloads block a job with many columns or files (open)
 
 **Found by** a model tester, in the review of the [heap account](../../heap-account.md).
 
@@ -6,8 +6,6 @@
 
 **Cause.** A driver also has to stay below the ceiling of the downloads' level. Its charge was reduced only for earlier levels, so it waited for bytes that clients hold for as long as they like.
 
-**Fix.** The bytes of downloads reduce the charge of a driver, an attempt or a listing, as those of an earlier level do. Downloads leave 0.5% of the heap to each of these levels, so that a reduced charge is positive and runs alone.
+**Failed attempt.** The bytes of downloads reduced the charge of a driver, an attempt or a listing. The wide job then took 1.1 s beside 72 downloads, but its real size exceeded its charge, which caused [bug 724](bug-724-downloads-beside-jobs-exhaust-heap.md). It was reverted. A driver that waits could instead stop new downloads from being admitted.
 
-**Tests.** `HeapAccountTest.noOtherUseWaitsForDownloads` fails without the fix. The script's wide job takes 1.1 s beside 72 downloads and 2.4 s beside 120, and its job of 16,000 files 2.5 s beside 112.
-
-**Cost.** Such a driver's real size exceeds its charge. With 60 downloads per worker and eight wide jobs, the largest of 16 samples had 27 MiB live in a heap of 36 MiB. The downloads took about 170 to 200 KB each.
+**Test.** `DownloadHeapTest.admitsAWideDriverBesideSlowDownloads`, expected to fail.

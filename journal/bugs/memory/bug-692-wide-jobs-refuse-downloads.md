@@ -1,4 +1,4 @@
-# Bug 692: wide jobs lower a worker's limit of downloads from about 60 to 4
+# Bug 692: wide jobs lower a worker's limit of downloads from about 60 to 4 (open)
 
 **Found by** a model tester, in the review of the [heap account](../../heap-account.md).
 
@@ -6,8 +6,6 @@
 
 **Cause.** A wide driver and its attempt fill the level in which a download had to reserve its buffers.
 
-**Fix.** The number of downloads alone decides, and is the same as on an idle worker. A download still reserves its buffers if they are free, which makes later jobs queue.
+**Failed attempt.** The number of downloads alone decided, and buffers beside a full level were not charged. All 50 got status 200, but it caused [bug 724](bug-724-downloads-beside-jobs-exhaust-heap.md) and was reverted. Both limits fit only if a download needs much less than 256 KiB.
 
-**Tests.** `DownloadHeapTest.admitsTheSameDownloadCountBesideJobs` fails without the fix. The script gets status 200 for all 50.
-
-**Cost.** Buffers that are admitted beside a full level are outside the account, so the sum that `HeapAccountTest` asserts does not cover them. [Bug 691](bug-691-slow-downloads-block-jobs.md) has the live heap of this mix.
+**Test.** `DownloadHeapTest.admitsTheDocumentedDownloadCountBesideWideJobs`, expected to fail.

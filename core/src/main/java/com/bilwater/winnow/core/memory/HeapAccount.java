@@ -19,17 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Reservations cannot deadlock if their holders keep the order of {@link HeapLevel}. A request
  * for more than the earlier levels have left is reduced to that, and so is granted only while its
- * level is otherwise empty. Clients decide how long a download lasts, so what downloads hold
- * reduces a request in the same way. See journal/heap-account.md.
+ * level is otherwise empty. See journal/heap-account.md.
  */
 public final class HeapAccount {
   private static final NodeLocal<HeapAccount> INSTANCE =
       new NodeLocal<>(() -> new HeapAccount(Runtime.getRuntime().maxMemory()));
 
   private static final int HEAP_BYTES_PER_CACHE_BYTE = 16;
-
-  /** Downloads leave this share of the heap to their own level and to each earlier one. */
-  private static final int HEAP_BYTES_PER_MARGIN_BYTE = 200;
 
   private final long heapBytes;
   private final long[] ceilingBytesByLevel = new long[HeapLevel.values().length];
@@ -129,38 +125,15 @@ public final class HeapAccount {
     long chargedBytes = Math.min(byteCount, getMaxBytes(use));
     long totalBytes = 0;
     for (int level = 0; level < reservedBytesByLevel.length; level++) {
-      long ceilingBytes = computeCeilingBytes(use, level);
       if (level == use.level.ordinal()) {
-        long downloadBytes =
-            use.level == HeapLevel.REQUESTS && !use.isDownload() ? getDownloadBytes() : 0;
-        chargedBytes = Math.min(chargedBytes, ceilingBytes - totalBytes - downloadBytes);
+        chargedBytes = Math.min(chargedBytes, ceilingBytesByLevel[level] - totalBytes);
       }
       totalBytes += reservedBytesByLevel[level];
-      if (level >= use.level.ordinal() && totalBytes + chargedBytes > ceilingBytes) {
+      if (level >= use.level.ordinal() && totalBytes + chargedBytes > ceilingBytesByLevel[level]) {
         return -1;
       }
     }
     return reservedBytesByUse[use.ordinal()] + chargedBytes > getMaxBytes(use) ? -1 : chargedBytes;
-  }
-
-  /** Returns the ceiling of {@code level} for a request of {@code use}, beside the downloads. */
-  private long computeCeilingBytes(HeapUse use, int level) {
-    int downloadLevel = HeapLevel.REQUESTS.ordinal();
-    long sharedBytes = ceilingBytesByLevel[downloadLevel];
-    long marginBytes = heapBytes / HEAP_BYTES_PER_MARGIN_BYTE;
-    if (level < downloadLevel) {
-      return Math.min(
-          ceilingBytesByLevel[level],
-          sharedBytes - getDownloadBytes() - (downloadLevel - level) * marginBytes);
-    }
-    return level == downloadLevel && use.isDownload()
-        ? sharedBytes - (downloadLevel + 1) * marginBytes
-        : ceilingBytesByLevel[level];
-  }
-
-  private long getDownloadBytes() {
-    return reservedBytesByUse[HeapUse.DOWNLOADS.ordinal()]
-        + reservedBytesByUse[HeapUse.DOWNLOAD_BUFFERS.ordinal()];
   }
 
   /**

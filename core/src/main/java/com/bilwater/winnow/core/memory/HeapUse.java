@@ -32,7 +32,7 @@ public enum HeapUse {
   /** The columns, blocks and row groups of the results that are being downloaded. */
   DOWNLOADS(HeapLevel.REQUESTS, 1 / 6.0),
 
-  /** The connection and one batch of each download. Its limit sets the number of downloads. */
+  /** The connection and one batch of each download. Further downloads are refused. */
   DOWNLOAD_BUFFERS(HeapLevel.REQUESTS, 0.42),
 
   /** The footers of wide Parquet files, for as long as they are read. */
@@ -87,10 +87,6 @@ public enum HeapUse {
 
   long getMaxBytes(long heapBytes) {
     return Math.min(maxBytes, (long) (maxFraction * heapBytes));
-  }
-
-  boolean isDownload() {
-    return this == DOWNLOADS || this == DOWNLOAD_BUFFERS;
   }
 
   /** Later frames pass one that does not fit, because a paused sender may hold what it lacks. */

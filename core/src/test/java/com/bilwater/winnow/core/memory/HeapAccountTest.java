@@ -50,34 +50,6 @@ class HeapAccountTest {
   }
 
   @Test
-  void noOtherUseWaitsForDownloads() {
-    SplittableRandom random = new SplittableRandom(2);
-    List<HeapUse> downloadUses = List.of(HeapUse.DOWNLOADS, HeapUse.DOWNLOAD_BUFFERS);
-    List<Holder> holders = new ArrayList<>();
-    for (int step = 0; step < 20_000; step++) {
-      HeapUse use = HeapUse.values()[random.nextInt(HeapUse.values().length)];
-      closeHolders(
-          holders,
-          holder ->
-              downloadUses.contains(holder.use())
-                  ? random.nextInt(50) == 0
-                  : holder.use().level.compareTo(use.level) >= 0);
-      long byteCount = random.nextLong(1 << 10, HEAP_BYTES) >> random.nextInt(6);
-      long previousBytes = account.getReservedBytes(use);
-
-      HeapAccount.Reservation reservation = account.tryReserve(use, byteCount);
-
-      assertThat(reservation != null || downloadUses.contains(use)).as("step %d", step).isTrue();
-      if (reservation != null) {
-        assertThat(account.getReservedBytes(use)).isGreaterThan(previousBytes);
-        holders.add(new Holder(use, reservation));
-      }
-      assertThat(sumReservedBytes())
-          .isLessThanOrEqualTo(account.getCeilingBytes(HeapLevel.INBOUND));
-    }
-  }
-
-  @Test
   void grantsTheRequestsOfAUseInOrder() {
     var holder = Objects.requireNonNull(account.tryReserve(HeapUse.FOOTERS, 4 << 20));
     var large = account.requestBytes(HeapUse.FOOTERS, Long.MAX_VALUE);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class DownloadHeap {
   /** What a download without a slot keeps for its connection and one batch. */
   private static final long BUFFER_BYTES = 256 << 10;
 
-  /** This many downloads are admitted beyond those whose buffers the account can grant. */
+  /** These downloads need no reservation for their buffers, so they are never refused. */
   private static final int UNRESERVED_BUFFER_COUNT = 4;
 
   private static final int MANIFEST_COLUMN_BYTES = 64;
@@ -40,7 +41,7 @@ final class DownloadHeap {
   private static final int ROW_GROUP_BYTES = 80;
 
   private final HeapAccount heap;
-  private final Semaphore downloadPermits;
+  private final AtomicInteger downloadCount = new AtomicInteger();
   private final Semaphore lookupPermits;
   private final Duration timeout;
 
@@ -48,36 +49,31 @@ final class DownloadHeap {
   final class Reservation implements AutoCloseable {
     final CatalogMessage.PublishedResult result;
     private final HeapAccount.Reservation tableHeap;
-    private final HeapAccount.@Nullable Reservation bufferHeap;
+    private final HeapAccount.Reservation bufferHeap;
 
     private Reservation(
         CatalogMessage.PublishedResult result,
         HeapAccount.Reservation tableHeap,
-        HeapAccount.@Nullable Reservation bufferHeap) {
+        HeapAccount.Reservation bufferHeap) {
       this.result = result;
       this.tableHeap = tableHeap;
       this.bufferHeap = bufferHeap;
+      downloadCount.incrementAndGet();
     }
 
     @Override
     public void close() {
+      downloadCount.decrementAndGet();
       tableHeap.close();
-      if (bufferHeap != null) {
-        bufferHeap.close();
-      }
-      downloadPermits.release();
+      bufferHeap.close();
     }
   }
 
-  /** Has no reservation if {@code requiredBytes} are not free, or if that is 0 and no permit is. */
+  /** Has no reservation if {@code requiredBytes} are not free, or if that is 0 and no buffer is. */
   private record Lookup(@Nullable Reservation reservation, long requiredBytes) {}
 
   DownloadHeap(HeapAccount heap, Duration timeout) {
     this.heap = heap;
-    downloadPermits =
-        new Semaphore(
-            UNRESERVED_BUFFER_COUNT
-                + (int) (heap.getMaxBytes(HeapUse.DOWNLOAD_BUFFERS) / BUFFER_BYTES));
     lookupPermits =
         new Semaphore(
             (int) Math.ceilDiv(heap.getMaxBytes(HeapUse.DOWNLOADS), CAPACITY_BYTES_PER_LOOKUP),
@@ -108,7 +104,7 @@ final class DownloadHeap {
 
   /**
    * Returns the result of {@code lookup} once its download fits, or null after the timeout or
-   * without a permit. One that exceeds the capacity takes all of it.
+   * without a buffer. One that exceeds the capacity takes all of it.
    */
   @Nullable Reservation reserveDownload(
       Supplier<CatalogMessage.PublishedResult> lookup,
@@ -158,11 +154,11 @@ final class DownloadHeap {
     if (!tableHeap.tryGrowTo(requiredBytes)) {
       return new Lookup(null, requiredBytes);
     }
-    if (!downloadPermits.tryAcquire()) {
-      return new Lookup(null, 0);
-    }
-    // Jobs fill this level for as long as they run, so only the permits refuse a download.
-    HeapAccount.Reservation bufferHeap = heap.tryReserve(HeapUse.DOWNLOAD_BUFFERS, BUFFER_BYTES);
-    return new Lookup(new Reservation(result, tableHeap, bufferHeap), 0);
+    HeapAccount.Reservation bufferHeap =
+        heap.tryReserve(
+            HeapUse.DOWNLOAD_BUFFERS,
+            downloadCount.get() < UNRESERVED_BUFFER_COUNT ? 0 : BUFFER_BYTES);
+    return new Lookup(
+        bufferHeap == null ? null : new Reservation(result, tableHeap, bufferHeap), 0);
   }
 }
