@@ -184,6 +184,47 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [664, 665 and 668](input-detection/bug-664-valid-tables-refused.md): The fixes for tables and range indexes refuse valid inputs
 - [707](input-detection/bug-707-weight-column-ignored.md): A weight column is silently ignored
 
+## batches (36)
+
+**Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
+
+- [5](batches/bug-5-retry-deletes-result.md): `--retry-failed` deletes a succeeded job
+- [13](batches/bug-13-stale-uploader.md): A paused uploader cancels an accepted job
+- [17](batches/bug-17-cancel-during-upgrade.md): `cancel --request-id` cancels every job
+- [37](batches/bug-37-submission-race.md): A submission returns a job with other options
+- [70](batches/bug-70-batch-totals.md): A night looks complete although results are lost or jobs never ran
+- [71](batches/bug-71-lost-delete-response.md): One lost response aborts `--retry-failed`
+- [75](batches/bug-75-cancelled-batch.md): A cancelled batch continues
+- [159](batches/bug-159-python-night-ignores-cancellation.md): A Python night continues after its cancellation
+- [161](batches/bug-161-cancel-on-earlier-cluster.md): `cancel --request-id` fails on earlier clusters
+- [327](batches/bug-327-eviction-order.md): `max-retained-jobs` deletes a new result before older ones
+- [328](batches/bug-328-delayed-batch-cancellation.md): A delayed attempt of `cancel --request-id` cancels the next run
+- [329](batches/bug-329-detached-job-identity.md): The submitting client does not find its detached job
+- [331](batches/bug-331-concurrent-deletion.md): A concurrent deletion aborts `batch --retry-failed`
+- [332](batches/bug-332-evicted-batch-run.md): A batch survives `cancel` after 32 repetitions
+- [341](batches/bug-341-evicted-cancellation.md): 32 later runs undo the cancellation of a run
+- [358](batches/bug-358-cancelled-run-between-full-lists.md): A cancelled run submits after 32 runs before and 32 after the cancellation
+- [502](batches/bug-502-retry-replaces-complete-result.md): `--retry-failed` replaces a complete result with a partial one
+- [511](batches/bug-511-repeated-request-old-result.md): a repeated request id returns an old result
+- [512](batches/bug-512-retry-starts-from-discarded-result.md): a retry starts from the result that it discards
+- [524](batches/bug-524-retry-destroys-accepted-job.md): `--retry-failed` destroys an accepted job
+- [562](batches/bug-562-input-version-refuses-table.md): `batch --input-version` refuses a job on a table
+- [620](batches/bug-620-retry-with-new-options.md): `--retry-failed` rejects the new version of a corrected export
+- [621](batches/bug-621-dropped-table-with-snapshot.md): a dropped table counts as changed under `--snapshot`
+- [625](batches/bug-625-retry-attaches-to-old-snapshot.md): a repetition attaches to a superseded snapshot while the driver is replaced
+- [676 and 681](batches/bug-676-added-part-hides-lost-part.md): a count of files misjudges lost parts
+- [677, 678 and 684](batches/bug-677-own-result-as-side-input.md): a replacement still starts from the result that it discards
+- [680](batches/bug-680-unrelated-disk-change.md): an unrelated mount change hides the deletion of a part
+- [683](batches/bug-683-replacement-queues-behind-replaced-job.md): a replacement waits for the job that it replaces
+- [721](batches/bug-721-copy-of-unchanged-centers-refused.md): a copy of unchanged centers is refused (open)
+- [722](batches/bug-722-retry-starts-from-discarded-result.md): a retry starts from a discarded result after a replacement with another output
+- [723](batches/bug-723-renamed-parts-hide-lost-part.md): renamed parts hide a lost part
+- [K51](batches/bug-k51-changed-permissions.md): a repeated request id gets `INPUT_CHANGED` after `chmod`
+- [725](batches/bug-725-corrected-vertex-table-refused.md): a corrected vertex table is refused as overwritten
+- [741 and 743](batches/bug-741-other-location-hides-lost-part.md): another location hides a lost part
+- [742](batches/bug-742-size-misjudges-distinct-part.md): the size misjudges whether a distinct part is lost (open)
+- [744](batches/bug-744-predecessor-check-misjudges-previous.md): the check of the predecessors misjudges a previous result (open)
+
 ## listings (34)
 
 **Invariant.** A job reads each part of its input exactly once, and all parts are of one version.
@@ -297,43 +338,6 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K36](coordinator-restart/bug-k36-cluster-up-waits-for-operator.md): `cluster up` waits five minutes for a resume
 - [K39](coordinator-restart/bug-k39-restart-during-second-resume.md): a restart during a second resume strands a coordinator
 
-## batches (32)
-
-**Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
-
-- [5](batches/bug-5-retry-deletes-result.md): `--retry-failed` deletes a succeeded job
-- [13](batches/bug-13-stale-uploader.md): A paused uploader cancels an accepted job
-- [17](batches/bug-17-cancel-during-upgrade.md): `cancel --request-id` cancels every job
-- [37](batches/bug-37-submission-race.md): A submission returns a job with other options
-- [70](batches/bug-70-batch-totals.md): A night looks complete although results are lost or jobs never ran
-- [71](batches/bug-71-lost-delete-response.md): One lost response aborts `--retry-failed`
-- [75](batches/bug-75-cancelled-batch.md): A cancelled batch continues
-- [159](batches/bug-159-python-night-ignores-cancellation.md): A Python night continues after its cancellation
-- [161](batches/bug-161-cancel-on-earlier-cluster.md): `cancel --request-id` fails on earlier clusters
-- [327](batches/bug-327-eviction-order.md): `max-retained-jobs` deletes a new result before older ones
-- [328](batches/bug-328-delayed-batch-cancellation.md): A delayed attempt of `cancel --request-id` cancels the next run
-- [329](batches/bug-329-detached-job-identity.md): The submitting client does not find its detached job
-- [331](batches/bug-331-concurrent-deletion.md): A concurrent deletion aborts `batch --retry-failed`
-- [332](batches/bug-332-evicted-batch-run.md): A batch survives `cancel` after 32 repetitions
-- [341](batches/bug-341-evicted-cancellation.md): 32 later runs undo the cancellation of a run
-- [358](batches/bug-358-cancelled-run-between-full-lists.md): A cancelled run submits after 32 runs before and 32 after the cancellation
-- [502](batches/bug-502-retry-replaces-complete-result.md): `--retry-failed` replaces a complete result with a partial one
-- [511](batches/bug-511-repeated-request-old-result.md): a repeated request id returns an old result
-- [512](batches/bug-512-retry-starts-from-discarded-result.md): a retry starts from the result that it discards
-- [524](batches/bug-524-retry-destroys-accepted-job.md): `--retry-failed` destroys an accepted job
-- [562](batches/bug-562-input-version-refuses-table.md): `batch --input-version` refuses a job on a table
-- [620](batches/bug-620-retry-with-new-options.md): `--retry-failed` rejects the new version of a corrected export
-- [621](batches/bug-621-dropped-table-with-snapshot.md): a dropped table counts as changed under `--snapshot`
-- [625](batches/bug-625-retry-attaches-to-old-snapshot.md): a repetition attaches to a superseded snapshot while the driver is replaced
-- [676 and 681](batches/bug-676-added-part-hides-lost-part.md): a count of files misjudges lost parts
-- [677, 678 and 684](batches/bug-677-own-result-as-side-input.md): a replacement still starts from the result that it discards
-- [680](batches/bug-680-unrelated-disk-change.md): an unrelated mount change hides the deletion of a part
-- [683](batches/bug-683-replacement-queues-behind-replaced-job.md): a replacement waits for the job that it replaces
-- [721](batches/bug-721-copy-of-unchanged-centers-refused.md): a copy of unchanged centers is refused (open)
-- [722](batches/bug-722-retry-starts-from-discarded-result.md): a retry starts from a discarded result after a replacement with another output
-- [723](batches/bug-723-renamed-parts-hide-lost-part.md): renamed parts hide a lost part
-- [K51](batches/bug-k51-changed-permissions.md): a repeated request id gets `INPUT_CHANGED` after `chmod`
-
 ## catalog-identity (29)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
@@ -402,6 +406,39 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K24](algorithms/bug-k24-different-after-fallback.md): `--different` differs from the matching of the prefiltered input
 - [K25](algorithms/bug-k25-verify-omits-threshold.md): `verify` omits the change threshold of k-means, and shares the readers
 
+## memory (28)
+
+**Invariant.** No input or request takes a process past its memory budget.
+
+- [45](memory/bug-45-catalog-columns.md): Retained wide k-means jobs crash every coordinator
+- [46](memory/bug-46-resident-memory.md): Workers of 256 MiB exceed their budget
+- [47](memory/bug-47-upload-offers.md): Upload offers within every limit crash the coordinators
+- [48](memory/bug-48-input-expansion.md): One input kills one worker after another
+- [49](memory/bug-49-parquet-footer.md): The Parquet export of a wide result crashes every worker
+- [50](memory/bug-50-download-heap.md): Concurrent downloads crash a worker
+- [51](memory/bug-51-task-splits.md): With unequal workers, a matching crashes the smaller one
+- [52](memory/bug-52-wide-jobs.md): Concurrent jobs with many columns crash workers
+- [53](memory/bug-53-request-expansion.md): One invalid request crashes the leader
+- [54](memory/bug-54-client-download-memory.md): `batch` runs out of memory on a client of 1 GiB
+- [174](memory/bug-174-long-column-names.md): Long column names crash workers
+- [190](memory/bug-190-concurrent-requests.md): Concurrent submissions crash the leader
+- [215](memory/bug-215-concurrent-job-lists.md): Concurrent job lists crash the leader
+- [253](memory/bug-253-wide-recovery.md): Recovering wide jobs crash their host
+- [254](memory/bug-254-slow-request-body.md): A slow request body blocks all large submissions
+- [256](memory/bug-256-replaced-offer.md): A replaced offer bypasses the catalog's budget
+- [309](memory/bug-309-wide-attempt-updates.md): Attempt updates of wide inputs exhaust the heap
+- [540](memory/bug-540-wide-inspections.md): concurrent inspections of wide Parquet files exhaust the heap
+- [541](memory/bug-541-part-reads.md): remote reads of parts exhaust their holder's heap
+- [542](memory/bug-542-many-parts.md): concurrent jobs with many parts crash their hosts
+- [543](memory/bug-543-small-driver-host.md): a driver that was planned for large workers crashes a small host
+- [544](memory/bug-544-large-table-metadata.md): wide or large Delta tables crash workers or exceed their budget
+- [545](memory/bug-545-json-lines-members.md): one JSON Lines file crashes one worker after another
+- [546](memory/bug-546-oversized-stage-messages.md): a stage's message exceeds 8 MiB
+- [547](memory/bug-547-mapped-snapshot.md): a backup takes a TLS coordinator past its budget
+- [691](memory/bug-691-slow-downloads-block-jobs.md): slow downloads block a job with many columns or files
+- [692](memory/bug-692-wide-jobs-refuse-downloads.md): wide jobs lower a worker's limit of downloads from about 60 to 4
+- [724](memory/bug-724-downloads-beside-jobs-exhaust-heap.md): slow downloads beside a wide job exhaust the heap
+
 ## admission (27)
 
 **Invariant.** A job that cannot fit is refused, and an accepted job fits.
@@ -433,38 +470,6 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [644](admission/bug-644-side-names-in-disk-plan.md): The disk plan omits the names of `--previous`
 - [646](admission/bug-646-drain-fails-job-that-waited.md): A drain fails an accepted job that had waited for its input
 - [647](admission/bug-647-drain-refuses-loading-job.md): A drain refuses an earlier job that is loading
-
-## memory (27)
-
-**Invariant.** No input or request takes a process past its memory budget.
-
-- [45](memory/bug-45-catalog-columns.md): Retained wide k-means jobs crash every coordinator
-- [46](memory/bug-46-resident-memory.md): Workers of 256 MiB exceed their budget
-- [47](memory/bug-47-upload-offers.md): Upload offers within every limit crash the coordinators
-- [48](memory/bug-48-input-expansion.md): One input kills one worker after another
-- [49](memory/bug-49-parquet-footer.md): The Parquet export of a wide result crashes every worker
-- [50](memory/bug-50-download-heap.md): Concurrent downloads crash a worker
-- [51](memory/bug-51-task-splits.md): With unequal workers, a matching crashes the smaller one
-- [52](memory/bug-52-wide-jobs.md): Concurrent jobs with many columns crash workers
-- [53](memory/bug-53-request-expansion.md): One invalid request crashes the leader
-- [54](memory/bug-54-client-download-memory.md): `batch` runs out of memory on a client of 1 GiB
-- [174](memory/bug-174-long-column-names.md): Long column names crash workers
-- [190](memory/bug-190-concurrent-requests.md): Concurrent submissions crash the leader
-- [215](memory/bug-215-concurrent-job-lists.md): Concurrent job lists crash the leader
-- [253](memory/bug-253-wide-recovery.md): Recovering wide jobs crash their host
-- [254](memory/bug-254-slow-request-body.md): A slow request body blocks all large submissions
-- [256](memory/bug-256-replaced-offer.md): A replaced offer bypasses the catalog's budget
-- [309](memory/bug-309-wide-attempt-updates.md): Attempt updates of wide inputs exhaust the heap
-- [540](memory/bug-540-wide-inspections.md): concurrent inspections of wide Parquet files exhaust the heap
-- [541](memory/bug-541-part-reads.md): remote reads of parts exhaust their holder's heap
-- [542](memory/bug-542-many-parts.md): concurrent jobs with many parts crash their hosts
-- [543](memory/bug-543-small-driver-host.md): a driver that was planned for large workers crashes a small host
-- [544](memory/bug-544-large-table-metadata.md): wide or large Delta tables crash workers or exceed their budget
-- [545](memory/bug-545-json-lines-members.md): one JSON Lines file crashes one worker after another
-- [546](memory/bug-546-oversized-stage-messages.md): a stage's message exceeds 8 MiB
-- [547](memory/bug-547-mapped-snapshot.md): a backup takes a TLS coordinator past its budget
-- [691](memory/bug-691-slow-downloads-block-jobs.md): slow downloads block a job with many columns or files
-- [692](memory/bug-692-wide-jobs-refuse-downloads.md): wide jobs lower a worker's limit of downloads from about 60 to 4
 
 ## interfaces (26)
 

@@ -142,7 +142,8 @@ final class JobTable {
     JobEntry replaced = findJobByRequestId(requestId);
     JobEntry.Acceptance acceptance = job.execution().acceptance();
     if (replaced != null && acceptance != null) {
-      Reason refusal = ReplacementChecks.checkAcceptance(replaced, job, partLosses);
+      Reason refusal =
+          ReplacementChecks.checkAcceptance(replaced, listPredecessors(replaced), job, partLosses);
       if (refusal != null) {
         return settleReplacement(
             previous, JobTransitions.endJob(previous, refusal, acceptance.time()));

@@ -14,9 +14,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,8 @@ final class ReplacementChecks {
       }
       // A replacement that read a copy may have left the result of a predecessor at the location.
       for (JobEntry predecessor : predecessors) {
-        if (predecessor.getState() == JobState.SUCCEEDED
+        if (JobSpec.isEarlierResult(name)
+            && predecessor.getState() == JobState.SUCCEEDED
             && hasSideInput(predecessor, name, location)
             && !hasSideInput(replaced, name, location)
             && (isOutput(predecessor, location) || files.fileCount() > 0)
@@ -82,7 +85,7 @@ final class ReplacementChecks {
 
   /** Returns why {@code replacement}, whose inputs are listed, must not be accepted, or null. */
   static @Nullable Reason checkAcceptance(
-      JobEntry replaced, JobEntry replacement, PartLossTable losses) {
+      JobEntry replaced, List<JobEntry> predecessors, JobEntry replacement, PartLossTable losses) {
     if (!isRetainedUntilAcceptance(replaced)) {
       return null;
     }
@@ -94,16 +97,27 @@ final class ReplacementChecks {
         Objects.requireNonNull(replacement.execution().acceptance()).input().recordCount();
     boolean provenComplete =
         spec.inputVersion() != null || (spec.minRecords() > 0 && spec.minRecords() == recordCount);
+    // If the replaced job read another location, an earlier job knows the parts of this one.
+    String directory = getInputDirectory(spec.input());
+    Optional<JobEntry> lastReader =
+        Stream.concat(Stream.of(replaced), predecessors.stream())
+            .filter(job -> getInputDirectory(job.submission().spec().input()).equals(directory))
+            .findFirst();
     Reason refusal =
-        provenComplete
-            ? null
-            : findLostParts(
-                replaced,
-                replacedSpec.input(),
-                spec.input(),
-                earlier.mainSource(),
-                current.mainSource(),
-                losses);
+        Stream.concat(Stream.of(replaced), lastReader.stream())
+            .filter(_ -> !provenComplete)
+            .map(
+                job ->
+                    findLostParts(
+                        job,
+                        job.submission().spec().input(),
+                        spec.input(),
+                        job.submission().origin().mainSource(),
+                        current.mainSource(),
+                        losses))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     for (Map.Entry<String, String> entry : spec.getSideInputs().entrySet()) {
       String name = entry.getKey();
       String location = entry.getValue();
@@ -194,9 +208,9 @@ final class ReplacementChecks {
     Map<Integer, Long> earlierCounts = countPartNames(earlier);
     Map<Integer, Long> currentCounts = countPartNames(current);
     boolean namesKnown = !earlierCounts.isEmpty() && !currentCounts.isEmpty();
-    // Another location without a common part needs no lost worker. At the same location, a new
+    // Another directory without a common part needs no lost worker. In the same directory, a new
     // export cannot be distinguished from the remaining parts under new names.
-    if (!normalizeLocation(location).equals(normalizeLocation(earlierLocation))
+    if (!getInputDirectory(location).equals(getInputDirectory(earlierLocation))
         && Collections.disjoint(earlierCounts.keySet(), currentCounts.keySet())) {
       return null;
     }
@@ -221,9 +235,9 @@ final class ReplacementChecks {
         .orElse(null);
   }
 
-  /** Removes the empty segments and those named ".". The path is on the workers, not here. */
-  private static String normalizeLocation(String location) {
-    return location.replaceAll("/\\.?(?=/|$)", "");
+  /** Removes empty and "." segments, and all from the first glob on. The path is not local. */
+  private static String getInputDirectory(String location) {
+    return location.replaceAll("/\\.?(?=/|$)|/[^/]*[*?\\[{].*", "");
   }
 
   /** With {@link WorkerPartMode#DISTINCT}, the parts of several machines may have one hash. */

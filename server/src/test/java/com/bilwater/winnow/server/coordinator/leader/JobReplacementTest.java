@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a request id moves from one job to its replacement. */
 class JobReplacementTest {
@@ -348,6 +349,32 @@ class JobReplacementTest {
         .contains("has overwritten its side input 'previous'");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The deleted job was the only link to its predecessor",
+      withExceptions = AssertionError.class)
+  void rejectsTheOverwrittenSideInputAfterTheDeletionOfAnIntermediateJob() {
+    JobSpec original = spec.toBuilder().output(OUTPUT).sideInput("previous", OUTPUT).build();
+    spec = original;
+    long firstId = acceptFirstJob();
+    exportResult(firstId);
+    spec =
+        original.toBuilder()
+            .output("s3://bucket/corrected.csv")
+            .sideInput("previous", "s3://bucket/copy.csv")
+            .build();
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a2", "1");
+    exportResult(secondId);
+    long thirdId = submitJob("third", secondId);
+    acceptJob(thirdId, "a3", "1");
+    exportResult(thirdId);
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(secondId)));
+    spec = original;
+
+    assertThat(harness.catalog.findRejection(createRequest("last", thirdId))).isNotNull();
+  }
+
   private void exportResult(long jobId) {
     publishResult(jobId);
     acquireExportLease(jobId);
@@ -365,6 +392,41 @@ class JobReplacementTest {
         new CatalogMessage.ReserveDisk(harness.getLease(secondId), 3L << 29, 3L << 29, 0));
   }
 
+  @Test
+  void acceptsNoInputWithoutTheLostPartsAfterAReplacementFromABackup() {
+    JobSpec original = spec;
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.REMOVED));
+    spec = JobSpec.builder("test", "worker:///backup").name("job").build();
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a1x b1y c1z", "1");
+    publishResult(secondId);
+    spec = original;
+
+    acceptJob(submitJob("third", secondId), "a1 b1", "1");
+
+    assertThat(getOwnerId()).isEqualTo(secondId);
+  }
+
+  @Test
+  void acceptsACorrectedVertexTableAfterAReplacementWithAnother() {
+    JobSpec original = spec.toBuilder().sideInput("vertex_table", "/input/part").build();
+    spec = original;
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    spec = original.toBuilder().sideInput("vertex_table", "/patched.csv").build();
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a1 b1 d1", "1");
+    publishResult(secondId);
+    spec = original;
+    UploadOffer offer =
+        new UploadOffer(List.of(), List.of(new InputFile("/input/part", 1, "2")), false);
+    SubmitRequest request = createRequest("third", secondId).withUpload(offer);
+
+    assertThat(harness.catalog.findRejection(request)).isNull();
+  }
+
   /** Worker d is removed, and then joins again without its parts. */
   @ParameterizedTest
   @CsvSource({
@@ -377,6 +439,7 @@ class JobReplacementTest {
     "/input/, a1 b2, false",
     "/input/, a2x b2y, false",
     "/input/*.csv, a1 b2, false",
+    "/input/*.csv.gz, a2x b2y, false",
     "/other, a2x b2y, true"
   })
   void acceptsNoReplacementThatLacksTheLostParts(
