@@ -6,8 +6,8 @@
 
 **Cause.** Disjoint names passed for a new export, locations were compared as strings, and equal names passed for equal distinct parts.
 
-**Fix.** The check covers every location that shares a part with the job's. At the job's own location, disjoint names need a seal or the exact `--min-records` too. The hash of a distinct part includes its size.
+**Fix.** The check covers every location that shares a part with the job's. At the job's own location, disjoint names need a seal or the exact `--min-records` too. A distinct part has a second hash, which includes its size.
 
-**Tests.** `JobReplacementTest.acceptsNoReplacementThatLacksTheLostParts`. Its row of disjoint names at the same location now expects a refusal. The distinct variant was checked with a script only.
+**Tests.** `JobReplacementTest.acceptsNoReplacementThatLacksTheLostParts`. Its row of disjoint names at the same location now expects a refusal. `PartHashTest` covers distinct parts.
 
-**Cost.** After a loss, an unsealed new export at the same location needs that proof or a new request id. Another distinct part with the lost one's name and size still passes for it.
+**Cost.** After a loss, an unsealed new export at the same location needs that proof or a new request id. A new distinct part with the lost one's name and size still passes for it.

@@ -13,7 +13,7 @@ import java.util.Set;
  * @param skippedWorkerIds the workers that were not listed
  * @param schemaDigest the {@link TableSnapshot#computeSchemaDigest} of the input
  * @param partNameSum for parts on the workers' disks, the sum of the hashes of their names, without
- *     copies, and with their sizes if they are distinct; 0 before release 5.0.0
+ *     copies, and once more with their sizes if they are distinct; 0 before release 5.0.0
  */
 public record SourceIdentity(
     List<Listing> listings,

@@ -287,14 +287,13 @@ final class WorkerPartListing {
     Map<String, List<Integer>> nameHashesByWorkerId = new HashMap<>();
     long partNameSum = 0;
     for (SourcePart part : parts) {
-      // The name of a distinct part does not identify it: every machine may use that name.
-      String sizeSuffix = mode == WorkerPartMode.DISTINCT ? "\0" + part.file().sizeBytes() : "";
-      long nameHash = MarkerIdentity.hashText(part.file().location() + sizeSuffix);
-      partNameSum += nameHash;
-      if (parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT) {
-        nameHashesByWorkerId
-            .computeIfAbsent(part.holders().getFirst().getInfo().id(), _ -> new ArrayList<>())
-            .add(Long.hashCode(nameHash));
+      for (long nameHash : hashPart(part.file(), mode)) {
+        partNameSum += nameHash;
+        if (parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT) {
+          nameHashesByWorkerId
+              .computeIfAbsent(part.holders().getFirst().getInfo().id(), _ -> new ArrayList<>())
+              .add(Long.hashCode(nameHash));
+        }
       }
       minCopyCount = Math.min(minCopyCount, part.holders().size());
       // The workers of one machine usually see the same file.
@@ -326,6 +325,14 @@ final class WorkerPartListing {
         skippedIds,
         0,
         partNameSum);
+  }
+
+  /** Every machine may use the name of a distinct part, so that has a second hash with its size. */
+  static List<Long> hashPart(InputFile file, WorkerPartMode mode) {
+    long nameHash = MarkerIdentity.hashText(file.location());
+    return mode == WorkerPartMode.DISTINCT
+        ? List.of(nameHash, MarkerIdentity.hashText(file.location() + "\0" + file.sizeBytes()))
+        : List.of(nameHash);
   }
 
   /** Refuses an input that may lack parts, unless its record count can still prove it complete. */

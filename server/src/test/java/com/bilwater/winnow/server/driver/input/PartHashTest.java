@@ -1,0 +1,24 @@
+package com.bilwater.winnow.server.driver.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.WorkerPartMode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PartHashTest {
+  private static List<Long> hashPart(long sizeBytes, WorkerPartMode mode) {
+    return WorkerPartListing.hashPart(new InputFile("/input/part.csv", sizeBytes, "1"), mode);
+  }
+
+  @Test
+  void identifiesADistinctPartByItsNameAndByItsSize() {
+    List<Long> nameHashes = hashPart(1, WorkerPartMode.VERIFY);
+
+    assertThat(hashPart(2, WorkerPartMode.VERIFY)).isEqualTo(nameHashes);
+    assertThat(hashPart(2, WorkerPartMode.DISTINCT))
+        .containsAll(nameHashes)
+        .isNotEqualTo(hashPart(1, WorkerPartMode.DISTINCT));
+  }
+}
