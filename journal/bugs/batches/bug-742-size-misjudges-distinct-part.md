@@ -2,7 +2,7 @@
 
 **Found by** a model tester who reviewed the fix of bug 723.
 
-**Symptom.** With `--worker-parts distinct`, a retry lacked a removed worker's part if another part of that name had grown to exactly its size. A complete input was refused after a change of the mode.
+**Symptom.** With `--worker-parts distinct`, a retry lacked a removed worker's part if another part of that name had grown to exactly its size. A complete input was refused after a change from `verify` to `distinct`.
 
 **Cause.** The hash of the name and size had replaced that of the name.
 
@@ -10,4 +10,4 @@
 
 **Tests.** `PartHashTest`.
 
-**Still open.** A new part with the lost one's name and size passes for it. A complete input is refused if the restored part has another size, or if another part of equal name and size has changed. A restored part has another version, so only a checksum of the contents could identify it.
+**Still open.** A new part with the lost one's name and size passes for it. A complete input is refused if the restored part has another size, if the mode changes from `distinct` to `verify` (bug 751), or if another part of equal name and size has changed. A restored part has another version, so only a checksum of the contents could identify it.

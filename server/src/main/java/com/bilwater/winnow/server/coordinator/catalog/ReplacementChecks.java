@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -90,34 +89,13 @@ final class ReplacementChecks {
       return null;
     }
     JobSpec spec = replacement.submission().spec();
-    JobSpec replacedSpec = replaced.submission().spec();
-    JobOrigin earlier = replaced.submission().origin();
     JobOrigin current = replacement.submission().origin();
     long recordCount =
         Objects.requireNonNull(replacement.execution().acceptance()).input().recordCount();
     boolean provenComplete =
         spec.inputVersion() != null || (spec.minRecords() > 0 && spec.minRecords() == recordCount);
-    // If the replaced job read another location, an earlier job knows the parts of this one.
-    String directory = getInputDirectory(spec.input());
-    Optional<JobEntry> lastReader =
-        Stream.concat(Stream.of(replaced), predecessors.stream())
-            .filter(job -> getInputDirectory(job.submission().spec().input()).equals(directory))
-            .findFirst();
-    Reason refusal =
-        Stream.concat(Stream.of(replaced), lastReader.stream())
-            .filter(_ -> !provenComplete)
-            .map(
-                job ->
-                    findLostParts(
-                        job,
-                        job.submission().spec().input(),
-                        spec.input(),
-                        job.submission().origin().mainSource(),
-                        current.mainSource(),
-                        losses))
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    List<JobEntry> earlierJobs = Stream.concat(Stream.of(replaced), predecessors.stream()).toList();
+    Reason refusal = provenComplete ? null : findLostParts(earlierJobs, replacement, null, losses);
     for (Map.Entry<String, String> entry : spec.getSideInputs().entrySet()) {
       String name = entry.getKey();
       String location = entry.getValue();
@@ -138,14 +116,7 @@ final class ReplacementChecks {
                     + " job would discard; repeat the command")
                 .formatted(location, replaced.id()));
       } else if (refusal == null) {
-        refusal =
-            findLostParts(
-                replaced,
-                replacedSpec.getSideInputs().get(name),
-                location,
-                earlier.sideSources().get(name),
-                side,
-                losses);
+        refusal = findLostParts(earlierJobs, replacement, name, losses);
       }
     }
     return refusal;
@@ -183,21 +154,49 @@ final class ReplacementChecks {
             .formatted(replaced.id(), name, location));
   }
 
+  /** The location and the listed files of one {@code worker://} input. */
+  private record WorkerInput(String location, SourceIdentity source) {}
+
+  /** {@code sideName} is null for the main input. */
+  private static @Nullable WorkerInput findWorkerInput(JobEntry job, @Nullable String sideName) {
+    JobSpec spec = job.submission().spec();
+    JobOrigin origin = job.submission().origin();
+    String location = sideName == null ? spec.input() : spec.getSideInputs().get(sideName);
+    SourceIdentity source =
+        sideName == null ? origin.mainSource() : origin.sideSources().get(sideName);
+    return location != null && source != null && location.startsWith(WorkerPartMode.SCHEME)
+        ? new WorkerInput(location, source)
+        : null;
+  }
+
+  /** Examines {@code earlierJobs}, the latest first, until one was accepted with the same parts. */
   private static @Nullable Reason findLostParts(
-      JobEntry replaced,
-      @Nullable String earlierLocation,
-      String location,
-      @Nullable SourceIdentity earlier,
-      @Nullable SourceIdentity current,
+      List<JobEntry> earlierJobs,
+      JobEntry replacement,
+      @Nullable String sideName,
       PartLossTable losses) {
-    if (earlier == null
-        || current == null
-        || earlierLocation == null
-        || !earlierLocation.startsWith(WorkerPartMode.SCHEME)
-        || !location.startsWith(WorkerPartMode.SCHEME)
-        || earlier.partNameSum() == current.partNameSum()) {
-      return null;
+    WorkerInput current = findWorkerInput(replacement, sideName);
+    for (JobEntry job : earlierJobs) {
+      WorkerInput earlier = findWorkerInput(job, sideName);
+      if (earlier == null || current == null) {
+        continue;
+      }
+      if (earlier.source().partNameSum() == current.source().partNameSum()) {
+        return null;
+      }
+      Reason refusal = compareParts(job, earlier, current, losses);
+      if (refusal != null) {
+        return refusal;
+      }
     }
+    return null;
+  }
+
+  private static @Nullable Reason compareParts(
+      JobEntry replaced, WorkerInput earlierInput, WorkerInput currentInput, PartLossTable losses) {
+    SourceIdentity earlier = earlierInput.source();
+    SourceIdentity current = currentInput.source();
+    String location = currentInput.location();
     List<SourceIdentity.Listing> lostListings =
         earlier.listings().stream()
             .filter(listing -> losses.hasLostParts(listing, replaced))
@@ -208,9 +207,12 @@ final class ReplacementChecks {
     Map<Integer, Long> earlierCounts = countPartNames(earlier);
     Map<Integer, Long> currentCounts = countPartNames(current);
     boolean namesKnown = !earlierCounts.isEmpty() && !currentCounts.isEmpty();
-    // Another directory without a common part needs no lost worker. In the same directory, a new
+    String directory = getInputDirectory(location) + "/";
+    String earlierDirectory = getInputDirectory(earlierInput.location()) + "/";
+    // A separate directory without a common part needs no lost worker. In the same tree, a new
     // export cannot be distinguished from the remaining parts under new names.
-    if (!getInputDirectory(location).equals(getInputDirectory(earlierLocation))
+    if (!directory.startsWith(earlierDirectory)
+        && !earlierDirectory.startsWith(directory)
         && Collections.disjoint(earlierCounts.keySet(), currentCounts.keySet())) {
       return null;
     }

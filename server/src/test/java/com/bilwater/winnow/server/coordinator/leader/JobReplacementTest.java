@@ -427,6 +427,61 @@ class JobReplacementTest {
     assertThat(harness.catalog.findRejection(request)).isNull();
   }
 
+  private long submitReplacement(String submissionId, long replacedId, String path) {
+    spec = JobSpec.builder("test", "worker://" + path).name("job").build();
+    return submitJob(submissionId, replacedId);
+  }
+
+  private long publishJobAndRemoveHolder() {
+    long jobId = acceptFirstJob();
+    publishResult(jobId);
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.REMOVED));
+    return jobId;
+  }
+
+  @Test
+  void comparesTheInputWithEveryPredecessor() {
+    long firstId = publishJobAndRemoveHolder();
+    spec = JobSpec.builder("test", "worker:///input/*.bak").name("job").inputVersion("1").build();
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a1x b1y c1z", "1");
+    publishResult(secondId);
+
+    acceptJob(submitReplacement("third", secondId, "/input/*.csv"), "a1 b1", "1");
+
+    assertThat(getOwnerId()).isEqualTo(secondId);
+  }
+
+  @Test
+  void acceptsThePartsThatAnEarlierReplacementHasProvenComplete() {
+    long firstId = publishJobAndRemoveHolder();
+    spec = spec.toBuilder().inputVersion("1").build();
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a1 b1", "1");
+    publishResult(secondId);
+    long thirdId = submitReplacement("third", secondId, "/input");
+
+    acceptJob(thirdId, "a2 b1", "1");
+
+    assertThat(getOwnerId()).isEqualTo(thirdId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the deleted job knew the parts",
+      withExceptions = AssertionError.class)
+  void acceptsNoInputWithoutTheLostPartsAfterTheDeletionOfItsReader() {
+    long firstId = publishJobAndRemoveHolder();
+    long secondId = submitReplacement("second", firstId, "/backup");
+    acceptJob(secondId, "a1x b1y c1z", "1");
+    publishResult(secondId);
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(firstId)));
+
+    acceptJob(submitReplacement("third", secondId, "/input"), "a1 b1", "1");
+
+    assertThat(getOwnerId()).isEqualTo(secondId);
+  }
+
   /** Worker d is removed, and then joins again without its parts. */
   @ParameterizedTest
   @CsvSource({
@@ -440,6 +495,8 @@ class JobReplacementTest {
     "/input/, a2x b2y, false",
     "/input/*.csv, a1 b2, false",
     "/input/*.csv.gz, a2x b2y, false",
+    "/input/day=1, a2x b2y, false",
+    "/input-2, a2x b2y, true",
     "/other, a2x b2y, true"
   })
   void acceptsNoReplacementThatLacksTheLostParts(
