@@ -1,0 +1,7 @@
+# The night's tail in release 5.0.0
+
+## Questions that one machine cannot answer
+
+[Where the time goes](where-the-time-goes.md) has the method and the earlier tables. The fixes of bugs 501 to 756 changed listing, replication and every heap reservation, and have run on one machine only.
+
+1. What do the production night, with and without faults, and the 46 GB night on 1,000 workers take after those fixes, and what do the slowest machines and the drivers do meanwhile? The production input needs the disks of 160 machines, and 1,000 workers need 125 of them. Six machines first test the scripts.
