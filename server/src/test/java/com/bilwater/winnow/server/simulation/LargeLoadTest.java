@@ -7,15 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A load in which every core parses for seconds. */
@@ -95,12 +98,20 @@ class LargeLoadTest extends ScriptedScenario {
         .allMatch(slice -> slice.addresses().size() == 2);
   }
 
-  @Test
-  void successorSpreadsTheDeferredCopiesOfEachWriter() {
+  /** Gives 8 workers equal parts, so that their loads and scans end at about the same time. */
+  private void submitEvenLoad() {
     startCluster(new SimulatedCluster.Topology(8, 1, 0, 3, LARGE_DISK_BYTES));
     SimulatedInput input =
-        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 8 * 120_000_000L, 24, 26);
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 8 * 120_000_000L, 96, 26);
+    for (int index = 0; index < 96; index++) {
+      input.setHolders(index, List.of(cluster.addresses.get(index % 8)));
+    }
     job = cluster.submitJob(new JobShape(1, 24, 1, 1, false, 8), input, 1, 0);
+  }
+
+  @Test
+  void successorSpreadsTheDeferredCopiesOfEachWriter() {
+    submitEvenLoad();
     waitUntil("the scans start", () -> !getStartedAttempts(_ -> true).isEmpty());
     getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
     waitForAcceptance();
@@ -114,7 +125,49 @@ class LargeLoadTest extends ScriptedScenario {
             .merge(sent.target(), 1L, Long::sum);
       }
     }
-    assertThat(copyCounts.values()).hasSize(8).allMatch(counts -> isBalanced(counts, 3));
+    // The worker of the reduce task declines copies, which leaves its peers two targets.
+    String reducer = findWorkers(TaskWork.Compute.class).toList().getLast();
+    assertThat(getStartedAttempts(SyntheticTask::isReduceTask)).hasSize(1);
+    assertThat(copyCounts.entrySet())
+        .hasSize(8)
+        .allMatch(
+            entry ->
+                isBalanced(
+                    entry.getValue(), copyCounts.get(reducer).containsKey(entry.getKey()) ? 2 : 3));
+    assertJobSucceeds();
+  }
+
+  /** The driver orders the copies that were queued on a restarted writer, or under an old lease. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void driverOrdersNoCopyFromOrToAWorkerThatStillLoads(boolean driverHostRestarted) {
+    submitEvenLoad();
+    waitUntil("the load starts", () -> findWorkers(TaskWork.LoadInput.class).findAny().isPresent());
+    String hostAddress = getDriverHost().address;
+    String address =
+        cluster.addresses.stream()
+            .filter(candidate -> candidate.equals(hostAddress) == driverHostRestarted)
+            .findFirst()
+            .orElseThrow();
+    waitUntil(
+        "the worker has started most loads",
+        () -> findWorkers(TaskWork.LoadInput.class).filter(address::equals).count() >= 16);
+    cluster.getWorker(address).killProcess();
+    loop.advanceTime(2000);
+    cluster.restartWorker(cluster.getWorker(address));
+    SimulatedWorker worker = cluster.getWorker(address);
+    BooleanSupplier loading =
+        () -> worker.getActivity(getEntry().getLease()) == JobActivity.READING_INPUT;
+    waitUntil("the worker continues its load", loading);
+    sentMessages.clear();
+    waitUntil("the worker ends its load", () -> !loading.getAsBoolean());
+
+    assertThat(sentMessages)
+        .filteredOn(
+            sent ->
+                sent.message() instanceof BlockMessage.StoreBlock store
+                    && store.sourceAddresses().contains(address) != sent.target().equals(address))
+        .isEmpty();
     assertJobSucceeds();
   }
 

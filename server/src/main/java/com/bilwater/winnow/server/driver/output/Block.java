@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.storage.replication.CopyDeferral;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,6 +29,9 @@ public final class Block {
   boolean durable;
   int failedCopyCount;
   long nextCopyMillis;
+
+  /** Until when {@link CopyDeferral} applies to the copies that the driver orders. */
+  long deferredUntilMillis = Long.MIN_VALUE;
 
   /** Whether its writer orders its second replica. */
   boolean copiedByWriter;
@@ -117,6 +121,11 @@ public final class Block {
    */
   public void markReferenced(int newMinReplicaCount) {
     minReplicaCount = newMinReplicaCount;
+  }
+
+  /** Records that a long load has written the block, whose copies wait for idle workers. */
+  public void deferCopies(long nowMillis) {
+    deferredUntilMillis = nowMillis + CopyDeferral.MAX_DELAY_MILLIS;
   }
 
   public void markAccepted() {

@@ -16,6 +16,7 @@ import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.Topology;
+import com.bilwater.winnow.server.storage.replication.CopyDeferral;
 import com.bilwater.winnow.server.storage.replication.StoreLatency;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -347,12 +349,19 @@ public final class Replicator {
     int requiredCount = getRequiredCount(block);
     Topology topology =
         priority == Priority.SECOND_ZONE ? workers.getTopology() : placement.getTopology(block);
+    boolean deferred = priority == Priority.UNCOMMITTED && now < block.deferredUntilMillis;
+    if (deferred && !CopyDeferral.maySend(block.listCopySources().getFirst().getActivity())) {
+      return;
+    }
+    Predicate<WorkerState> isBusy =
+        target ->
+            isAtCopyLimit(target, block)
+                || (deferred && !CopyDeferral.mayReceive(target.getActivity(), 0, 0));
     while (!ReplicaPlanner.isSpreadSufficient(topology, expectedHolders, requiredCount)
         && !areLinksFull(block)) {
       // A slow holder does not count for the spread, so that a hedge can replace it.
       WorkerState worker =
-          placement.chooseReplicaWorker(
-              block, expectedHolders, requiredCount, target -> isAtCopyLimit(target, block));
+          placement.chooseReplicaWorker(block, expectedHolders, requiredCount, isBusy);
       if (worker == null && priority == Priority.SECOND_ZONE) {
         nextSecondZoneMillis = now + SECOND_ZONE_RETRY_MILLIS;
         return;
@@ -369,7 +378,7 @@ public final class Replicator {
       shortOfCapacity |= worker == null && !hedge;
       if (worker == null
           || (hedge && worker.isStoringSlowly(now))
-          || isAtCopyLimit(worker, block)
+          || isBusy.test(worker)
           || (priority == Priority.OPTIONAL && isOptionalCopyDeferred(worker.getInfo().id()))) {
         return;
       }

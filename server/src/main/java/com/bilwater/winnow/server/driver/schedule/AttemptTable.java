@@ -75,6 +75,7 @@ final class AttemptTable {
     WorkerLoad load = loads.getValue(attempt.worker);
     load.attempts.remove(attempt);
     load.usedSlotCount -= attempt.slotCount;
+    attempt.worker.addAttempts(attempt.activity, -1);
     if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
       // The peak of held records includes these blocks beside the attempt's buffers.
       registerStreams(attempt, requireNonNull(status.output()));
@@ -156,6 +157,7 @@ final class AttemptTable {
     WorkerLoad load = loads.getValue(attempt.worker);
     load.attempts.add(attempt);
     load.usedSlotCount += attempt.slotCount;
+    attempt.worker.addAttempts(attempt.activity, 1);
     load.lastLaunchMillis = attempt.launchMillis;
     load.updateRequired = true;
     attempt.worker.addBufferedRecords(attempt.getBufferedRecords());

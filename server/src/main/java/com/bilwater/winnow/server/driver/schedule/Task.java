@@ -176,6 +176,11 @@ public abstract class Task {
     return List.of();
   }
 
+  /** Returns whether it loads or scans the input. */
+  boolean readsInput() {
+    return stage.durable;
+  }
+
   /** Returns whether a rerun has replaced one of its inputs. */
   boolean hasReplacedInput() {
     return false;

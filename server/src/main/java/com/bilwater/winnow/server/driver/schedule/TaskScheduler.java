@@ -542,6 +542,11 @@ public final class TaskScheduler {
   }
 
   private void completeTask(Task task) {
+    if (task.stage.copiesDeferrable) {
+      task.getStreams().values().stream()
+          .flatMap(List::stream)
+          .forEach(block -> block.deferCopies(context.getTimeMillis()));
+    }
     if (!speculation.isSuspended()) {
       shuffleReplication.copyOutput(task);
     }

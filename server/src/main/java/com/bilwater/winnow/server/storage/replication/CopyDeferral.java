@@ -7,9 +7,9 @@ import com.bilwater.winnow.protocol.message.JobActivity;
  * records, and the job waits for its slowest worker. Rounds start before acceptance and leave most
  * workers idle, so copies use those cores. See journal/loading.md.
  */
-final class CopyDeferral {
+public final class CopyDeferral {
   /** A block of this age is copied whatever the workers are doing. */
-  static final long MAX_DELAY_MILLIS = 30_000;
+  public static final long MAX_DELAY_MILLIS = 30_000;
 
   /** The time after which a target that has declined a copy is asked again. */
   static final long RETRY_MILLIS = 150;
@@ -18,12 +18,13 @@ final class CopyDeferral {
 
   private CopyDeferral() {}
 
-  static boolean maySend(JobActivity writerActivity) {
+  public static boolean maySend(JobActivity writerActivity) {
     return writerActivity != JobActivity.READING_INPUT;
   }
 
   /** A target that has more to send than the writer spends its cores on that. */
-  static boolean mayReceive(JobActivity targetActivity, int targetBacklog, int writerBacklog) {
+  public static boolean mayReceive(
+      JobActivity targetActivity, int targetBacklog, int writerBacklog) {
     return targetActivity == JobActivity.IDLE
         && targetBacklog <= writerBacklog + TOLERATED_BLOCK_COUNT;
   }
