@@ -26,6 +26,7 @@ import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.coordinator.service.PeerAddresses;
 import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
 import com.bilwater.winnow.server.coordinator.service.PeerMessage;
+import com.bilwater.winnow.server.coordinator.service.PeerNetwork;
 import com.bilwater.winnow.server.http.HttpEndpoint;
 import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.node.ProcessInfo;
@@ -80,6 +81,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final CoordinatorService service;
   private final CoordinatorHealthAnnouncer announcer;
   private final PeerAddresses peerAddresses;
+  private final PeerNetwork network;
   private final PeerDirectory peers;
   private final RequestRelay relay;
 
@@ -131,13 +133,8 @@ public final class CoordinatorNode implements AutoCloseable {
         resources.add(RpcClient.create(Message.class, credentials, options));
     relay = new RequestRelay(directClient);
     RoutingWorkerClient workerClient = new RoutingWorkerClient(directClient);
-    peerAddresses = new PeerAddresses(raftAddresses);
-    RaftNetwork network =
-        (target, request, timeout) ->
-            ((PeerMessage.RaftFrame)
-                    peerClient.call(
-                        peerAddresses.getAddress(target), createRaftFrame(request), timeout))
-                .bytes();
+    peerAddresses = new PeerAddresses(raftAddresses, configuration.dataDirectory());
+    network = new PeerNetwork(peerAddresses, index, peerClient);
     Path backupFile = configuration.backupFile();
     raftConfiguration =
         new RaftConfiguration(
@@ -250,17 +247,12 @@ public final class CoordinatorNode implements AutoCloseable {
 
   private PeerMessage handlePeerRequest(PeerMessage request) throws IOException {
     if (request instanceof PeerMessage.RaftFrame frame) {
-      peerAddresses.requireCurrentSender(frame.senderIndex(), frame.senderAddress());
-      return createRaftFrame(log.handleMessage(frame.bytes()));
+      return network.handleFrame(frame, log);
     }
     if (request instanceof PeerMessage.DescribeNode poll) {
       peerAddresses.recordAnnouncement(poll);
     }
     return describeNode();
-  }
-
-  private PeerMessage.RaftFrame createRaftFrame(byte[] bytes) {
-    return new PeerMessage.RaftFrame(configuration.memberIndex(), getRaftAddress(), bytes);
   }
 
   private String getRaftAddress() {

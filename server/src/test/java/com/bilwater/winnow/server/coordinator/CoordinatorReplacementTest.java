@@ -7,6 +7,8 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorReplacementTest {
   @TempDir Path directory;
@@ -28,6 +30,33 @@ class CoordinatorReplacementTest {
       }
 
       assertThat(cluster.waitForLeader()).isBetween(0, 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartWithAnOutdatedListUsesTheReplacement(boolean emptyDisk) throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 3, false)) {
+      cluster.waitForLeader();
+      String oldAddress = cluster.raftAddresses.get(2);
+      try (var reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        cluster.raftAddresses.set(2, "127.0.0.1:" + reservation.getLocalPort());
+      }
+      cluster.nodes.remove(2).close();
+      cluster.startWithEmptyDisk(2);
+      cluster.waitForLeader();
+
+      cluster.raftAddresses.set(2, oldAddress);
+      cluster.nodes.remove(0).close();
+      if (emptyDisk) {
+        cluster.startWithEmptyDisk(0);
+      } else {
+        cluster.startNode(0, CoordinatorCluster.SETTINGS, null);
+      }
+      cluster.waitForLeader();
+      cluster.nodes.remove(1).close();
+
+      assertThat(cluster.waitForLeader()).isIn(0, 2);
     }
   }
 }

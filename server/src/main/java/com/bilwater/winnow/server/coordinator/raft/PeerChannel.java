@@ -43,6 +43,10 @@ final class PeerChannel {
     return reply.payload();
   }
 
+  long getReplacementVersion(int memberIndex) {
+    return network.getReplacementVersion(memberIndex);
+  }
+
   byte[] handleMessage(byte[] message, PayloadHandler handler) throws IOException {
     RaftEnvelope request = RecordCodec.decode(RaftEnvelope.class, message);
     if (request.targetIndex() != configuration.memberIndex()

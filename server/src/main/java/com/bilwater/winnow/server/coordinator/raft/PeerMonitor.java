@@ -31,7 +31,8 @@ final class PeerMonitor implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   /** A report, the confirmation round at which it was requested, and its arrival time. */
-  private record Observation(MemberReport report, long round, long receivedNanos) {}
+  private record Observation(
+      MemberReport report, long round, long receivedNanos, long replacementVersion) {}
 
   private final RaftConfiguration configuration;
   private final PeerChannel channel;
@@ -70,6 +71,7 @@ final class PeerMonitor implements AutoCloseable {
   synchronized List<MemberReport> getReplies() {
     long nowNanos = System.nanoTime();
     return observations.values().stream()
+        .filter(this::isFromCurrentProcess)
         .filter(observation -> nowNanos - observation.receivedNanos() < REPORT_LIFETIME.toNanos())
         .map(Observation::report)
         .toList();
@@ -93,6 +95,7 @@ final class PeerMonitor implements AutoCloseable {
 
   private long countConfirmations(long round, long term) {
     return observations.values().stream()
+        .filter(this::isFromCurrentProcess)
         .filter(observation -> observation.round() >= round)
         .map(Observation::report)
         .filter(admission)
@@ -100,14 +103,21 @@ final class PeerMonitor implements AutoCloseable {
         .count();
   }
 
+  /** A restarted member can probe a replaced process before it learns of the replacement. */
+  private boolean isFromCurrentProcess(Observation observation) {
+    return observation.replacementVersion()
+        == channel.getReplacementVersion(observation.report().memberIndex());
+  }
+
   private void probeUntilClosed(int memberIndex) {
     boolean failureLogged = false;
     try {
       for (long round = 0; !closed; round = waitForNextRound(round)) {
         try {
+          long replacementVersion = channel.getReplacementVersion(memberIndex);
           byte[] reply =
               channel.callMember(memberIndex, RaftEnvelope.Kind.PROBE, new byte[0], PROBE_TIMEOUT);
-          addObservation(RecordCodec.decode(MemberReport.class, reply), round);
+          addObservation(RecordCodec.decode(MemberReport.class, reply), round, replacementVersion);
           failureLogged = false;
         } catch (IOException | RuntimeException exception) {
           removeObservation(memberIndex);
@@ -123,8 +133,11 @@ final class PeerMonitor implements AutoCloseable {
     }
   }
 
-  private synchronized void addObservation(MemberReport report, long round) {
-    observations.put(report.memberIndex(), new Observation(report, round, System.nanoTime()));
+  private synchronized void addObservation(
+      MemberReport report, long round, long replacementVersion) {
+    observations.put(
+        report.memberIndex(),
+        new Observation(report, round, System.nanoTime(), replacementVersion));
     notifyAll();
   }
 

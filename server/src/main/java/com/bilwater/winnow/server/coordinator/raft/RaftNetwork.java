@@ -8,4 +8,9 @@ import java.time.Duration;
 public interface RaftNetwork {
   /** Returns the reply of the member with index {@code memberIndex}. */
   byte[] callMember(int memberIndex, byte[] request, Duration timeout) throws IOException;
+
+  /** Returns a value that changes whenever another process replaces {@code memberIndex}. */
+  default long getReplacementVersion(int memberIndex) {
+    return 0;
+  }
 }

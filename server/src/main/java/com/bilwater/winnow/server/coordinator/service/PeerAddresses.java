@@ -1,12 +1,16 @@
 package com.bilwater.winnow.server.coordinator.service;
 
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +22,10 @@ import org.slf4j.LoggerFactory;
  * before a majority of coordinators has answered it, and those have by then stopped counting its
  * predecessor. Only a process that has never voted is adopted, at most once, and only if the
  * current address has not answered since its announcement.
+ *
+ * <p>An adoption is stored, and travels with every Raft message. A coordinator that missed it, or
+ * has an old disk, thus learns it from the peers that it needs for its restart. It overrides a
+ * configured address only if that belongs to a replaced process.
  */
 public final class PeerAddresses {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAddresses.class);
@@ -26,6 +34,9 @@ public final class PeerAddresses {
 
   private final List<String> configuredAddresses;
   private final List<String> currentAddresses;
+  private final Path directory;
+  private final Map<Integer, PeerMessage.Replacement> replacementsByIndex =
+      new ConcurrentSkipListMap<>();
 
   /** What the process at each current address lists for itself, such as another host name. */
   private final List<String> reportedAddresses;
@@ -33,23 +44,25 @@ public final class PeerAddresses {
   private final Map<Integer, Announcement> announcementsByIndex = new HashMap<>();
   private final Set<Long> ineligibleProcessIds = new HashSet<>();
 
-  public PeerAddresses(List<String> configuredAddresses) {
+  /** Applies the replacements that are stored in {@code directory}. */
+  public PeerAddresses(List<String> configuredAddresses, Path directory) throws IOException {
+    this.directory = directory;
     this.configuredAddresses = configuredAddresses;
     currentAddresses = new ArrayList<>(configuredAddresses);
     reportedAddresses = new ArrayList<>(configuredAddresses);
+    ReplacementFile.readReplacements(directory).forEach(this::applyReplacement);
   }
 
   List<String> getConfiguredAddresses() {
     return configuredAddresses;
   }
 
-  public synchronized String getAddress(int index) {
+  synchronized String getAddress(int index) {
     return currentAddresses.get(index);
   }
 
   /** Throws unless {@code senderAddress} belongs to the current process of {@code senderIndex}. */
-  public synchronized void requireCurrentSender(int senderIndex, String senderAddress)
-      throws IOException {
+  synchronized void requireCurrentSender(int senderIndex, String senderAddress) throws IOException {
     // The log rejects a list of another length.
     if (senderIndex < currentAddresses.size()
         && !senderAddress.equals(getAddress(senderIndex))
@@ -85,6 +98,7 @@ public final class PeerAddresses {
       if (announcement != null) {
         ineligibleProcessIds.add(announcement.processId());
       }
+      updateAddress(index);
     }
   }
 
@@ -94,12 +108,67 @@ public final class PeerAddresses {
     if (announcement != null
         && ineligibleProcessIds.add(announcement.processId())
         && !announcement.address().equals(getAddress(index))) {
-      currentAddresses.set(index, announcement.address());
-      reportedAddresses.set(index, announcement.address());
+      Set<String> addresses = new LinkedHashSet<>();
+      PeerMessage.Replacement previous = replacementsByIndex.get(index);
+      addresses.addAll(previous == null ? List.of() : previous.addresses());
+      addresses.addAll(List.of(configuredAddresses.get(index), reportedAddresses.get(index)));
+      addresses.remove(announcement.address());
+      addresses.add(announcement.address());
+      long version =
+          Math.max(getReplacementVersion(index) + 1, NodeRuntime.getCurrent().getWallTimeMillis());
+      mergeReplacements(
+          List.of(new PeerMessage.Replacement(index, version, List.copyOf(addresses))));
+    }
+  }
+
+  synchronized List<PeerMessage.Replacement> listReplacements() {
+    return List.copyOf(replacementsByIndex.values());
+  }
+
+  /** Returns the version of the latest replacement at {@code index}, or 0. It never blocks. */
+  long getReplacementVersion(int index) {
+    PeerMessage.Replacement replacement = replacementsByIndex.get(index);
+    return replacement == null ? 0 : replacement.version();
+  }
+
+  /** Applies and stores those of {@code replacements} that are later than the known ones. */
+  synchronized void mergeReplacements(List<PeerMessage.Replacement> replacements) {
+    List<PeerMessage.Replacement> knownReplacements = listReplacements();
+    replacements.forEach(this::applyReplacement);
+    if (!knownReplacements.equals(listReplacements())) {
+      try {
+        ReplacementFile.writeReplacements(directory, listReplacements());
+      } catch (IOException exception) {
+        // After a restart this directory is an old disk, and the peers supply the replacements.
+        LOG.warn("Cannot store the replaced peers in {}: {}", directory, exception.toString());
+      }
+    }
+  }
+
+  private void applyReplacement(PeerMessage.Replacement replacement) {
+    int index = replacement.index();
+    if (index < configuredAddresses.size()
+        && replacement.version() > getReplacementVersion(index)) {
+      replacementsByIndex.put(index, replacement);
+      updateAddress(index);
+    }
+  }
+
+  private void updateAddress(int index) {
+    PeerMessage.Replacement replacement = replacementsByIndex.get(index);
+    if (replacement == null) {
+      return;
+    }
+    String address = replacement.addresses().getLast();
+    if (!address.equals(getAddress(index))
+        && (replacement.addresses().contains(configuredAddresses.get(index))
+            || replacement.addresses().contains(reportedAddresses.get(index)))) {
+      currentAddresses.set(index, address);
+      reportedAddresses.set(index, address);
       LOG.warn(
           "Coordinator {} has moved to {}; --coordinators lists {}",
           index,
-          announcement.address(),
+          address,
           configuredAddresses.get(index));
     }
   }

@@ -8,9 +8,21 @@ import org.jspecify.annotations.Nullable;
 public sealed interface PeerMessage {
   /**
    * A request or reply of the replicated log, with the address that its sender lists for itself.
+   *
+   * @param replacements all that the sender knows, so that no receiver uses a replaced process
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record RaftFrame(int senderIndex, String senderAddress, byte[] bytes) implements PeerMessage {}
+  record RaftFrame(
+      int senderIndex, String senderAddress, List<Replacement> replacements, byte[] bytes)
+      implements PeerMessage {}
+
+  /**
+   * The latest adoption of a process as coordinator {@code index}.
+   *
+   * @param version the wall-clock time of the adoption, and above that of every known earlier one
+   * @param addresses those of the earlier processes, and last that of the adopted one
+   */
+  record Replacement(int index, long version, List<String> addresses) {}
 
   /**
    * Asks for the receiver's {@link NodeDescription}.

@@ -4,12 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
 
 class PeerAddressesTest {
-  private final PeerAddresses addresses = new PeerAddresses(List.of("a:1", "b:1", "c:1"));
+  @TempDir Path directory;
+  private PeerAddresses addresses;
+
+  @BeforeEach
+  void createAddresses() throws IOException {
+    addresses = new PeerAddresses(List.of("a:1", "b:1", "c:1"), directory);
+  }
 
   @Test
   void usesAnAnnouncedAddressOnlyAfterTheCurrentOneFails() {
@@ -80,20 +89,54 @@ class PeerAddressesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An adopted address is not stored", withExceptions = AssertionError.class)
-  void rejectsAReplacedProcessAfterARestartWithAnOutdatedList() {
+  void rejectsAReplacedProcessAfterARestartWithAnOutdatedList() throws IOException {
     List<String> updatedAddresses = List.of("a:1", "b:1", "d:1");
     announceReplacement(1, "a:1", "b:1", "d:1");
     addresses.recordFailure(2);
 
-    // CoordinatorNode passes only the configured list. Both current peers announce the updated one.
-    PeerAddresses restartedAddresses = new PeerAddresses(addresses.getConfiguredAddresses());
+    PeerAddresses restartedAddresses =
+        new PeerAddresses(addresses.getConfiguredAddresses(), directory);
     restartedAddresses.recordAnnouncement(
         new PeerMessage.DescribeNode(1, updatedAddresses, 2, false));
     restartedAddresses.recordAnnouncement(
         new PeerMessage.DescribeNode(2, updatedAddresses, 1, false));
 
     assertThatIOException().isThrownBy(() -> restartedAddresses.requireCurrentSender(2, "c:1"));
+    restartedAddresses.requireCurrentSender(2, "d:1");
+  }
+
+  @Test
+  void overridesOnlyTheConfiguredAddressesOfReplacedProcesses() throws IOException {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    addresses.recordFailure(2);
+    announceReplacement(2, "a:1", "b:1", "e:1");
+    addresses.recordFailure(2);
+
+    assertThat(new PeerAddresses(List.of("a:1", "b:1", "d:1"), directory).getAddress(2))
+        .isEqualTo("e:1");
+    assertThat(new PeerAddresses(List.of("a:1", "b:1", "f:1"), directory).getAddress(2))
+        .isEqualTo("f:1");
+  }
+
+  @Test
+  void storesOnlyTheLatestReplacementThatPeersReport() throws IOException {
+    addresses.mergeReplacements(
+        List.of(new PeerMessage.Replacement(2, 8, List.of("c:1", "d:1", "e:1"))));
+    addresses.mergeReplacements(List.of(new PeerMessage.Replacement(2, 7, List.of("c:1", "d:1"))));
+
+    assertThat(addresses.getAddress(2)).isEqualTo("e:1");
+    assertThat(new PeerAddresses(addresses.getConfiguredAddresses(), directory).getAddress(2))
+        .isEqualTo("e:1");
+  }
+
+  @Test
+  void rejectsACorruptFile() throws IOException {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    addresses.recordFailure(2);
+    Path file = directory.resolve("replaced-peers");
+    Files.writeString(file, Files.readString(file).replace("d:1", "d:3"));
+
+    assertThatIOException().isThrownBy(this::createAddresses).withMessageContaining("is corrupt");
   }
 
   @Test
