@@ -30,7 +30,7 @@ I rejected one-way heartbeats throughout, without building them. The leader woul
 
 Five workers store each version of the catalog at once, and the others within 30 s. `RegistrationQuorum` also waits for most witnesses. Writing it showed three gaps in that rule.
 
-- An older catalog may select other witnesses. So every worker stores the first change after the selection has changed, and the first one of each leader.
+- An older catalog may select other witnesses. So every worker stores the first change after the selection has changed, and the first one of each leader. Logged groups have since replaced this rule ([bug 536](bugs/catalog-identity/bug-536-submission-without-witnesses.md)).
 - If three witnesses are down, the quorum could later consist of exactly those. So every worker stores each change while most witnesses cannot.
 - The leader takes a registration with a lower version than the previous one for a restored disk. I first missed that: a worker that registered again and was killed within 30 s would have had its `worker://` parts refused. It now stores its version when it registers.
 

@@ -16,11 +16,13 @@ import com.bilwater.winnow.simulation.SimulatedProcess;
 import com.bilwater.winnow.simulation.Simulation;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All coordinators restart from old disks, which lack a job that the workers have run. */
 class RollbackSimulationTest {
@@ -31,6 +33,7 @@ class RollbackSimulationTest {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_RESTART_DELAY_MILLIS = 2000;
   private static final int REJECTED_SUBMISSION_COUNT = 50;
+  private static final int GROWN_WORKER_COUNT = 40;
 
   @Test
   void acceptsNoJobUntilAnOperatorAcceptsTheLoss() {
@@ -46,12 +49,7 @@ class RollbackSimulationTest {
           int entryCount = cluster.getConsensus().countEntries();
           submitJob(cluster, "lost").parseBody(JobStatus.class);
 
-          cluster.getNodes().forEach(node -> node.getMachine().losePower());
-          cluster.getConsensus().truncateLog(entryCount);
-          for (SimulatedNode<?> node : cluster.getNodes()) {
-            node.startProcess();
-          }
-          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+          restartCluster(cluster, entryCount, List.of());
 
           assertThat(submitJob(cluster, "new").getText()).contains("have lost data");
         });
@@ -80,7 +78,6 @@ class RollbackSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void confirmsNoSubmissionThatTheWorkersOfAnOlderCatalogCannotReveal() {
     Seeds.runSeeds(
         1,
@@ -92,6 +89,95 @@ class RollbackSimulationTest {
           NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
 
           assertThat(submitJob(cluster, "unwitnessed").isSuccessful()).isFalse();
+
+          cluster.getWorkers().getFirst().startProcess();
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+          submitJob(cluster, "witnessed").parseBody(JobStatus.class);
+        });
+  }
+
+  @Test
+  void confirmsNoSubmissionAfterADrainOfMostWorkersThatAreDown() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> lostWorkers = cluster.getWorkers().subList(0, 3);
+          lostWorkers.forEach(worker -> worker.getMachine().losePower());
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          changeMode(cluster, "drain", lostWorkers);
+          assertThat(submitJob(cluster, "unwitnessed").getText()).contains("but 3 are down");
+
+          changeMode(cluster, "remove", lostWorkers);
+          submitJob(cluster, "witnessed").parseBody(JobStatus.class);
+        });
+  }
+
+  @Test
+  void newWorkersDoNotEndTheWaitForThoseThatShowALoss() {
+    Seeds.runSeeds(
+        2,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = List.copyOf(cluster.getWorkers());
+          workers.subList(0, 2).forEach(worker -> worker.getMachine().losePower());
+          int entryCount = cluster.getConsensus().countEntries();
+          submitJob(cluster, "lost").parseBody(JobStatus.class);
+          restartCluster(cluster, entryCount, workers.subList(2, 4));
+          cluster.addWorker(INPUTS);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+
+          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(2, 4));
+
+          assertThat(submitJob(cluster, "new").getText()).contains("must register");
+        });
+  }
+
+  /** The catalog returns to before one of the joins, and only the first four workers start. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void confirmsASubmissionAfterEveryWorkerWasReplacedAndNeverHidesItsLoss(int joinIndex) {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<Integer> entryCounts = new ArrayList<>();
+          List<WorkerHost> replacements = new ArrayList<>();
+          for (WorkerHost worker : List.copyOf(cluster.getWorkers())) {
+            worker.getMachine().losePower();
+            NodeRuntime.getCurrent().sleep(Duration.ofSeconds(20));
+            entryCounts.add(cluster.getConsensus().countEntries());
+            replacements.add(cluster.addWorker(INPUTS));
+            NodeRuntime.getCurrent().sleep(Duration.ofSeconds(5));
+          }
+          submitJob(cluster, "lost").parseBody(JobStatus.class);
+
+          restartCluster(cluster, entryCounts.get(joinIndex), replacements);
+
+          assertThat(submitJob(cluster, "new").getText())
+              .containsAnyOf("have lost data", "must register");
+        });
+  }
+
+  @Test
+  void aClusterThatHasGrownAtOnceNeedsNoneOfItsFirstWorkers() {
+    Seeds.runSeeds(
+        2,
+        simulation -> {
+          SimulatedCluster cluster = new SimulatedCluster(simulation, 1, INPUTS);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(1));
+          while (cluster.getWorkers().size() < GROWN_WORKER_COUNT) {
+            cluster.addWorker(INPUTS);
+          }
+          submitJob(cluster, "growing").parseBody(JobStatus.class);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(3));
+
+          cluster
+              .getWorkers()
+              .subList(0, GROWN_WORKER_COUNT / 2)
+              .forEach(worker -> worker.getMachine().losePower());
+
+          submitJob(cluster, "grown").parseBody(JobStatus.class);
         });
   }
 
@@ -103,31 +189,44 @@ class RollbackSimulationTest {
           SimulatedCluster cluster = createIdleCluster(simulation);
           List<WorkerHost> drainedWorkers = cluster.getWorkers().subList(0, 3);
           WorkerHost activeWorker = cluster.getWorkers().get(3);
-          for (WorkerHost worker : drainedWorkers) {
-            cluster
-                .getClient()
-                .callLeader("POST", "/v1/workers/drain", new WorkerSelector(worker.getId(), null));
-          }
+          changeMode(cluster, "drain", drainedWorkers);
           NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
           drainedWorkers.forEach(worker -> worker.getMachine().losePower());
           NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
           int entryCount = cluster.getConsensus().countEntries();
           submitJob(cluster, "lost").parseBody(JobStatus.class);
 
-          cluster.getNodes().forEach(node -> node.getMachine().losePower());
-          cluster.getConsensus().truncateLog(entryCount);
-          for (SimulatedNode<?> node : cluster.getNodes()) {
-            if (!node.equals(activeWorker)) {
-              node.startProcess();
-            }
-          }
-          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+          restartCluster(cluster, entryCount, List.of(activeWorker));
           assertThat(submitJob(cluster, "new").getText()).contains("must register");
 
           activeWorker.startProcess();
           NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
           assertThat(submitJob(cluster, "new").getText()).contains("have lost data");
         });
+  }
+
+  private static void changeMode(SimulatedCluster cluster, String action, List<WorkerHost> workers)
+      throws Exception {
+    for (WorkerHost worker : workers) {
+      cluster
+          .getClient()
+          .callLeader("POST", "/v1/workers/" + action, new WorkerSelector(worker.getId(), null));
+    }
+  }
+
+  /**
+   * Cuts all power, keeps {@code entryCount} log entries, and starts all but the absent workers.
+   */
+  private static void restartCluster(
+      SimulatedCluster cluster, int entryCount, List<WorkerHost> absentWorkers) throws Exception {
+    cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    cluster.getConsensus().truncateLog(entryCount);
+    for (SimulatedNode<?> node : cluster.getNodes()) {
+      if (!absentWorkers.contains(node)) {
+        node.startProcess();
+      }
+    }
+    NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
   }
 
   private static SimulatedCluster createIdleCluster(Simulation simulation) throws Exception {

@@ -55,7 +55,8 @@ public final class Catalog {
       List<ConsumedMarkerTable.Entry> consumedMarkers,
       List<ExportLease> exportLeases,
       Map<String, List<DiskChange>> partLossesByWorkerId,
-      long markerHorizonMillis) {}
+      long markerHorizonMillis,
+      WitnessGroups.@Nullable Transition witnessTransition) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private final WorkerTable workers = new WorkerTable();
@@ -69,6 +70,7 @@ public final class Catalog {
   private @Nullable CatalogLineage lineage;
   private CatalogHistory history = CatalogHistory.LEGACY;
   private CatalogVersions versions = CatalogVersions.NONE;
+  private WitnessGroups.Transition witnessTransition = WitnessGroups.Transition.INITIAL;
 
   /**
    * Whether a recovery may have forgotten workers, so that no listing of their parts is complete.
@@ -110,6 +112,7 @@ public final class Catalog {
       case CatalogRecord.RecordWorkerOutage outage ->
           workerOutageStartMillis = outage.startMillis();
       case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations, time);
+      case CatalogRecord.AdvanceWitnessGroups advance -> advanceWitnessGroups(advance);
       case CatalogRecord.MarkWorkerDown(WorkerProcess process) -> {
         if (workers.markDown(process)) {
           requestRepairs(List.of(process.workerId()), false);
@@ -296,6 +299,21 @@ public final class Catalog {
     if (!addedIds.isEmpty()) {
       requestRepairs(addedIds, true);
     }
+  }
+
+  private void advanceWitnessGroups(CatalogRecord.AdvanceWitnessGroups advance) {
+    long version = witnessTransition.version();
+    if (advance.transitionVersion() != version) {
+      return;
+    }
+    WitnessGroups current = witnessTransition.current();
+    WitnessGroups previous = current.equals(advance.groups()) ? WitnessGroups.NONE : current;
+    // The first groups get no version, which would bind the directories of an upgraded cluster.
+    if (!previous.equals(WitnessGroups.NONE)) {
+      versions = versions.countChange();
+      version = versions.lastVersion();
+    }
+    witnessTransition = new WitnessGroups.Transition(previous, advance.groups(), version);
   }
 
   /** Returns whether {@code request} repeats a submission, and stores no larger offer. */
@@ -577,6 +595,10 @@ public final class Catalog {
     return versions;
   }
 
+  public WitnessGroups.Transition getWitnessTransition() {
+    return witnessTransition;
+  }
+
   public long countSubmissions() {
     return lastJobId - (lineage == null ? 0 : lineage.skippedIdCount());
   }
@@ -619,7 +641,8 @@ public final class Catalog {
         consumedMarkers.getEntries(),
         exportLeases.listLeases(),
         partLosses.getEntries(),
-        consumedMarkers.getHorizonMillis());
+        consumedMarkers.getHorizonMillis(),
+        witnessTransition);
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -631,6 +654,8 @@ public final class Catalog {
     workersUnconfirmed = header.workersUnconfirmed();
     setHistory(Objects.requireNonNullElse(header.history(), CatalogHistory.LEGACY));
     versions = Objects.requireNonNullElse(header.versions(), CatalogVersions.NONE);
+    witnessTransition =
+        Objects.requireNonNullElse(header.witnessTransition(), WitnessGroups.Transition.INITIAL);
     lastJobId = header.lastJobId();
     fragments = Objects.requireNonNullElse(header.fragments(), FragmentBuffer.EMPTY);
     clusterMillis = header.clusterMillis();

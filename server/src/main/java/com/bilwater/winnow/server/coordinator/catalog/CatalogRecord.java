@@ -77,6 +77,13 @@ public sealed interface CatalogRecord {
   /** Declares a process down. */
   record MarkWorkerDown(WorkerProcess process) implements CatalogRecord {}
 
+  /**
+   * States that the previous groups of the {@link WitnessGroups.Transition} with {@code
+   * transitionVersion} have stored it, and begins the next one if {@code groups} are new.
+   */
+  record AdvanceWitnessGroups(long transitionVersion, WitnessGroups groups)
+      implements CatalogRecord {}
+
   /** Applies an operator's drain, undrain or remove request. */
   record SetWorkerMode(List<String> workerIds, WorkerEntry.Mode mode) implements CatalogRecord {}
 

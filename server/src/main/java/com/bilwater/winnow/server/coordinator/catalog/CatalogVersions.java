@@ -35,6 +35,7 @@ public record CatalogVersions(
           CatalogRecord.AdvanceClock _,
           CatalogRecord.RecordWorkerOutage _,
           CatalogRecord.AddWorkers _,
+          CatalogRecord.AdvanceWitnessGroups _,
           CatalogRecord.MarkWorkerDown _,
           CatalogRecord.ReleaseJob _,
           CatalogRecord.AssignDriver _,

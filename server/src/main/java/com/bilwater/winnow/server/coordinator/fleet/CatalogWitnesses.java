@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.fleet;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.WitnessGroups;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import java.util.ArrayList;
@@ -16,12 +17,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Decides which workers store each version of the catalog at once. The others store it within half
+ * Selects the {@link WitnessGroups}, and decides which workers store each version of the catalog at
+ * once: the witnesses, or every worker while most witnesses cannot. The others store it within half
  * a minute, so a large fleet makes few fsyncs for it. See journal/idle-workers.md.
- *
- * <p>After a possible rollback the leader waits for most workers and for most witnesses. So the
- * first change that a rollback loses must be stored by most witnesses of the older catalog, or else
- * by every worker.
  */
 public final class CatalogWitnesses {
   /** In a cluster up to this size, every worker is a witness. */
@@ -31,11 +29,6 @@ public final class CatalogWitnesses {
 
   private final Catalog catalog;
   private final Predicate<WorkerEntry> canStore;
-  private Set<String> witnessIds = Set.of();
-  private long tableVersion = -1;
-
-  /** The catalog's version when the witnesses last changed, or when this leader first saw them. */
-  private long selectionVersion;
 
   /** The latest version that every worker must store at once. */
   private long fleetVersion;
@@ -44,6 +37,37 @@ public final class CatalogWitnesses {
   public CatalogWitnesses(Catalog catalog, Predicate<WorkerEntry> canStore) {
     this.catalog = catalog;
     this.canStore = canStore;
+  }
+
+  /** Returns the groups that the catalog should have for its present workers. */
+  public static WitnessGroups selectGroups(Catalog catalog) {
+    WitnessGroups current = catalog.getWitnessTransition().current();
+    List<WorkerEntry> members =
+        catalog.getWorkers().getEntries().stream()
+            .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+            .sorted(Comparator.comparing(WorkerEntry::getId))
+            .toList();
+    List<String> memberIds = members.stream().map(WorkerEntry::getId).toList();
+    boolean joined =
+        !current.memberIds().isEmpty() && !Set.copyOf(current.memberIds()).containsAll(memberIds);
+    Set<String> inactiveIds = Set.copyOf(current.inactiveIds());
+    return new WitnessGroups(
+        selectWitnesses(catalog.getWorkers()).stream().sorted().toList(),
+        memberIds,
+        members.stream()
+            .filter(
+                worker ->
+                    worker.mode() == WorkerEntry.Mode.DRAINING
+                        || (worker.down() && (joined || inactiveIds.contains(worker.getId()))))
+            .map(WorkerEntry::getId)
+            .toList());
+  }
+
+  /** Lists the catalog's current groups, or those that it should have if they have no worker. */
+  public static List<List<WorkerEntry>> listCurrentGroups(Catalog catalog) {
+    List<List<WorkerEntry>> groups =
+        catalog.getWitnessTransition().current().listGroups(catalog.getWorkers());
+    return groups.isEmpty() ? selectGroups(catalog).listGroups(catalog.getWorkers()) : groups;
   }
 
   /**
@@ -87,20 +111,14 @@ public final class CatalogWitnesses {
   /** Returns the lowest version that the worker must store without delay. */
   public long getRequiredVersion(String workerId) {
     long lastVersion = catalog.getVersions().lastVersion();
-    if (tableVersion != catalog.getWorkers().getVersion()) {
-      tableVersion = catalog.getWorkers().getVersion();
-      Set<String> selectedIds = selectWitnesses(catalog.getWorkers());
-      selectionVersion = selectedIds.equals(witnessIds) ? selectionVersion : lastVersion;
-      witnessIds = selectedIds;
-    }
-    // An older catalog has other witnesses, until a change follows the selection of these.
-    if (fleetVersion <= selectionVersion || !canMostWitnessesStore()) {
+    List<String> witnessIds = catalog.getWitnessTransition().current().witnessIds();
+    if (!canMostWitnessesStore(witnessIds)) {
       fleetVersion = lastVersion;
     }
     return witnessIds.contains(workerId) ? lastVersion : fleetVersion;
   }
 
-  private boolean canMostWitnessesStore() {
+  private boolean canMostWitnessesStore(List<String> witnessIds) {
     int count = 0;
     for (String id : witnessIds) {
       WorkerEntry witness = Objects.requireNonNull(catalog.getWorkers().findWorker(id));

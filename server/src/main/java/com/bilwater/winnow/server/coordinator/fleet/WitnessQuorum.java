@@ -4,22 +4,25 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WitnessGroups;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
-import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
+import com.bilwater.winnow.server.coordinator.term.RecordAppender;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Makes workers store a version of the catalog before a client learns of its change. After a
- * possible rollback the leader waits for more than half of the {@link CatalogWitnesses}, of all
- * workers and of those that are not draining, so a version that half of one set has stored reveals
- * the rollback.
+ * Makes half of one of the {@link WitnessGroups} store a version of the catalog before a client
+ * learns of its change, and changes those groups one {@link WitnessGroups.Transition} at a time. So
+ * every older catalog waits for a worker that reveals the rollback to it.
  *
- * <p>Calls are made only for a waiting client, and concurrent clients share them.
+ * <p>Calls are made only for a transition or a waiting client, and concurrent clients share them.
  */
 public final class WitnessQuorum {
   /** A worker that needs longer to store a version is not waited for, except by a submission. */
@@ -37,21 +40,56 @@ public final class WitnessQuorum {
     boolean failed;
   }
 
-  private final WorkerTable workers;
+  private final Catalog catalog;
   private final LeaderEnvironment environment;
+  private final RecordAppender appender;
   private final FailureDetector detector;
   private final Map<String, Calls> callsByWorkerId = new HashMap<>();
-  private List<WorkerEntry> members = List.of();
-  private List<WorkerEntry> witnesses = List.of();
+  private List<List<WorkerEntry>> previousGroups = List.of();
+  private List<List<WorkerEntry>> currentGroups = List.of();
+  private WitnessGroups.Transition transition;
   private long tableVersion = -1;
+
+  /** Whether the groups may be outdated, or the end of {@link #transition} is not logged. */
+  private boolean advanceDue;
+
   private long requestedVersion;
+
+  /** A rollback to any catalog before this version is revealed. */
   private long storedVersion;
 
   public WitnessQuorum(
-      WorkerTable workers, LeaderEnvironment environment, FailureDetector detector) {
-    this.workers = workers;
+      Catalog catalog,
+      LeaderEnvironment environment,
+      RecordAppender appender,
+      FailureDetector detector) {
+    this.catalog = catalog;
     this.environment = environment;
+    this.appender = appender;
     this.detector = detector;
+    transition = catalog.getWitnessTransition();
+  }
+
+  /**
+   * Completes the latest transition, and begins another if the workers have changed. The caller
+   * must have compared the current groups with the catalog since the latest possible rollback.
+   */
+  public void advanceGroups() {
+    updateGroups();
+    if (!advanceDue || !pollTransition()) {
+      return;
+    }
+    // A transition that cannot complete would only make a restart wait for more workers.
+    WitnessGroups groups =
+        isAnyHalfLive(currentGroups)
+            ? CatalogWitnesses.selectGroups(catalog)
+            : transition.current();
+    advanceDue =
+        !groups.equals(transition.current()) || !transition.previous().equals(WitnessGroups.NONE);
+    if (advanceDue) {
+      appender.proposeRecord(
+          this, new CatalogRecord.AdvanceWitnessGroups(transition.version(), groups));
+    }
   }
 
   /**
@@ -59,18 +97,36 @@ public final class WitnessQuorum {
    * Otherwise it starts the calls that are due, and the caller repeats it after each event.
    */
   public boolean pollWitnesses(long version) {
-    return pollWorkers(version, getWitnesses()) || !isHalf(witnesses, this::isResponsive);
+    updateGroups();
+    if (version <= storedVersion) {
+      return true;
+    }
+    boolean stored = pollGroups(currentGroups, version, false);
+    if (pollTransition()) {
+      storedVersion = stored ? version : storedVersion;
+    } else if (areWitnessesResponsive(previousGroups)) {
+      return false;
+    }
+    return stored || !areWitnessesResponsive(currentGroups);
   }
 
-  /** Like {@link #pollWitnesses}, but only a stored {@code version} counts, on any quorum. */
+  /** Like {@link #pollWitnesses}, but only a stored {@code version} counts, on any group. */
   public boolean pollQuorum(long version) {
-    return pollWitnesses(version) && pollWorkers(version, selectFallbackWorkers());
+    updateGroups();
+    if (version > storedVersion && pollGroups(currentGroups, version, true) && pollTransition()) {
+      storedVersion = Math.max(storedVersion, version);
+    }
+    return version <= storedVersion;
   }
 
   /** Throws if so many workers are down that {@link #pollQuorum} cannot succeed. */
   public void requireLiveQuorum() {
-    if (!isHalfLive(getWitnesses()) && !isHalfLive(selectFallbackWorkers())) {
-      throw createUnavailable("are down", WorkerEntry::down);
+    updateGroups();
+    if (!isAnyHalfLive(currentGroups)) {
+      throw createUnavailable(currentGroups, "are down", WorkerEntry::down);
+    }
+    if (!pollTransition() && !isAnyHalfLive(previousGroups)) {
+      throw createUnavailable(previousGroups, "are down", WorkerEntry::down);
     }
   }
 
@@ -78,31 +134,40 @@ public final class WitnessQuorum {
   public void requireStoredVersion(long version) {
     if (!pollQuorum(version)) {
       throw createUnavailable(
-          "have not stored it", worker -> getCalls(worker).storedVersion < version);
+          pollTransition() ? currentGroups : previousGroups,
+          "have not stored it",
+          worker -> getCalls(worker).storedVersion < version);
     }
   }
 
-  /** Returns all workers, or only the active ones if most of all are down, as after a drain. */
-  private List<WorkerEntry> selectFallbackWorkers() {
-    if (isHalfLive(members)) {
-      return members;
+  /** Returns whether a rollback to a catalog with earlier groups is revealed. */
+  private boolean pollTransition() {
+    if (storedVersion < transition.version()
+        && pollGroups(previousGroups, transition.version(), true)) {
+      storedVersion = transition.version();
     }
-    List<WorkerEntry> active =
-        members.stream().filter(worker -> worker.mode() == WorkerEntry.Mode.ACTIVE).toList();
-    return active.isEmpty() ? members : active;
+    return storedVersion >= transition.version();
   }
 
-  private static boolean isHalfLive(List<WorkerEntry> group) {
-    return isHalf(group, worker -> !worker.down());
+  private static boolean isAnyHalfLive(List<List<WorkerEntry>> groups) {
+    return groups.isEmpty()
+        || groups.stream().anyMatch(group -> isHalf(group, worker -> !worker.down()));
   }
 
-  private WinnowException createUnavailable(String state, Predicate<WorkerEntry> missing) {
-    List<String> ids = members.stream().filter(missing).map(WorkerEntry::getId).sorted().toList();
+  private boolean areWitnessesResponsive(List<List<WorkerEntry>> groups) {
+    return isHalf(groups.getFirst(), this::isResponsive);
+  }
+
+  private static WinnowException createUnavailable(
+      List<List<WorkerEntry>> groups, String state, Predicate<WorkerEntry> missing) {
+    List<WorkerEntry> members = Collections.max(groups, Comparator.comparingInt(List::size));
+    List<String> ids = members.stream().filter(missing).map(WorkerEntry::getId).toList();
     return new WinnowException(
         ErrorCode.CLUSTER_UNAVAILABLE,
         ("A submission is confirmed once half of the %d workers, or of their witnesses, have stored"
-                + " its catalog version, but %d %s, among them %s. Start them and check their disks"
-                + " and ports, or run 'winnow cluster remove WORKER' for those that are gone")
+                + " its catalog version, but %d %s, among them %s. Workers that have joined since"
+                + " do not count. Start them and check their disks and ports, or run 'winnow"
+                + " cluster remove WORKER' for those that are gone")
             .formatted(
                 members.size(),
                 ids.size(),
@@ -110,15 +175,26 @@ public final class WitnessQuorum {
                 ids.stream().limit(MAX_NAMED_WORKER_COUNT).toList()));
   }
 
-  private boolean pollWorkers(long version, List<WorkerEntry> group) {
-    if (version <= storedVersion) {
+  /**
+   * Returns whether half of the witnesses have stored {@code version}, or with {@code fallback}
+   * half of another group. It calls the other groups only while the witnesses are unresponsive.
+   */
+  private boolean pollGroups(List<List<WorkerEntry>> groups, long version, boolean fallback) {
+    if (groups.isEmpty()) {
       return true;
     }
-    if (isHalf(group, worker -> getCalls(worker).storedVersion >= version)) {
-      storedVersion = version;
+    List<List<WorkerEntry>> polledGroups =
+        fallback && !areWitnessesResponsive(groups) ? groups : groups.subList(0, 1);
+    if (polledGroups.stream()
+        .anyMatch(group -> isHalf(group, worker -> getCalls(worker).storedVersion >= version))) {
       return true;
     }
     requestedVersion = Math.max(requestedVersion, version);
+    polledGroups.forEach(group -> callWorkers(group, version));
+    return false;
+  }
+
+  private void callWorkers(List<WorkerEntry> group, long version) {
     for (WorkerEntry worker : group) {
       Calls calls = getCalls(worker);
       boolean due = !calls.pending && (!calls.failed || getAgeMillis(calls) >= RETRY_DELAY_MILLIS);
@@ -126,7 +202,6 @@ public final class WitnessQuorum {
         callWorker(worker, calls, requestedVersion);
       }
     }
-    return false;
   }
 
   private void callWorker(WorkerEntry worker, Calls calls, long version) {
@@ -163,17 +238,14 @@ public final class WitnessQuorum {
     return 2 * group.stream().filter(condition).count() >= group.size();
   }
 
-  /** Also updates {@link #members}. */
-  private List<WorkerEntry> getWitnesses() {
-    if (tableVersion != workers.getVersion()) {
-      tableVersion = workers.getVersion();
-      Set<String> witnessIds = CatalogWitnesses.selectWitnesses(workers);
-      members =
-          workers.getEntries().stream()
-              .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
-              .toList();
-      witnesses = members.stream().filter(worker -> witnessIds.contains(worker.getId())).toList();
+  private void updateGroups() {
+    if (tableVersion != catalog.getWorkers().getVersion()
+        || !transition.equals(catalog.getWitnessTransition())) {
+      tableVersion = catalog.getWorkers().getVersion();
+      transition = catalog.getWitnessTransition();
+      previousGroups = transition.previous().listGroups(catalog.getWorkers());
+      currentGroups = CatalogWitnesses.listCurrentGroups(catalog);
+      advanceDue = true;
     }
-    return witnesses;
   }
 }

@@ -104,7 +104,7 @@ public final class Leader {
             new IdentityGuard(catalog.getWorkers(), environment, detector));
     reporter = new JobReporter(catalog, supervisor, inputs);
     fleet = new FleetView(catalog, detector, supervisor, repairs);
-    witnesses = new WitnessQuorum(catalog.getWorkers(), environment, detector);
+    witnesses = new WitnessQuorum(catalog, environment, appender, detector);
   }
 
   /** Performs the periodic work, in O(workers + jobs) time plus as much for each new driver. */

@@ -317,7 +317,7 @@ final class ContinuityGuard {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
           ("After a restart, most of the %d listed workers must register, and most of their"
-                  + " witnesses and of those that are not draining, because only they can"
+                  + " witnesses and of the active ones, because only they can"
                   + " show that the coordinators lack data. %d have not, among them %s."
                   + " Start them, or run 'winnow cluster remove WORKER' for those that are gone")
               .formatted(

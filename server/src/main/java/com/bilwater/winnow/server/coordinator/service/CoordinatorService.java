@@ -366,6 +366,10 @@ public final class CoordinatorService implements AutoCloseable {
       current.checkWorkers();
     } else if (current != null) {
       current.runChecks();
+      // Other groups would let the next restart proceed without the workers that show a loss.
+      if (registrationQuorum.isReached()) {
+        current.getWitnesses().advanceGroups();
+      }
     }
     if (wasLeading && !resuming) {
       continuity.findPendingRecord().ifPresent(this::resumeCatalog);

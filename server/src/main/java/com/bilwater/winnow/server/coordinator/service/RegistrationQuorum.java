@@ -2,18 +2,20 @@ package com.bilwater.winnow.server.coordinator.service;
 
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
+import com.bilwater.winnow.server.coordinator.catalog.WitnessGroups;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks whether most listed workers, and most of the {@link CatalogWitnesses} among them, have
- * compared their data with the catalog since the latest possible rollback. Only a worker's
- * registration can show that most coordinators have old disks.
+ * Tracks whether most listed workers, and most of each of the {@link WitnessGroups}, have compared
+ * their data with the catalog since the latest possible rollback. Only a worker's registration can
+ * show that most coordinators have old disks.
  *
  * <p>The result lasts for one {@link CatalogHistory#getGenerationId}, and the coordinators pass it
  * to each other, so a failover does not repeat the wait. The caller holds the catalog's monitor.
@@ -22,7 +24,7 @@ final class RegistrationQuorum {
   private final Catalog catalog;
   private final Set<String> listedIds = new HashSet<>();
   private final Set<String> pendingIds = new HashSet<>();
-  private final Set<String> witnessIds = new HashSet<>();
+  private List<List<WorkerEntry>> groups = List.of();
   private long generationId;
   private volatile long reachedGenerationId;
 
@@ -61,31 +63,22 @@ final class RegistrationQuorum {
     }
   }
 
-  /**
-   * Returns the missing ones of all workers, the witnesses or the active workers, if half or more.
-   */
+  /** Returns the missing ones of all workers, or else of a group, if they are half or more. */
   Set<String> listBlockingIds() {
     Set<String> missingIds = getMissingIds();
     if (2 * missingIds.size() >= listedIds.size()) {
       return missingIds;
     }
-    Set<String> missingWitnessIds = new HashSet<>(witnessIds);
-    missingWitnessIds.retainAll(missingIds);
-    if (!missingWitnessIds.isEmpty() && 2 * missingWitnessIds.size() >= witnessIds.size()) {
-      return missingWitnessIds;
+    for (List<WorkerEntry> group : groups) {
+      List<String> groupIds =
+          group.stream().map(WorkerEntry::getId).filter(listedIds::contains).toList();
+      Set<String> missingGroupIds =
+          groupIds.stream().filter(missingIds::contains).collect(Collectors.toSet());
+      if (!missingGroupIds.isEmpty() && 2 * missingGroupIds.size() >= groupIds.size()) {
+        return missingGroupIds;
+      }
     }
-    Set<String> missingActiveIds = selectActiveIds(missingIds);
-    return 2 * missingActiveIds.size() >= selectActiveIds(listedIds).size()
-        ? missingActiveIds
-        : Set.of();
-  }
-
-  private Set<String> selectActiveIds(Set<String> workerIds) {
-    return catalog.getWorkers().getEntries().stream()
-        .filter(worker -> worker.mode() == WorkerEntry.Mode.ACTIVE)
-        .map(WorkerEntry::getId)
-        .filter(workerIds::contains)
-        .collect(Collectors.toSet());
+    return Set.of();
   }
 
   /** Returns the listed workers that have neither registered nor been removed. */
@@ -93,7 +86,6 @@ final class RegistrationQuorum {
     updateGeneration();
     listedIds.removeIf(id -> !isMember(catalog.getWorkers().findWorker(id)));
     pendingIds.retainAll(listedIds);
-    witnessIds.retainAll(listedIds);
     return Collections.unmodifiableSet(pendingIds);
   }
 
@@ -122,8 +114,7 @@ final class RegistrationQuorum {
           .forEach(worker -> listedIds.add(worker.getId()));
       pendingIds.clear();
       pendingIds.addAll(listedIds);
-      witnessIds.clear();
-      witnessIds.addAll(CatalogWitnesses.selectWitnesses(catalog.getWorkers()));
+      groups = CatalogWitnesses.listCurrentGroups(catalog);
     }
   }
 

@@ -31,14 +31,13 @@ class CatalogWitnessTest {
             CatalogRecord.ResumeCatalog.Cause.MAJORITY_RESTART,
             0,
             new CatalogHistory.Update(0, 0, List.of(), 0)));
+    logGroups();
     cluster.failOver();
     cluster.advanceTime(200);
   }
 
   @Test
-  void requiresTheFirstChangeOfEveryWorkerAndLaterOnesOfTheWitnesses() {
-    assertThat(changeCatalog()).hasSize(WORKER_COUNT);
-
+  void requiresAChangeOnlyOfTheWitnesses() {
     assertThat(changeCatalog()).hasSize(5).hasSameElementsAs(selectWitnesses());
   }
 
@@ -56,16 +55,25 @@ class CatalogWitnessTest {
   }
 
   @Test
-  void requiresTheNextChangeOfEveryWorkerAfterAJoinHasChangedTheWitnesses() {
-    var _ = changeCatalog();
+  void requiresAChangeOfTheLoggedWitnessesUntilOthersAreLogged() {
     Set<String> witnessIds = selectWitnesses();
     while (selectWitnesses().equals(witnessIds)) {
       cluster.startWorker("worker-" + cluster.workers.size());
     }
     cluster.advanceTime(200);
 
-    assertThat(changeCatalog()).hasSize(cluster.workers.size());
-    assertThat(changeCatalog()).hasSize(5);
+    assertThat(changeCatalog()).hasSameElementsAs(witnessIds);
+
+    logGroups();
+
+    assertThat(changeCatalog()).hasSameElementsAs(selectWitnesses());
+  }
+
+  private void logGroups() {
+    cluster.commitRecord(
+        new CatalogRecord.AdvanceWitnessGroups(
+            cluster.catalog.getWitnessTransition().version(),
+            CatalogWitnesses.selectGroups(cluster.catalog)));
   }
 
   private void killWorker(String workerId) {

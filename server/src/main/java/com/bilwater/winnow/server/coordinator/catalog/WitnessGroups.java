@@ -1,0 +1,46 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Three groups of workers. After a possible rollback the leader waits for more than half of each,
+ * so a later version that half of any one has stored reveals the rollback. The lists are sorted.
+ *
+ * @param witnessIds the members that store each version at once
+ * @param inactiveIds the members outside the third group: those that are draining, or have been
+ *     down since another worker joined
+ */
+public record WitnessGroups(
+    List<String> witnessIds, List<String> memberIds, List<String> inactiveIds) {
+  public static final WitnessGroups NONE = new WitnessGroups(List.of(), List.of(), List.of());
+
+  /**
+   * The latest change of a catalog's groups. A rollback can restore the previous groups, so the
+   * current ones suffice only once half of a previous one has stored {@code version}.
+   *
+   * @param previous {@link #NONE} once that is logged
+   * @param version the catalog version of the change; 0 for the first groups
+   */
+  public record Transition(WitnessGroups previous, WitnessGroups current, long version) {
+    static final Transition INITIAL = new Transition(NONE, NONE, 0);
+  }
+
+  /** Returns the witnesses, the members and the active members, without removed or empty ones. */
+  public List<List<WorkerEntry>> listGroups(WorkerTable workers) {
+    Set<String> excludedIds = Set.copyOf(inactiveIds);
+    return Stream.of(
+            witnessIds.stream(),
+            memberIds.stream(),
+            memberIds.stream().filter(id -> !excludedIds.contains(id)))
+        .map(
+            ids ->
+                ids.map(id -> Objects.requireNonNull(workers.findWorker(id)))
+                    .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+                    .toList())
+        .filter(group -> !group.isEmpty())
+        .toList();
+  }
+}
