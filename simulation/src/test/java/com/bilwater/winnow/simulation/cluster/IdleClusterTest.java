@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.simulation.Simulation;
@@ -63,6 +65,38 @@ class IdleClusterTest {
                       () -> NodeRuntime.getCurrent().sleep(Duration.ofSeconds(31))))
               .filteredOn(count -> count > 0)
               .hasSize(WORKER_COUNT - 5);
+        });
+  }
+
+  @Test
+  void aSubmissionCostsEachWitnessOneFsync() {
+    Simulation.runSeed(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = new SimulatedCluster(simulation, WORKER_COUNT, INPUTS);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(65));
+          // A job that is refused at once makes no further change.
+          var request =
+              new SubmitRequest(
+                  "refused",
+                  JobSpec.builder("unknown", SimulatedCluster.INPUT_DIRECTORY).build(),
+                  null);
+
+          Operation submission =
+              () -> {
+                assertThat(
+                        cluster
+                            .getClient()
+                            .callLeader("POST", "/v1/jobs", request)
+                            .parseBody(JobStatus.class)
+                            .state())
+                    .isEqualTo(JobState.REFUSED);
+                NodeRuntime.getCurrent().sleep(Duration.ofSeconds(3));
+              };
+
+          assertThat(countDuring(cluster, NodeCounter.FSYNCS, "CATALOG_POSITION", submission))
+              .filteredOn(count -> count > 0)
+              .containsExactly(1L, 1L, 1L, 1L, 1L);
         });
   }
 

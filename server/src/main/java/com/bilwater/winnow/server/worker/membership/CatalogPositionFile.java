@@ -5,6 +5,8 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.runtime.ScopedLock;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -47,6 +49,9 @@ public final class CatalogPositionFile implements AutoCloseable {
   private volatile boolean closed;
   private volatile CountDownLatch nextAdvance = new CountDownLatch(1);
   private long firstSeenVersion;
+
+  /** The length of the file if this process has synced its directory entry, and otherwise 0. */
+  private int syncedLength;
 
   /** Reads the file. Without one the id is 0, that of the catalogs from before release 3.0.0. */
   public CatalogPositionFile(Path directory) throws IOException {
@@ -186,6 +191,13 @@ public final class CatalogPositionFile implements AutoCloseable {
   private void writeFile(long newCatalogId, long newVersion, long newUpgradeId) throws IOException {
     Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
     String content = formatContent(newCatalogId, newVersion, newUpgradeId);
+    boolean overwritable = newCatalogId == catalogId && content.length() == syncedLength;
+    syncedLength = 0;
+    if (overwritable) {
+      overwriteFile(content);
+      syncedLength = content.length();
+      return;
+    }
     try {
       Files.writeString(temporaryFile, content);
     } catch (IOException exception) {
@@ -194,16 +206,24 @@ public final class CatalogPositionFile implements AutoCloseable {
           || Files.size(file) > content.length()) {
         throw exception;
       }
-      // A full disk has no block for a new file, and content fits the first sector of the old one.
-      guard.requireSameDirectory();
-      Files.writeString(file, content, StandardOpenOption.WRITE);
-      DurableFiles.syncPath(file, DurableFiles.Purpose.CATALOG_POSITION);
+      // A full disk has no block for a new file.
+      overwriteFile(content);
       return;
     }
     DurableFiles.syncPath(temporaryFile, DurableFiles.Purpose.CATALOG_POSITION);
     guard.requireSameDirectory();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(file.resolveSibling("."), DurableFiles.Purpose.CATALOG_POSITION);
+    syncedLength = content.length();
+  }
+
+  /** Is atomic unless the file grows, because {@code content} fits its first sector. */
+  private void overwriteFile(String content) throws IOException {
+    guard.requireSameDirectory();
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      Channels.newOutputStream(channel).write(content.getBytes(StandardCharsets.US_ASCII));
+      DurableFiles.syncChannel(channel, false, DurableFiles.Purpose.CATALOG_POSITION);
+    }
   }
 
   /** Appends a checksum, because the leader takes a wrong id or version for a loss of its data. */
