@@ -59,6 +59,28 @@ Since 5.0.0 a submission names the job that it replaces. That id is the conditio
 
 Clients still decide whether to ask, because only they can compare a local side input with the result.
 
+## The history of a request id
+
+The two refusals were patched five times (bugs 676 to 678, 722, 723 and 741), and a new tester broke each patch. All of them followed links between job entries, which can be deleted, and skipped a job that took the id at its submission.
+
+**Invariant.** From its first job until it is free, a request id accepts no job that starts from a result of its earlier jobs, or that lacks a part which one of them read in the same directory tree from a worker that has since lost it. A seal or the exact record count waives the second condition.
+
+`RequestHistory` has the latest accepted listing of each location, and each result with changes. The job that has the id stores it, and `JobTable.moveRequestId` is the only place that extends or moves it. So snapshots, backups and the catalog's budget need no new code.
+The owner's own part is derived from its entry when it is needed. Releases up to 4.0.0 had no replacements on the server, so their catalogs need no migration.
+
+| Option | Result |
+|---|---|
+| Links that skip a deleted job | Not built. The deleted job's listing is the evidence |
+| A table by request id that outlives the id's last job | Not built. It needs its own expiry, and `winnow delete` is the documented way to free an id |
+| Refuse a request id whose history is full | Not built. It would stop a scheduler that reuses one id with dated locations. The oldest entries stay instead, because the original command is the likeliest retry |
+| One entry per output location | Built first. The model test refuted it at seed 144: the owner's result, which the client compares, hid an earlier one, which it does not |
+| Clients send checksums of the result and of each side file | Not built. It is exact for local files, but every replacement would download the result in both formats, and a result that appears during the load would still need the present rule |
+
+Three inferences are gone: that a common part name relates two directories, that a job which named another side input has overwritten the first, and that equal part names at another location end the search. The last one accepted a partial input after a job with a narrower glob.
+
+`ReplacementModelTest` runs 2,000 seeded histories of 60 steps against a model that knows each file's content. It fails on a wrong acceptance, and on a refusal that the model does not find ambiguous.
+Its clients write only local files that a job of the id has read, because the catalog cannot know any other.
+
 ## Related findings
 
 **Earlier results beside unresponsive centers.** `batch` left them in place, because the centers might link to them. They are now renamed to

@@ -222,9 +222,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K51](batches/bug-k51-changed-permissions.md): a repeated request id gets `INPUT_CHANGED` after `chmod`
 - [725](batches/bug-725-corrected-vertex-table-refused.md): a corrected vertex table is refused as overwritten
 - [741 and 743](batches/bug-741-other-location-hides-lost-part.md): another location hides a lost part
-- [742](batches/bug-742-size-misjudges-distinct-part.md): the size misjudges whether a distinct part is lost (open)
-- [744](batches/bug-744-predecessor-check-misjudges-previous.md): the check of the predecessors misjudges a previous result (open)
-- [752 and 756](batches/bug-752-deleted-predecessor-hides-lost-part.md): a deleted predecessor hides a lost part (open)
+- [742](batches/bug-742-size-misjudges-distinct-part.md): the size misjudges whether a distinct part is lost
+- [744](batches/bug-744-predecessor-check-misjudges-previous.md): the check of the predecessors misjudges a previous result
+- [752 and 756](batches/bug-752-deleted-predecessor-hides-lost-part.md): a deleted predecessor hides a lost part
 
 ## listings (34)
 

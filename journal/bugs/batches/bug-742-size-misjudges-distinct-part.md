@@ -1,4 +1,4 @@
-# Bug 742: the size misjudges whether a distinct part is lost (partly open)
+# Bug 742: the size misjudges whether a distinct part is lost
 
 **Found by** a model tester who reviewed the fix of bug 723.
 
@@ -10,4 +10,6 @@
 
 **Tests.** `PartHashTest`.
 
-**Still open.** A new part with the lost one's name and size passes for it. A complete input is refused if the restored part has another size, if the mode changes from `distinct` to `verify` (bug 751), or if another part of equal name and size has changed. A restored part has another version, so only a checksum of the contents could identify it.
+**Second fix.** A new part with the lost one's name and size still passed for it. The second hash now covers the modification time too, and a name suffices only on the worker that has lost it. The first attempt hashed the whole version, which includes the inode, so a part that was restored with `cp -p` was refused. Only the run on real processes showed that. `JobReplacementTest.identifiesALostDistinctPartByItsWorkerOrByItsVersion` has the cases.
+
+**Cost.** A part that is restored on another worker with a new modification time, or is then read in another mode (bug 751), needs a seal or the exact `--min-records`. Only a checksum of the contents could tell it from a new part.

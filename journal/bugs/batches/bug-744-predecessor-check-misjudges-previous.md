@@ -1,9 +1,13 @@
-# Bug 744: the check of the predecessors misjudges a previous result (open)
+# Bug 744: the check of the predecessors misjudges a previous result
 
 **Found by** a model tester who reviewed the fix of bug 722.
 
-**Symptom.** If a request id was replaced twice and the intermediate job is deleted, the original command starts from the first job's discarded result. Conversely, a `--previous` that no job wrote is refused if it was corrected after a replacement with a copy.
+**Symptom.** If a request id was replaced twice and the intermediate job was deleted or had failed, the original command started from the first job's discarded result. Conversely, a `--previous` that no job wrote was refused if it was corrected after a replacement with a copy.
 
-**Cause.** A job knows only its direct predecessor, and clients compare a file only with the result of the job that they replace. The link cannot simply skip a deleted job, because it also identifies a repeated submission.
+**Cause.** A job knew only its direct predecessor, and clients compare a file only with the result of the job that they replace.
 
-**Test.** `JobReplacementTest.rejectsTheOverwrittenSideInputAfterTheDeletionOfAnIntermediateJob`, expected to fail.
+**Fix.** The [history of the request id](../../resubmission.md#the-history-of-a-request-id) has each result and each side input. An S3 output counts whether or not its job read it.
+
+**Tests.** `ReplacementModelTest`, and in `JobReplacementTest`, `rejectsTheOverwrittenSideInputAfterTheDeletionOfAnIntermediateJob` and `rejectsTheOutputOfAnEarlierJobThatHasNotReadIt`. On real processes, the original command succeeded from the discarded result after a deleted and after a cancelled intermediate job, and is now refused in both cases.
+
+**Still open.** The catalog does not know where a client writes. So the corrected local file is still refused, now as one that "may have" been overwritten. A local file that no job of the id has read is compared only with the result of the job that has the id.

@@ -13,7 +13,7 @@ import java.util.Set;
  * @param skippedWorkerIds the workers that were not listed
  * @param schemaDigest the {@link TableSnapshot#computeSchemaDigest} of the input
  * @param partNameSum for parts on the workers' disks, the sum of the hashes of their names, without
- *     copies, and once more with their sizes if they are distinct; 0 before release 5.0.0
+ *     copies, and once more with their sizes and versions if they are distinct; 0 before release 5.0.0
  */
 public record SourceIdentity(
     List<Listing> listings,
@@ -34,7 +34,7 @@ public record SourceIdentity(
    * The files on the disk of {@code workerId}, which is empty for a shared or uploaded input.
    *
    * @param paths the input's directory and the targets of its links; empty before release 5.0.0
-   * @param partNameHashes of the parts whose first holder is this worker; empty if the input has
+   * @param partNameHashes of the parts whose first holder is this worker, two per distinct part; empty if the input has
    *     over {@link #MAX_HASHED_PART_COUNT} parts, and before release 5.0.0
    */
   public record Listing(

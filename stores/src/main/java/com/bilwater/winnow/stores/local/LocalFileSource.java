@@ -87,6 +87,12 @@ public final class LocalFileSource implements ByteSource {
     }
   }
 
+  /** Returns the file without its inode and change time, which no copy can preserve. */
+  public static InputFile removeInode(InputFile file) {
+    return new InputFile(
+        file.location(), file.sizeBytes(), file.version().split(INODE_SEPARATOR, 2)[0]);
+  }
+
   @Override
   public int readBytes(long position, ByteBuffer target) throws IOException {
     if (directChannel != null

@@ -402,13 +402,14 @@ final class AttachmentCheck {
   private List<WorkerReply> digestWorkerParts(
       JobEntry job, String location, @Nullable SourceIdentity recorded, boolean sealed) {
     List<WorkerEntry> workers = listWorkers();
+    long startMillis = job.submission().getStartTime().wallMillis();
     Set<String> lostIds =
         service.callLeader(
             leader ->
                 Optional.ofNullable(recorded).stream()
                     .flatMap(source -> source.listings().stream())
                     .filter(
-                        listing -> leader.getCatalog().getPartLosses().hasLostParts(listing, job))
+                        listing -> leader.getCatalog().getPartLosses().hasLostParts(listing, startMillis))
                     .map(SourceIdentity.Listing::workerId)
                     .collect(Collectors.toSet()));
     TaskMessage.DigestInput request =
@@ -418,7 +419,7 @@ final class AttachmentCheck {
     JobEntry.Acceptance acceptance = job.execution().acceptance();
     long listingMillis =
         Math.min(
-            job.submission().getStartTime().wallMillis() + CHANGE_TIME_TOLERANCE_MILLIS,
+            startMillis + CHANGE_TIME_TOLERANCE_MILLIS,
             acceptance == null ? Long.MAX_VALUE : acceptance.time().wallMillis());
     return ConcurrentCalls.mapElements(
         workers,

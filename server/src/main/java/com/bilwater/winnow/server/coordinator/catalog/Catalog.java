@@ -349,7 +349,7 @@ public final class Catalog {
       JobEntry replaced = findJobByRequestId(request.requestId());
       return cancellation != null || replaced == null
           ? cancellation
-          : ReplacementChecks.checkSubmission(replaced, jobs.listPredecessors(replaced), request);
+          : ReplacementChecks.checkSubmission(replaced, request);
     }
     return existing.submission().spec().equals(request.job())
         ? null

@@ -314,7 +314,7 @@ public record JobEntry(
             submission.maxInputFraction(),
             submission.time(),
             submission.inputTime(),
-            submission.origin().withReplacedJob(submission.origin().replacedJobId(), false));
+            submission.origin().withHistory(RequestHistory.EMPTY));
     return new JobEntry(id, detached, execution, driver, outcome, events, export)
         .withEvent(time, "DETACHED", message);
   }

@@ -4,6 +4,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacedJobId the job that had the request id when this one was submitted in its place
  * @param replacementPending whether that job keeps the request id until this one is accepted
  * @param offeredSideDigests the side files that a pending replacement offered at its submission
+ * @param history that of the job's predecessors, while the job has the request id
  */
 public record JobOrigin(
     @Nullable String submissionId,
@@ -21,10 +23,12 @@ public record JobOrigin(
     Map<String, SourceIdentity> sideSources,
     @Nullable String replacedJobId,
     boolean replacementPending,
-    Map<String, FileSetDigest> offeredSideDigests) {
+    Map<String, FileSetDigest> offeredSideDigests,
+    RequestHistory history) {
   static final JobOrigin UNKNOWN = new JobOrigin(null, null, Map.of());
 
   public JobOrigin {
+    history = Objects.requireNonNullElse(history, RequestHistory.EMPTY);
     mainSource = mainSource == null ? null : packListings(mainSource);
     if (!sideSources.isEmpty()) {
       sideSources = new TreeMap<>(sideSources);
@@ -36,19 +40,21 @@ public record JobOrigin(
       @Nullable String submissionId,
       @Nullable SourceIdentity mainSource,
       Map<String, SourceIdentity> sideSources) {
-    this(submissionId, mainSource, sideSources, null, false, Map.of());
+    this(submissionId, mainSource, sideSources, null, false, Map.of(), RequestHistory.EMPTY);
   }
 
-  JobOrigin withReplacedJob(@Nullable String jobId, boolean pending) {
-    return withReplacedJob(jobId, pending, Map.of());
+  /** Returns the origin of a job that waits for the request id of {@code jobId}. */
+  JobOrigin withReplacedJob(@Nullable String jobId, Map<String, FileSetDigest> sideDigests) {
+    return new JobOrigin(submissionId, mainSource, sideSources, jobId, true, sideDigests, history);
   }
 
-  JobOrigin withReplacedJob(
-      @Nullable String jobId, boolean pending, Map<String, FileSetDigest> sideDigests) {
-    return new JobOrigin(submissionId, mainSource, sideSources, jobId, pending, sideDigests);
+  /** Returns the origin of a job that has taken or lost a request id. */
+  JobOrigin withHistory(RequestHistory newHistory) {
+    return new JobOrigin(
+        submissionId, mainSource, sideSources, replacedJobId, false, offeredSideDigests, newHistory);
   }
 
-  private static SourceIdentity packListings(SourceIdentity source) {
+  static SourceIdentity packListings(SourceIdentity source) {
     return new SourceIdentity(
         PackedList.packElements(SourceIdentity.Listing.class, source.listings()),
         source.uploaded(),
@@ -67,6 +73,7 @@ public record JobOrigin(
             sources.sideSources(),
             replacedJobId,
             replacementPending,
-            offeredSideDigests);
+            offeredSideDigests,
+ history);
   }
 }

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,17 +49,6 @@ final class JobTable {
     return jobId == null ? null : jobs.get(jobId);
   }
 
-  /** Returns the jobs that had the request id before {@code job}, the latest first. */
-  List<JobEntry> listPredecessors(JobEntry job) {
-    return Stream.iterate(findPredecessor(job), Objects::nonNull, this::findPredecessor).toList();
-  }
-
-  /** Returns the job that {@code job} has replaced, if the catalog still has it. */
-  private @Nullable JobEntry findPredecessor(JobEntry job) {
-    String jobId = job.submission().origin().replacedJobId();
-    return jobId == null ? null : jobs.get(Long.parseLong(jobId));
-  }
-
   /**
    * Returns the job that {@code request} repeats, or null if it would create one. A request for a
    * replacement repeats the job that it has created, or else a pending one with the same options.
@@ -92,16 +80,11 @@ final class JobTable {
       for (JobEntry pending : listPendingReplacements(request.requestId())) {
         cancelReplacedJob(pending.id(), job.id(), time);
       }
-      boolean pending = ReplacementChecks.isRetainedUntilAcceptance(replaced);
-      job =
-          job.withOrigin(
-              job.submission()
-                  .origin()
-                  .withReplacedJob(
-                      request.replacedJobId(),
-                      pending,
-                      pending ? ReplacementChecks.digestSideOffers(request) : Map.of()));
-      if (!pending) {
+      JobOrigin origin = job.submission().origin();
+      if (ReplacementChecks.isRetainedUntilAcceptance(replaced)) {
+        job = job.withOrigin(origin.withReplacedJob(request.replacedJobId(), ReplacementChecks.digestSideOffers(request)));
+      } else {
+        job = moveRequestId(replaced, job.withOrigin(origin.withReplacedJob(request.replacedJobId(), Map.of())));
         retireReplacedJob(replaced, job.id(), time);
       }
     }
@@ -123,10 +106,16 @@ final class JobTable {
     updateJob(jobId, job -> JobTransitions.interruptJob(job, reason, time));
   }
 
-  /** Frees the request id. A result stays downloadable, and an export continues. */
+  /** Returns {@code successor} with the request id of {@code owner} and with its history. */
+  private JobEntry moveRequestId(JobEntry owner, JobEntry successor) {
+    jobIdsByRequestId.put(owner.submission().requestId(), successor.id());
+    return successor.withOrigin(
+        successor.submission().origin().withHistory(RequestHistory.ofOwner(owner)));
+  }
+
+  /** A result stays downloadable, and an export continues. */
   private void retireReplacedJob(JobEntry replaced, long replacementId, LogTime time) {
     String requestId = replaced.submission().requestId();
-    jobIdsByRequestId.remove(requestId);
     if (replaced.isFinished() && replaced.getPublishedResult() == null) {
       jobs.remove(replaced.id());
       return;
@@ -136,35 +125,38 @@ final class JobTable {
     updateJob(replaced.id(), job -> job.withoutRequestId(time, message));
   }
 
-  /** Moves the request id in the entry that accepts a replacement, unless it is refused. */
-  private JobEntry settleReplacement(JobEntry previous, JobEntry job) {
-    String requestId = job.submission().requestId();
-    JobEntry replaced = findJobByRequestId(requestId);
+  /** Returns {@code job}, unless it was just accepted against the history of its request id. */
+  private JobEntry checkAcceptance(JobEntry previous, JobEntry job) {
     JobEntry.Acceptance acceptance = job.execution().acceptance();
-    if (replaced != null && acceptance != null) {
-      Reason refusal =
-          ReplacementChecks.checkAcceptance(replaced, listPredecessors(replaced), job, partLosses);
-      if (refusal != null) {
-        return settleReplacement(
-            previous, JobTransitions.endJob(previous, refusal, acceptance.time()));
-      }
-      retireReplacedJob(replaced, job.id(), acceptance.time());
-    } else if (replaced != null) {
-      return job.outcome() == null
-          ? job
-          : job.withoutRequestId(
-              job.outcome().time(), "Job " + replaced.id() + " keeps the request id " + requestId);
+    JobEntry owner = findJobByRequestId(job.submission().requestId());
+    if (owner == null || acceptance == null || previous.execution().acceptance() != null) {
+      return job;
     }
-    jobIdsByRequestId.put(requestId, job.id());
-    JobOrigin origin = job.submission().origin();
-    return job.withOrigin(origin.withReplacedJob(origin.replacedJobId(), false));
+    Reason refusal = ReplacementChecks.checkAcceptance(owner, job, partLosses);
+    return refusal == null ? job : JobTransitions.endJob(previous, refusal, acceptance.time());
+  }
+
+  /** Moves the request id in the entry that accepts a pending replacement. */
+  private JobEntry settleReplacement(JobEntry job) {
+    String requestId = job.submission().requestId();
+    JobEntry replaced = Objects.requireNonNull(findJobByRequestId(requestId));
+    JobEntry.Acceptance acceptance = job.execution().acceptance();
+    if (acceptance != null) {
+      retireReplacedJob(replaced, job.id(), acceptance.time());
+      return moveRequestId(replaced, job);
+    }
+    return job.outcome() == null
+        ? job
+        : job.withoutRequestId(
+            job.outcome().time(), "Job " + replaced.id() + " keeps the request id " + requestId);
   }
 
   /** Gives a request id that a client or the expiry has freed to its pending replacement. */
-  private void promoteReplacement(String requestId) {
+  private void promoteReplacement(JobEntry owner) {
+    String requestId = owner.submission().requestId();
     for (JobEntry pending : listPendingReplacements(requestId)) {
       batches.admitJob(new SubmitRequest(requestId, pending.submission().spec(), null));
-      updateJob(pending.id(), UnaryOperator.identity());
+      jobs.put(pending.id(), moveRequestId(owner, pending));
     }
   }
 
@@ -173,8 +165,8 @@ final class JobTable {
     if (previous == null) {
       return;
     }
-    JobEntry changed = transition.apply(previous);
-    JobEntry job = changed.isPendingReplacement() ? settleReplacement(previous, changed) : changed;
+    JobEntry changed = checkAcceptance(previous, transition.apply(previous));
+    JobEntry job = changed.isPendingReplacement() ? settleReplacement(changed) : changed;
     jobs.put(jobId, job);
     int firstNewIndex = job.events().lastIndexOf(previous.events().getLast()) + 1;
     job.events().stream().skip(firstNewIndex).forEach(event -> logEvent(job, event));
@@ -205,7 +197,7 @@ final class JobTable {
       updateJob(
           jobId,
           entry -> entry.withoutRequestId(time, "A client freed the request id " + requestId));
-      promoteReplacement(requestId);
+      promoteReplacement(job);
     }
   }
 
@@ -217,7 +209,7 @@ final class JobTable {
       if (batchesUpdated) {
         batches.recordRemoval(job, time);
       }
-      promoteReplacement(job.submission().requestId());
+      promoteReplacement(job);
     }
   }
 

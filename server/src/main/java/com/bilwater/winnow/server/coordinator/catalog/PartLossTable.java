@@ -24,12 +24,12 @@ public final class PartLossTable {
     this.workers = workers;
   }
 
-  /** {@code listing} is one of a {@code worker://} input of {@code job}. */
-  public boolean hasLostParts(SourceIdentity.Listing listing, JobEntry job) {
+  /** {@code listing} is one of a {@code worker://} input of a job that started at {@code startMillis}. */
+  public boolean hasLostParts(SourceIdentity.Listing listing, long startMillis) {
     WorkerEntry worker = workers.findWorker(listing.workerId());
     return worker == null
         || listChanges(worker, Long.MAX_VALUE).stream()
-            .filter(change -> change.timeMillis() >= job.submission().getStartTime().wallMillis())
+            .filter(change -> change.timeMillis() >= startMillis)
             .anyMatch(
                 change ->
                     listing.paths().isEmpty()

@@ -9,24 +9,33 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
+import com.bilwater.winnow.server.coordinator.catalog.RequestHistory.Input;
+import com.bilwater.winnow.server.coordinator.catalog.RequestHistory.Output;
 import com.bilwater.winnow.stores.listing.InputSelection;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a replacement that would start from the result that it discards, or that lacks parts
- * which the replaced job has read. See journal/resubmission.md.
+ * Compares a job with the {@link RequestHistory} of its request id. Whatever has become of the
+ * earlier jobs of that id, no job is accepted that
+ *
+ * <ol>
+ *   <li>starts from a result of one of them, or
+ *   <li>lacks a part that one of them read in the same directory tree from a worker that has lost
+ *       it, unless a seal or the record count proves the input complete.
+ * </ol>
+ *
+ * <p>See journal/resubmission.md.
  */
 final class ReplacementChecks {
-  private static final String CHANGES_TABLE_NAME = "changes";
-
   private ReplacementChecks() {}
 
   /** Returns whether {@code job} has a result, or may still get one without its source. */
@@ -35,35 +44,26 @@ final class ReplacementChecks {
         || (!job.isFinished() && job.getState() != JobState.LOADING);
   }
 
-  /**
-   * Returns the refusal of {@code request} that is certain before any input is listed, or null.
-   *
-   * @param predecessors the jobs that had the request id before {@code replaced}
-   */
-  static @Nullable Reason checkSubmission(
-      JobEntry replaced, List<JobEntry> predecessors, SubmitRequest request) {
+  /** Returns the refusal of {@code request} that is certain before any input is listed, or null. */
+  static @Nullable Reason checkSubmission(JobEntry owner, SubmitRequest request) {
+    RequestHistory history = RequestHistory.ofOwner(owner);
     Map<String, FileSetDigest> offers = digestSideOffers(request);
     for (Map.Entry<String, String> side : request.job().getSideInputs().entrySet()) {
       String name = side.getKey();
-      String location = side.getValue();
-      FileSetDigest files = offers.getOrDefault(name, FileSetDigest.EMPTY);
-      boolean overwritten =
-          isOutput(replaced, location)
-              ? replaced.getState() == JobState.SUCCEEDED
-              : request.hasOverwritten(replaced.id(), name);
-      if (overwritten && startsFromOtherResult(replaced, name, files)) {
-        return describeOverwrite(replaced, name, location);
+      String location = RequestHistory.normalizeLocation(side.getValue());
+      FileSetDigest offer = offers.get(name);
+      if (offer != null && hasAcceptedFiles(history, offer)) {
+        continue;
       }
-      // A replacement that read a copy may have left the result of a predecessor at the location.
-      for (JobEntry predecessor : predecessors) {
-        if (JobSpec.isEarlierResult(name)
-            && predecessor.getState() == JobState.SUCCEEDED
-            && hasSideInput(predecessor, name, location)
-            && !hasSideInput(replaced, name, location)
-            && (isOutput(predecessor, location) || files.fileCount() > 0)
-            && startsFromOtherResult(predecessor, name, files)) {
-          return describeOverwrite(predecessor, name, location);
+      for (Output output : history.outputs()) {
+        if ((output.succeeded() && isExportedTo(output, location))
+            || request.hasOverwritten(output.jobId(), name)) {
+          return describeOverwrite(output, "has", owner, name, location);
         }
+      }
+      Reason refusal = offer == null ? null : findDownload(history, name, location, owner);
+      if (refusal != null) {
+        return refusal;
       }
     }
     return null;
@@ -82,109 +82,25 @@ final class ReplacementChecks {
     return digests;
   }
 
-  /** Returns why {@code replacement}, whose inputs are listed, must not be accepted, or null. */
-  static @Nullable Reason checkAcceptance(
-      JobEntry replaced, List<JobEntry> predecessors, JobEntry replacement, PartLossTable losses) {
-    if (!isRetainedUntilAcceptance(replaced)) {
-      return null;
-    }
-    JobSpec spec = replacement.submission().spec();
-    JobOrigin current = replacement.submission().origin();
-    long recordCount =
-        Objects.requireNonNull(replacement.execution().acceptance()).input().recordCount();
+  /**
+   * Returns why {@code job}, whose inputs are listed, must not be accepted, or null.
+   *
+   * @param owner has the request id before the acceptance; it may be the job itself
+   */
+  static @Nullable Reason checkAcceptance(JobEntry owner, JobEntry job, PartLossTable losses) {
+    RequestHistory history = RequestHistory.ofOwner(owner);
+    JobSpec spec = job.submission().spec();
+    long recordCount = Objects.requireNonNull(job.execution().acceptance()).input().recordCount();
     boolean provenComplete =
         spec.inputVersion() != null || (spec.minRecords() > 0 && spec.minRecords() == recordCount);
-    List<JobEntry> earlierJobs = Stream.concat(Stream.of(replaced), predecessors.stream()).toList();
-    Reason refusal = provenComplete ? null : findLostParts(earlierJobs, replacement, null, losses);
-    for (Map.Entry<String, String> entry : spec.getSideInputs().entrySet()) {
-      String name = entry.getKey();
-      String location = entry.getValue();
-      SourceIdentity side = current.sideSources().get(name);
-      FileSetDigest files = side == null ? null : side.listings().getFirst().digest();
-      boolean otherStart = files != null && startsFromOtherResult(replaced, name, files);
-      // The client has compared the files of its first offer with the result, and no later ones.
-      FileSetDigest offered = current.offeredSideDigests().get(name);
-      if (otherStart && isOutput(replaced, location)) {
-        return describeOverwrite(replaced, name, location);
-      } else if (otherStart
-          && offered != null
-          && !offered.matchesFiles(Objects.requireNonNull(files))
-          && JobSpec.isEarlierResult(name)) {
-        return new Reason(
-            ErrorCode.INPUT_CHANGED,
-            ("%s has changed since the submission, and may now be the result of job %d, which this"
-                    + " job would discard; repeat the command")
-                .formatted(location, replaced.id()));
-      } else if (refusal == null) {
-        refusal = findLostParts(earlierJobs, replacement, name, losses);
-      }
-    }
-    return refusal;
-  }
-
-  private static boolean hasSideInput(JobEntry job, String name, String location) {
-    return location.equals(job.submission().spec().getSideInputs().get(name));
-  }
-
-  private static boolean isOutput(JobEntry job, String location) {
-    String output = job.submission().spec().output();
-    return output != null && InputSelection.canSelect(location, output);
-  }
-
-  /** A result without changes is as good a start as the previous result that it has overwritten. */
-  private static boolean startsFromOtherResult(
-      JobEntry replaced, String name, FileSetDigest files) {
-    StoredResult result = replaced.getPublishedResult();
-    SourceIdentity recorded = replaced.submission().origin().sideSources().get(name);
-    return result != null
-        && (recorded == null || !recorded.listings().getFirst().digest().matchesFiles(files))
-        && !(name.equals(JobSpec.PREVIOUS_SIDE_INPUT)
-            && result.summary().tables().stream()
-                .anyMatch(
-                    table -> table.name().equals(CHANGES_TABLE_NAME) && table.recordCount() == 0));
-  }
-
-  private static Reason describeOverwrite(JobEntry replaced, String name, String location) {
-    return new Reason(
-        ErrorCode.INPUT_CHANGED,
-        ("Job %d has overwritten its side input '%s', so a replacement would start from the result"
-             + " that it discards. 'winnow result %1$d' downloads that result. To compute another,"
-             + " set '%2$s' to a copy of the file that job %1$d read, or put that file back at %3$s"
-             + " and run 'winnow delete %1$d'. Then repeat the command")
-            .formatted(replaced.id(), name, location));
-  }
-
-  /** The location and the listed files of one {@code worker://} input. */
-  private record WorkerInput(String location, SourceIdentity source) {}
-
-  /** {@code sideName} is null for the main input. */
-  private static @Nullable WorkerInput findWorkerInput(JobEntry job, @Nullable String sideName) {
-    JobSpec spec = job.submission().spec();
-    JobOrigin origin = job.submission().origin();
-    String location = sideName == null ? spec.input() : spec.getSideInputs().get(sideName);
-    SourceIdentity source =
-        sideName == null ? origin.mainSource() : origin.sideSources().get(sideName);
-    return location != null && source != null && location.startsWith(WorkerPartMode.SCHEME)
-        ? new WorkerInput(location, source)
-        : null;
-  }
-
-  /** Examines {@code earlierJobs}, the latest first, until one was accepted with the same parts. */
-  private static @Nullable Reason findLostParts(
-      List<JobEntry> earlierJobs,
-      JobEntry replacement,
-      @Nullable String sideName,
-      PartLossTable losses) {
-    WorkerInput current = findWorkerInput(replacement, sideName);
-    for (JobEntry job : earlierJobs) {
-      WorkerInput earlier = findWorkerInput(job, sideName);
-      if (earlier == null || current == null) {
+    for (Input input : RequestHistory.listInputs(job)) {
+      if (provenComplete && input.name().equals(SubmitRequest.MAIN_INPUT)) {
         continue;
       }
-      if (earlier.source().partNameSum() == current.source().partNameSum()) {
-        return null;
-      }
-      Reason refusal = compareParts(job, earlier, current, losses);
+      Reason refusal =
+          input.isOnWorkers()
+              ? findLostParts(history, input, losses)
+              : findOverwrite(history, input, owner, job);
       if (refusal != null) {
         return refusal;
       }
@@ -192,59 +108,164 @@ final class ReplacementChecks {
     return null;
   }
 
-  private static @Nullable Reason compareParts(
-      JobEntry replaced, WorkerInput earlierInput, WorkerInput currentInput, PartLossTable losses) {
-    SourceIdentity earlier = earlierInput.source();
-    SourceIdentity current = currentInput.source();
-    String location = currentInput.location();
-    List<SourceIdentity.Listing> lostListings =
-        earlier.listings().stream()
-            .filter(listing -> losses.hasLostParts(listing, replaced))
-            .toList();
-    if (lostListings.size() < earlier.minCopyCount()) {
+  private static @Nullable Reason findOverwrite(
+      RequestHistory history, Input input, JobEntry owner, JobEntry job) {
+    FileSetDigest files = input.source().listings().getFirst().digest();
+    // The submission has checked the files of the first offer, and no later ones.
+    FileSetDigest offer = job.submission().origin().offeredSideDigests().get(input.name());
+    if (hasAcceptedFiles(history, files) || (offer != null && offer.matchesFiles(files))) {
       return null;
     }
-    Map<Integer, Long> earlierCounts = countPartNames(earlier);
-    Map<Integer, Long> currentCounts = countPartNames(current);
-    boolean namesKnown = !earlierCounts.isEmpty() && !currentCounts.isEmpty();
-    String directory = getInputDirectory(location) + "/";
-    String earlierDirectory = getInputDirectory(earlierInput.location()) + "/";
-    // A separate directory without a common part needs no lost worker. In the same tree, a new
-    // export cannot be distinguished from the remaining parts under new names.
-    if (!directory.startsWith(earlierDirectory)
-        && !earlierDirectory.startsWith(directory)
-        && Collections.disjoint(earlierCounts.keySet(), currentCounts.keySet())) {
+    for (Output output : history.outputs()) {
+      if (isExportedTo(output, input.location())) {
+        return describeOverwrite(output, "has", owner, input.name(), input.location());
+      } else if (offer != null && JobSpec.isEarlierResult(input.name())) {
+        return new Reason(
+            ErrorCode.INPUT_CHANGED,
+            ("%s has changed since the submission, and may now be the result of job %d, which this"
+                    + " job would discard; repeat the command")
+                .formatted(input.location(), output.jobId()));
+      }
+    }
+    return findDownload(history, input.name(), input.location(), owner);
+  }
+
+  /** The side files of an accepted job have passed these checks, so they are no such result. */
+  private static boolean hasAcceptedFiles(RequestHistory history, FileSetDigest files) {
+    return history.inputs().stream()
+        .filter(input -> !input.isOnWorkers())
+        .anyMatch(input -> input.source().listings().getFirst().digest().matchesFiles(files));
+  }
+
+  private static boolean isExportedTo(Output output, String location) {
+    return output.location() != null && InputSelection.canSelect(location, output.location());
+  }
+
+  /**
+   * The catalog does not know where clients write, and they compare a side input only with the
+   * result of {@code owner}. Any other result may be in a file that was last read before it.
+   */
+  private static @Nullable Reason findDownload(
+      RequestHistory history, String name, String location, JobEntry owner) {
+    if (!JobSpec.isEarlierResult(name) || location.contains("://")) {
       return null;
     }
-    Predicate<Integer> isMissing =
-        hash -> currentCounts.getOrDefault(hash, 0L) < earlierCounts.getOrDefault(hash, 0L);
-    return lostListings.stream()
-        .filter(listing -> !namesKnown || listing.partNameHashes().stream().anyMatch(isMissing))
+    long readMillis =
+        history.inputs().stream()
+            .filter(input -> input.name().equals(name))
+            .filter(input -> InputSelection.canSelect(location, input.location()))
+            .mapToLong(input -> input.startTime().clusterMillis())
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return history.outputs().reversed().stream()
+        .filter(output -> output.jobId() != owner.id())
+        .filter(output -> output.time().clusterMillis() >= readMillis)
         .findFirst()
-        .map(
-            listing ->
-                new Reason(
-                    ErrorCode.INPUT_INCOMPLETE,
-                    ("%s %s parts that job %d read from worker %s, which was removed or has lost a"
-                         + " disk, so that job is not replaced. Restore them on any worker, pass"
-                         + " the exact --min-records of a complete main input, or use a new request"
-                         + " id")
-                        .formatted(
-                            location,
-                            namesKnown ? "lacks" : "may lack",
-                            replaced.id(),
-                            listing.workerId())))
+        .map(output -> describeOverwrite(output, "may have", owner, name, location))
         .orElse(null);
   }
 
-  /** Removes empty and "." segments, and all from the first glob on. The path is not local. */
-  private static String getInputDirectory(String location) {
-    return location.replaceAll("/\\.?(?=/|$)|/[^/]*[*?\\[{].*", "");
+  private static Reason describeOverwrite(
+      Output output, String verb, JobEntry owner, String name, String location) {
+    return new Reason(
+        ErrorCode.INPUT_CHANGED,
+        ("Job %d %s overwritten its side input '%s', so a replacement would start from the result"
+                + " that it discards. 'winnow result %1$d' downloads that result. To compute"
+                + " another, set '%3$s' to a copy of the correct file under a new name, or put that"
+                + " file at %4$s and run 'winnow delete %5$d'. Then repeat the command")
+            .formatted(output.jobId(), verb, name, location, owner.id()));
+  }
+
+  /** The latest job at the same location has already been compared with the jobs before it. */
+  private static @Nullable Reason findLostParts(
+      RequestHistory history, Input current, PartLossTable losses) {
+    for (Input earlier : history.inputs()) {
+      if (earlier.isOnWorkers() && earlier.name().equals(current.name())) {
+        Reason refusal = compareParts(earlier, current, losses);
+        if (refusal != null || earlier.hasSameLocation(current)) {
+          return refusal;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Reason compareParts(Input earlier, Input current, PartLossTable losses) {
+    List<SourceIdentity.Listing> lostListings =
+        earlier.source().listings().stream()
+            .filter(listing -> losses.hasLostParts(listing, earlier.startTime().wallMillis()))
+            .toList();
+    // A separate directory needs no lost worker. In the same tree, a new export cannot be
+    // distinguished from the remaining parts under new names.
+    if (lostListings.size() < earlier.source().minCopyCount()
+        || earlier.source().partNameSum() == current.source().partNameSum()
+        || !(containsInput(earlier, current) || containsInput(current, earlier))) {
+      return null;
+    }
+    Map<Integer, Long> earlierCounts = countPartHashes(earlier);
+    Map<Integer, Long> currentCounts = countPartHashes(current);
+    boolean namesKnown = !earlierCounts.isEmpty() && !currentCounts.isEmpty();
+    Map<String, Set<Integer>> hashesByWorkerId = new HashMap<>();
+    for (SourceIdentity.Listing listing : current.source().listings()) {
+      hashesByWorkerId.put(listing.workerId(), Set.copyOf(listing.partNameHashes()));
+    }
+    int hashesPerPart = earlier.distinct() ? 2 : 1;
+    for (SourceIdentity.Listing listing : lostListings) {
+      List<Integer> hashes = listing.partNameHashes();
+      Set<Integer> ownHashes = hashesByWorkerId.getOrDefault(listing.workerId(), Set.of());
+      boolean complete = namesKnown;
+      for (int index = 0; complete && index < hashes.size(); index += hashesPerPart) {
+        // The name of a distinct part identifies it only on its own worker.
+        int hash = hashes.get(index + hashesPerPart - 1);
+        complete =
+            ownHashes.contains(hashes.get(index))
+                || currentCounts.getOrDefault(hash, 0L) >= earlierCounts.getOrDefault(hash, 0L);
+      }
+      if (!complete) {
+        return new Reason(
+            ErrorCode.INPUT_INCOMPLETE,
+            ("%s %s parts that job %d of this request id read from worker %s, which was removed or"
+                    + " has lost a disk. Restore them on any worker%s, pass the exact --min-records"
+                    + " of a complete main input, or use a new request id")
+                .formatted(
+                    current.location(),
+                    namesKnown && !earlier.distinct() ? "lacks" : "may lack",
+                    earlier.jobId(),
+                    listing.workerId(),
+                    earlier.distinct() ? " with their modification times" : ""));
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a directory of {@code inner} is at or below one of {@code outer}. */
+  private static boolean containsInput(Input outer, Input inner) {
+    NavigableSet<String> innerDirectories = listDirectories(inner);
+    for (String directory : listDirectories(outer)) {
+      if (Objects.requireNonNullElse(innerDirectories.ceiling(directory), "")
+          .startsWith(directory)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Each directory ends with a slash. That of the location ends before its first glob. */
+  private static NavigableSet<String> listDirectories(Input input) {
+    Set<String> paths = new TreeSet<>(input.listPaths());
+    paths.add(
+        input
+            .location()
+            .substring(WorkerPartMode.SCHEME.length())
+            .replaceFirst("(?s)/[^/]*[*?\\[{].*", ""));
+    return paths.stream()
+        .map(path -> path.endsWith("/") ? path : path + "/")
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** With {@link WorkerPartMode#DISTINCT}, the parts of several machines may have one hash. */
-  private static Map<Integer, Long> countPartNames(SourceIdentity source) {
-    return source.listings().stream()
+  private static Map<Integer, Long> countPartHashes(Input input) {
+    return input.source().listings().stream()
         .flatMap(listing -> listing.partNameHashes().stream())
         .collect(Collectors.groupingBy(hash -> hash, Collectors.counting()));
   }

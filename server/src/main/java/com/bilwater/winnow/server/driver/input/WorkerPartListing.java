@@ -23,6 +23,7 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
+import com.bilwater.winnow.stores.local.LocalFileSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -287,7 +288,7 @@ final class WorkerPartListing {
     Map<String, List<Integer>> nameHashesByWorkerId = new HashMap<>();
     long partNameSum = 0;
     for (SourcePart part : parts) {
-      for (long nameHash : hashPart(part.file(), mode)) {
+      for (long nameHash : hashPart(part.getFile(part.holders().getFirst()), mode)) {
         partNameSum += nameHash;
         if (parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT) {
           nameHashesByWorkerId
@@ -327,11 +328,11 @@ final class WorkerPartListing {
         partNameSum);
   }
 
-  /** Every machine may use the name of a distinct part, so that has a second hash with its size. */
+  /** Every machine may use the name of a distinct part, so that has a second hash with its size and modification time. */
   static List<Long> hashPart(InputFile file, WorkerPartMode mode) {
     long nameHash = MarkerIdentity.hashText(file.location());
     return mode == WorkerPartMode.DISTINCT
-        ? List.of(nameHash, MarkerIdentity.hashText(file.location() + "\0" + file.sizeBytes()))
+        ? List.of(nameHash, FileSetDigest.ofFile(LocalFileSource.removeInode(file)).hashSum())
         : List.of(nameHash);
   }
 

@@ -131,7 +131,7 @@ class DiskChangesTest {
 
   private boolean hasLostParts(String... paths) {
     var listing = new SourceIdentity.Listing("a", FileSetDigest.EMPTY, List.of(paths), List.of());
-    return catalog.getPartLosses().hasLostParts(listing, catalog.findJobByRequestId("job"));
+    return catalog.getPartLosses().hasLostParts(listing, catalog.findJobByRequestId("job").submission().getStartTime().wallMillis());
   }
 
   private static boolean affectsInput(DiskChange change) {

@@ -21,6 +21,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a request id moves from one job to its replacement. */
 class JobReplacementTest {
@@ -56,19 +56,22 @@ class JobReplacementTest {
     return FileSetDigest.ofFile(new InputFile("/input/part", 1, version));
   }
 
-  /** {@code part} is a worker id, the version of its only file, and optionally that file's name. */
-  private static SourceIdentity.Listing createListing(String part) {
+  /** {@code part} is a worker id, the version of its only file, and optionally that file's name. The directory /link is a symbolic link to /input. */
+  private SourceIdentity.Listing createListing(String part) {
+    String directory = spec.input().replaceAll("worker://|/\\*.*", "");
     return new SourceIdentity.Listing(
         part.substring(0, 1),
         digestFile(part),
-        List.of("/input"),
+        List.of(Path.of(directory.replace("/link", "/input")).normalize().toString()),
         List.of((int) part.charAt(part.length() > 2 ? 2 : 0)));
   }
 
   private void acceptJob(long jobId, String parts, String previousVersion) {
+    acceptListings(jobId, Stream.of(parts.split(" ")).map(this::createListing).toList(), previousVersion);
+  }
+
+  private void acceptListings(long jobId, List<SourceIdentity.Listing> listings, String previousVersion) {
     CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(harness.getLease(jobId));
-    List<SourceIdentity.Listing> listings =
-        Stream.of(parts.split(" ")).map(JobReplacementTest::createListing).toList();
     SourceIdentity main =
         new SourceIdentity(
             listings,
@@ -77,7 +80,7 @@ class JobReplacementTest {
             Set.of(),
             0,
             listings.stream()
-                .mapToLong(listing -> 1L << listing.partNameHashes().getFirst())
+                .flatMap(listing -> listing.partNameHashes().stream()).mapToLong(hash -> 1L << hash)
                 .sum());
     SourceIdentity previous = SourceIdentity.ofSingleListing(digestFile(previousVersion), false, 0);
     harness.sendAcknowledged(
@@ -350,9 +353,6 @@ class JobReplacementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The deleted job was the only link to its predecessor",
-      withExceptions = AssertionError.class)
   void rejectsTheOverwrittenSideInputAfterTheDeletionOfAnIntermediateJob() {
     JobSpec original = spec.toBuilder().output(OUTPUT).sideInput("previous", OUTPUT).build();
     spec = original;
@@ -467,9 +467,6 @@ class JobReplacementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the deleted job knew the parts",
-      withExceptions = AssertionError.class)
   void acceptsNoInputWithoutTheLostPartsAfterTheDeletionOfItsReader() {
     long firstId = publishJobAndRemoveHolder();
     long secondId = submitReplacement("second", firstId, "/backup");
@@ -480,6 +477,104 @@ class JobReplacementTest {
     acceptJob(submitReplacement("third", secondId, "/input"), "a1 b1", "1");
 
     assertThat(getOwnerId()).isEqualTo(secondId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CANCELLED", "INPUT_LOST"})
+  void acceptsNoInputWithoutTheLostPartsAfterAnUnsuccessfulReplacement(ErrorCode code) {
+    long secondId = submitReplacement("second", publishJobAndRemoveHolder(), "/backup");
+    acceptJob(secondId, "a1x b1y c1z", "1");
+    harness.commitRecord(new CatalogRecord.EndJob(secondId, new Reason(code, "injected")));
+    long thirdId = submitReplacement("third", secondId, "/input");
+
+    acceptJob(thirdId, "a1 b1", "1");
+
+    assertThat(harness.getStatus(thirdId).state()).isEqualTo(JobState.REFUSED);
+    long fourthId = submitReplacement("fourth", thirdId, "/input");
+    acceptJob(fourthId, "a1 b1 c1d", "1");
+    assertThat(harness.getStatus(fourthId).reason()).isNull();
+  }
+
+  @Test
+  void acceptsNoInputThatOnlyEqualsANarrowerGlobOfAnEarlierJob() {
+    long firstId = acceptFirstJob();
+    long secondId = submitReplacement("second", firstId, "/input/*[ab].csv");
+    acceptJob(secondId, "a1 b1", "1");
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.REMOVED));
+
+    acceptJob(submitReplacement("third", secondId, "/input"), "a1 b1", "1");
+
+    assertThat(getOwnerId()).isEqualTo(secondId);
+  }
+
+  @Test
+  void keepsTheFirstLocationInABoundedHistory() {
+    long jobId = publishJobAndRemoveHolder();
+    for (int index = 0; index < 30; index++) {
+      jobId = submitReplacement("backup" + index, jobId, "/backup" + index);
+      acceptJob(jobId, "a1x b1y c1z", "1");
+    }
+
+    acceptJob(submitReplacement("last", jobId, "/input"), "a1 b1", "1");
+
+    assertThat(getOwnerId()).isEqualTo(jobId);
+    assertThat(harness.catalog.getJob(jobId).submission().origin().history().inputs()).hasSize(8);
+  }
+
+  /** A distinct part is a worker id, a name hash and the hash of its size and modification time. */
+  @ParameterizedTest
+  @CsvSource({
+    "a01 c04, false",
+    "a01 c02, true",
+    "a03 c02, true",
+    "a01 d04, true",
+    "a01 d54, false"
+  })
+  void identifiesALostDistinctPartByItsWorkerOrByItsVersion(String parts, boolean expectedAccepted) {
+    spec =
+        spec.toBuilder()
+            .inputOptions(spec.inputOptions().toBuilder().workerParts("distinct").build())
+            .build();
+    long firstId = submitJob("first", 0);
+    acceptDistinctParts(firstId, "a01 d02");
+    publishResult(firstId);
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.REMOVED));
+    harness.startWorker("d");
+    long secondId = submitJob("second", firstId);
+
+    acceptDistinctParts(secondId, parts);
+
+    assertThat(getOwnerId()).isEqualTo(expectedAccepted ? secondId : firstId);
+  }
+
+  private void acceptDistinctParts(long jobId, String parts) {
+    acceptListings(
+        jobId,
+        Stream.of(parts.split(" "))
+            .map(
+                part ->
+                    new SourceIdentity.Listing(
+                        part.substring(0, 1),
+                        digestFile(part),
+                        List.of("/input"),
+                        List.of((int) part.charAt(1), (int) part.charAt(2))))
+            .toList(),
+        "1");
+  }
+
+  @Test
+  void rejectsTheOutputOfAnEarlierJobThatHasNotReadIt() {
+    spec = spec.toBuilder().output(OUTPUT).build();
+    long firstId = acceptFirstJob();
+    exportResult(firstId);
+    spec = spec.toBuilder().output("s3://bucket/corrected.csv").build();
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a2", "1");
+    spec = spec.toBuilder().sideInput("previous", OUTPUT).build();
+
+    assertThat(harness.catalog.findRejection(createRequest("third", secondId)))
+        .asString()
+        .contains("Job " + firstId + " has overwritten", "winnow delete " + secondId);
   }
 
   /** Worker d is removed, and then joins again without its parts. */
@@ -496,6 +591,8 @@ class JobReplacementTest {
     "/input/*.csv, a1 b2, false",
     "/input/*.csv.gz, a2x b2y, false",
     "/input/day=1, a2x b2y, false",
+    "/other/../input, a2x b2y, false",
+    "/link, a2x b2y, false",
     "/input-2, a2x b2y, true",
     "/other, a2x b2y, true"
   })

@@ -21,4 +21,16 @@ class PartHashTest {
         .containsAll(nameHashes)
         .isNotEqualTo(hashPart(1, WorkerPartMode.DISTINCT));
   }
+
+  @Test
+  void identifiesADistinctPartByItsModificationTimeButNotByItsInode() {
+    List<Long> hashes = hashPart(1, WorkerPartMode.DISTINCT);
+
+    assertThat(hashDistinctPart("1@ab#cd")).isEqualTo(hashes);
+    assertThat(hashDistinctPart("2")).startsWith(hashes.getFirst()).isNotEqualTo(hashes);
+  }
+
+  private static List<Long> hashDistinctPart(String version) {
+    return WorkerPartListing.hashPart(new InputFile("/input/part.csv", 1, version), WorkerPartMode.DISTINCT);
+  }
 }

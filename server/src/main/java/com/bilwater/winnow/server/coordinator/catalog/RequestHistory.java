@@ -1,0 +1,165 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the accepted jobs of one request id have read and published, the latest first. The job that
+ * has the id stores the history of its predecessors, so no other job's entry is needed. The history
+ * moves in the log entry that moves the id, and ends when the id becomes free.
+ */
+public record RequestHistory(List<Input> inputs, List<Output> outputs) {
+  static final RequestHistory EMPTY = new RequestHistory(List.of(), List.of());
+
+  /** Bounds the locations of each input, whose listings grow with the workers and parts. */
+  private static final int MAX_LOCATION_COUNT = 8;
+
+  private static final int MAX_OUTPUT_COUNT = 64;
+  private static final String CHANGES_TABLE_NAME = "changes";
+
+  /**
+   * The latest accepted listing of one location.
+   *
+   * @param name {@link SubmitRequest#MAIN_INPUT}, or the name of a side input
+   * @param location see {@link #normalizeLocation}
+   * @param distinct whether the job read it with {@link WorkerPartMode#DISTINCT}
+   */
+  public record Input(
+      long jobId,
+      LogTime startTime,
+      String name,
+      String location,
+      boolean distinct,
+      SourceIdentity source) {
+    public Input {
+      source = JobOrigin.packListings(source);
+    }
+
+    boolean isOnWorkers() {
+      return location.startsWith(WorkerPartMode.SCHEME);
+    }
+
+    /** Returns the directories and the link targets of the parts; empty before release 5.0.0. */
+    Set<String> listPaths() {
+      return source.listings().stream()
+          .flatMap(listing -> listing.paths().stream())
+          .collect(Collectors.toSet());
+    }
+
+    /** A location whose links have other targets counts as another one. */
+    boolean hasSameLocation(Input other) {
+      return name.equals(other.name)
+          && location.equals(other.location)
+          && listPaths().equals(other.listPaths());
+    }
+  }
+
+  /**
+   * A published result, which a client may have downloaded to any file.
+   *
+   * @param location the job's S3 output, or null
+   * @param time the job's end, or its start if it had not ended when it lost the request id
+   * @param succeeded false if the export may not have written {@code location}
+   */
+  public record Output(long jobId, LogTime time, @Nullable String location, boolean succeeded) {}
+
+  /** Returns the history of the request id that {@code owner} has, including that job. */
+  static RequestHistory ofOwner(JobEntry owner) {
+    RequestHistory earlier = owner.submission().origin().history();
+    List<Input> inputs = new ArrayList<>(earlier.inputs);
+    for (Input input : listInputs(owner)) {
+      inputs.removeIf(input::hasSameLocation);
+      addEntry(inputs, input, other -> other.name.equals(input.name), MAX_LOCATION_COUNT);
+    }
+    List<Output> outputs = new ArrayList<>(earlier.outputs);
+    if (hasChangedResult(owner)) {
+      Output output =
+          new Output(
+              owner.id(),
+ owner.outcome() == null ? owner.submission().getStartTime() : owner.outcome().time(),
+              owner.submission().spec().output(),
+              owner.getState() == JobState.SUCCEEDED);
+      addEntry(outputs, output, _ -> true, MAX_OUTPUT_COUNT);
+    }
+    return new RequestHistory(List.copyOf(inputs), List.copyOf(outputs));
+  }
+
+  /** A full group keeps its oldest and its latest half. */
+  private static <T> void addEntry(List<T> entries, T entry, Predicate<T> isInGroup, int maxCount) {
+    entries.addFirst(entry);
+    List<T> group = entries.stream().filter(isInGroup).toList();
+    if (group.size() > maxCount) {
+      entries.remove(group.get(maxCount / 2));
+    }
+  }
+
+  /** A result without changes is as good a start as the previous result that its job has read. */
+  private static boolean hasChangedResult(JobEntry job) {
+    StoredResult result = job.getPublishedResult();
+    return result != null
+        && result.summary().tables().stream()
+            .noneMatch(
+                table -> table.name().equals(CHANGES_TABLE_NAME) && table.recordCount() == 0);
+  }
+
+  /** Returns the side inputs of an accepted job, and its main input if that is on the workers. */
+  static List<Input> listInputs(JobEntry job) {
+    JobSpec spec = job.submission().spec();
+    JobOrigin origin = job.submission().origin();
+    List<Input> inputs = new ArrayList<>();
+    if (origin.mainSource() != null && spec.input().startsWith(WorkerPartMode.SCHEME)) {
+      inputs.add(createInput(job, SubmitRequest.MAIN_INPUT, spec.input(), origin.mainSource()));
+    }
+    spec.getSideInputs()
+        .forEach(
+            (name, location) -> {
+              SourceIdentity source = origin.sideSources().get(name);
+              if (source != null) {
+                inputs.add(createInput(job, name, location, source));
+              }
+            });
+    return inputs;
+  }
+
+  private static Input createInput(
+      JobEntry job, String name, String location, SourceIdentity source) {
+    JobEntry.Submission submission = job.submission();
+    return new Input(
+        job.id(),
+        submission.getStartTime(),
+        name,
+        normalizeLocation(location),
+        name.equals(SubmitRequest.MAIN_INPUT)
+            && WorkerPartMode.parseMode(submission.spec().inputOptions())
+                == WorkerPartMode.DISTINCT,
+        source);
+  }
+
+  /** Resolves the empty, "." and ".." segments of a path, which need not be valid on this node. */
+  static String normalizeLocation(String location) {
+    String scheme = location.startsWith(WorkerPartMode.SCHEME) ? WorkerPartMode.SCHEME : "";
+    if (scheme.isEmpty() && location.contains("://")) {
+      return location;
+    }
+    Deque<String> segments = new ArrayDeque<>();
+    for (String segment : location.substring(scheme.length()).split("/", -1)) {
+      if (segment.equals("..")) {
+        segments.pollLast();
+      } else if (!segment.isEmpty() && !segment.equals(".")) {
+        segments.addLast(segment);
+      }
+    }
+    return scheme + "/" + String.join("/", segments);
+  }
+}

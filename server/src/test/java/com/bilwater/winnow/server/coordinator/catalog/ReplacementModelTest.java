@@ -1,0 +1,357 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Applies random histories of one request id to a catalog, and compares each acceptance with a
+ * model that knows the content of every file.
+ */
+class ReplacementModelTest {
+  private static final String REQUEST_ID = "night/job";
+  private static final List<String> WORKER_IDS = List.of("a", "b", "c", "d");
+  private static final List<String> DIRECTORIES = List.of("/input", "/backup");
+  private static final List<String> FILES =
+      List.of("/job.csv", "/copy.csv", "s3://bucket/job.csv", "s3://bucket/copy.csv");
+
+  @Test
+  void acceptsEveryUnambiguousJobAndNoWrongOne() throws IOException {
+    Map<String, Integer> countsByVerdict = new TreeMap<>();
+    for (int seed = 0; seed < 2_000; seed++) {
+      Model model = new Model(seed, countsByVerdict);
+      for (int step = 0; step < 60; step++) {
+        model.runStep();
+      }
+    }
+
+    assertThat(countsByVerdict)
+        .containsOnlyKeys("accepted", "lost part", "discarded result", "ambiguous")
+        .allSatisfy((_, count) -> assertThat(count).isGreaterThan(100));
+  }
+
+  /** {@code resultJobId} is 0 for a file that the user has written. */
+  private record FileContent(int version, long resultJobId) {}
+
+  private static final class Model {
+    private final Catalog catalog = new Catalog();
+    private final Random random;
+    private final Map<String, Integer> countsByVerdict;
+    private final List<String> trace = new ArrayList<>();
+    private final Map<String, FileContent> contentsByLocation = new HashMap<>();
+    private final Map<String, String> holderIdsByPart = new TreeMap<>();
+
+    // The remaining collections cover the jobs since the request id was last free.
+    private final Map<String, String> readHolderIdsByPart = new HashMap<>();
+    private final Set<String> lostParts = new HashSet<>();
+    private final Map<String, Integer> readVersionsByLocation = new HashMap<>();
+    private final Map<Long, String> outputsByResultJobId = new HashMap<>();
+    private final Map<String, Set<Long>> laterResultIdsByLocation = new HashMap<>();
+
+    private final Map<Long, String> outputsByJobId = new HashMap<>();
+    private final Map<Long, Integer> finishTimesByJobId = new HashMap<>();
+    private int clock;
+
+    Model(int seed, Map<String, Integer> countsByVerdict) {
+      random = new Random(seed);
+      this.countsByVerdict = countsByVerdict;
+      trace.add("seed " + seed);
+      FILES.forEach(this::writeUserFile);
+      for (String workerId : WORKER_IDS) {
+        registerWorker(workerId);
+        DIRECTORIES.forEach(directory -> holderIdsByPart.put(directory + "/" + workerId, workerId));
+      }
+    }
+
+    void runStep() throws IOException {
+      JobEntry owner = catalog.findJobByRequestId(REQUEST_ID);
+      List<JobEntry> jobs = List.copyOf(catalog.getJobs());
+      switch (jobs.isEmpty() ? 0 : random.nextInt(16)) {
+        case 0, 1, 2, 3 -> submitJob(owner);
+        case 4, 5, 6, 7, 8, 9 -> jobs.forEach(job -> advanceJob(job.id()));
+        case 10 -> endJob(chooseElement(jobs));
+        case 11 -> deleteJob(chooseElement(jobs));
+        case 12 -> writeUserFile(chooseElement(FILES));
+        case 13 -> replaceWorker(chooseElement(WORKER_IDS));
+        case 14 -> restoreOrDeletePart();
+        default -> {
+          ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+          CatalogFormat.writeSnapshot(catalog, snapshot);
+          CatalogFormat.readSnapshot(catalog, new ByteArrayInputStream(snapshot.toByteArray()));
+        }
+      }
+      if (catalog.findJobByRequestId(REQUEST_ID) == null) {
+        readHolderIdsByPart.clear();
+        lostParts.clear();
+        readVersionsByLocation.clear();
+        outputsByResultJobId.clear();
+        laterResultIdsByLocation.clear();
+      }
+    }
+
+    private <T> T chooseElement(List<T> elements) {
+      return elements.get(random.nextInt(elements.size()));
+    }
+
+    private LogTime advanceClock() {
+      clock++;
+      return new LogTime(clock, clock);
+    }
+
+    private void applyRecord(CatalogRecord record) {
+      assertThat(catalog.applyRecord(record, advanceClock())).as(trace::toString).isNull();
+    }
+
+    private void registerWorker(String workerId) {
+      applyRecord(
+          new CatalogRecord.AddWorkers(
+              List.of(CoordinatorFixtures.createRegistration(workerId, clock + 1, workerId + ":1"))));
+    }
+
+    private void replaceWorker(String workerId) {
+      trace.add("lose " + workerId);
+      applyRecord(new CatalogRecord.SetWorkerMode(List.of(workerId), WorkerEntry.Mode.REMOVED));
+      registerWorker(workerId);
+      holderIdsByPart.values().removeIf(workerId::equals);
+      readHolderIdsByPart.forEach(
+          (part, holderId) -> {
+            if (holderId.equals(workerId)) {
+              lostParts.add(part);
+            }
+          });
+    }
+
+    private void restoreOrDeletePart() {
+      String part = chooseElement(DIRECTORIES) + "/" + chooseElement(WORKER_IDS);
+      if (holderIdsByPart.remove(part) == null) {
+        holderIdsByPart.put(part, chooseElement(WORKER_IDS));
+      }
+      trace.add(part + " is on " + holderIdsByPart.get(part));
+    }
+
+    private void writeUserFile(String location) {
+      trace.add("write " + location);
+      contentsByLocation.put(location, new FileContent(++clock, 0));
+    }
+
+    private void endJob(JobEntry job) {
+      ErrorCode code = random.nextBoolean() ? ErrorCode.CANCELLED : ErrorCode.INPUT_LOST;
+      trace.add(code + " " + job.id());
+      applyRecord(new CatalogRecord.EndJob(job.id(), new Reason(code, "injected")));
+    }
+
+    private void deleteJob(JobEntry job) {
+      trace.add("delete " + job.id());
+      applyRecord(new CatalogRecord.DeleteJobs(List.of(job.id())));
+    }
+
+    private InputFile listFile(String location) {
+      return new InputFile(location, 1, Integer.toString(contentsByLocation.get(location).version));
+    }
+
+    /** A client writes only a local file that an earlier job, or this one, has read. */
+    private void submitJob(JobEntry owner) {
+      String previous = chooseElement(FILES);
+      String output = random.nextBoolean() ? previous : chooseElement(FILES);
+      if (isLocal(output) && !readVersionsByLocation.containsKey(output)) {
+        output = previous;
+      }
+      JobSpec spec =
+          JobSpec.builder("test", "worker://" + chooseElement(DIRECTORIES))
+              .name("job")
+              .seed(clock)
+              .inputVersion(random.nextInt(10) == 0 ? "1" : null)
+              .sideInput("previous", previous)
+              .output(isLocal(output) ? null : output)
+              .build();
+      UploadOffer offer =
+          isLocal(previous) ? new UploadOffer(List.of(), List.of(listFile(previous)), false) : null;
+      SubmitRequest request = new SubmitRequest(REQUEST_ID, spec, offer, null, "id" + clock, false);
+      if (owner != null) {
+        String ownerId = Long.toString(owner.id());
+        boolean overwritten =
+            isLocal(previous) && contentsByLocation.get(previous).resultJobId == owner.id();
+        request =
+            request
+                .withReplacedJob(ownerId)
+                .withEvidence(ownerId, overwritten ? List.of("previous") : List.of(), List.of());
+      }
+      Reason rejection =
+          catalog.applyRecord(new CatalogRecord.SubmitJob(request, 1, null, null), advanceClock());
+      trace.add("submit %s, %s to %s".formatted(spec.input(), previous, output));
+      if (rejection == null) {
+        outputsByJobId.put(catalog.getLastJobId(), output);
+      } else {
+        checkRefusal(spec, rejection, owner.id(), false);
+      }
+    }
+
+    private static boolean isLocal(String location) {
+      return location.startsWith("/");
+    }
+
+    private void advanceJob(long jobId) {
+      JobEntry job = catalog.findJob(jobId);
+      if (job == null || job.isFinished() || random.nextInt(4) == 0) {
+        return;
+      } else if (job.getState() == JobState.LOADING) {
+        acceptJob(job);
+        return;
+      }
+      trace.add("finish " + jobId);
+      String output = outputsByJobId.get(jobId);
+      applyDriverRequest(CoordinatorFixtures.createPublication(job.getLease(), "a", "b", "c"));
+      if (!isLocal(output)) {
+        JobLease lease = assignDriver(job);
+        applyDriverRequest(new CatalogMessage.AcquireExportLease(lease, "e" + jobId));
+        applyDriverRequest(
+            new CatalogMessage.FinishExport(lease, JobCounters.ZERO, "e" + jobId));
+      }
+      assertThat(catalog.getJob(jobId).getState()).isEqualTo(JobState.SUCCEEDED);
+      contentsByLocation.put(output, new FileContent(++clock, jobId));
+      finishTimesByJobId.put(jobId, clock);
+      outputsByResultJobId.put(jobId, output);
+      laterResultIdsByLocation.values().forEach(jobIds -> jobIds.add(jobId));
+    }
+
+    private JobLease assignDriver(JobEntry job) {
+      JobLease lease = new JobLease(job.id(), job.driver().epoch() + 1);
+      applyRecord(new CatalogRecord.AssignDriver(lease, new WorkerProcess("a", 1), "assigned"));
+      return lease;
+    }
+
+    private void applyDriverRequest(CatalogMessage.DriverRequest request) {
+      applyRecord(new CatalogRecord.ApplyDriverRequest(request));
+    }
+
+    private void acceptJob(JobEntry job) {
+      JobSpec spec = job.submission().spec();
+      String previous = spec.getSideInputs().get("previous");
+      Map<String, String> parts = new TreeMap<>(holderIdsByPart);
+      parts.keySet().removeIf(part -> !isInInput(part, spec));
+      if (parts.isEmpty()) {
+        endJob(job);
+        return;
+      }
+      trace.add("accept " + job.id());
+      long ownerId = catalog.findJobByRequestId(REQUEST_ID).id();
+      JobLease lease = assignDriver(job);
+      CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(lease);
+      SourceIdentity side =
+          SourceIdentity.ofSingleListing(FileSetDigest.ofFile(listFile(previous)), false, 0);
+      applyDriverRequest(
+          new CatalogMessage.AcceptJob(
+              lease,
+              accept.manifest(),
+              accept.input(),
+              accept.plan(),
+              accept.taskMemoryBytes(),
+              accept.counters(),
+              new ListedSources(identifyParts(parts, spec), Map.of("previous", side)),
+              List.of()));
+      Reason refusal = catalog.getJob(job.id()).getReason();
+      if (refusal != null) {
+        assertThat(catalog.findJobByRequestId(REQUEST_ID).id()).isEqualTo(ownerId);
+        checkRefusal(spec, refusal, ownerId, true);
+        return;
+      }
+      assertThat(lacksLostPart(spec) || startsFromResult(spec)).as(trace::toString).isFalse();
+      assertThat(catalog.findJobByRequestId(REQUEST_ID).id()).isEqualTo(job.id());
+      countsByVerdict.merge("accepted", 1, Integer::sum);
+      lostParts.removeIf(part -> isInInput(part, spec));
+      readHolderIdsByPart.keySet().removeIf(part -> isInInput(part, spec));
+      readHolderIdsByPart.putAll(parts);
+      readVersionsByLocation.put(previous, contentsByLocation.get(previous).version);
+      // The download of a result that appeared during the load may have followed the listing.
+      laterResultIdsByLocation.put(
+          previous,
+          outputsByResultJobId.keySet().stream()
+              .filter(resultId -> finishTimesByJobId.get(resultId) > job.submission().time().wallMillis())
+              .collect(Collectors.toCollection(HashSet::new)));
+    }
+
+    private static boolean isInInput(String part, JobSpec spec) {
+      return ("worker://" + part).startsWith(spec.input());
+    }
+
+    private static SourceIdentity identifyParts(Map<String, String> parts, JobSpec spec) {
+      Map<String, List<Integer>> hashesByHolderId = new TreeMap<>();
+      parts.forEach(
+          (part, holderId) ->
+              hashesByHolderId.computeIfAbsent(holderId, _ -> new ArrayList<>()).add(part.hashCode()));
+      List<String> paths = List.of(spec.input().replace("worker://", ""));
+      return new SourceIdentity(
+          hashesByHolderId.entrySet().stream()
+              .map(
+                  entry ->
+                      new SourceIdentity.Listing(
+                          entry.getKey(), FileSetDigest.EMPTY, paths, entry.getValue()))
+              .toList(),
+          false,
+          1,
+          Set.of(),
+          0,
+          parts.keySet().stream().mapToLong(part -> new Random(part.hashCode()).nextLong()).sum());
+    }
+
+    private boolean lacksLostPart(JobSpec spec) {
+      return spec.inputVersion() == null
+          && lostParts.stream()
+              .anyMatch(part -> isInInput(part, spec) && !holderIdsByPart.containsKey(part));
+    }
+
+    private boolean startsFromResult(JobSpec spec) {
+      return outputsByResultJobId.containsKey(
+          contentsByLocation.get(spec.getSideInputs().get("previous")).resultJobId);
+    }
+
+    /** The catalog cannot tell a user's file from a result that may be at the same location. */
+    private void checkRefusal(JobSpec spec, Reason refusal, long ownerId, boolean listed) {
+      String previous = spec.getSideInputs().get("previous");
+      String verdict;
+      if (refusal.code() == ErrorCode.INPUT_INCOMPLETE) {
+        verdict = lacksLostPart(spec) ? "lost part" : null;
+      } else if (startsFromResult(spec)) {
+        verdict = "discarded result";
+      } else {
+        boolean ambiguous =
+            isLocal(previous)
+                ? readVersionsByLocation.getOrDefault(previous, 0)
+                        != contentsByLocation.get(previous).version
+                    && ((listed && refusal.message().contains("changed since the submission"))
+                        || laterResultIdsByLocation.getOrDefault(previous, Set.of()).stream()
+                            .anyMatch(resultId -> resultId != ownerId))
+                : outputsByResultJobId.containsValue(previous);
+        verdict = ambiguous ? "ambiguous" : null;
+      }
+      assertThat(verdict).as(() -> refusal + " after " + trace).isNotNull();
+      countsByVerdict.merge(verdict, 1, Integer::sum);
+    }
+  }
+}
