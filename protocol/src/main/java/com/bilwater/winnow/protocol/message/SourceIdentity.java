@@ -2,6 +2,7 @@ package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.input.TableSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -13,7 +14,8 @@ import java.util.Set;
  * @param skippedWorkerIds the workers that were not listed
  * @param schemaDigest the {@link TableSnapshot#computeSchemaDigest} of the input
  * @param partNameSum for parts on the workers' disks, the sum of the hashes of their names, without
- *     copies, and once more with their sizes and versions if they are distinct; 0 before release 5.0.0
+ *     copies, and once more with their sizes and versions if they are distinct; 0 before release
+ *     5.0.0
  */
 public record SourceIdentity(
     List<Listing> listings,
@@ -34,11 +36,22 @@ public record SourceIdentity(
    * The files on the disk of {@code workerId}, which is empty for a shared or uploaded input.
    *
    * @param paths the input's directory and the targets of its links; empty before release 5.0.0
-   * @param partNameHashes of the parts whose first holder is this worker, two per distinct part; empty if the input has
-   *     over {@link #MAX_HASHED_PART_COUNT} parts, and before release 5.0.0
+   * @param partNameHashes of the parts whose first holder is this worker, two per distinct part;
+   *     empty if the input has over {@link #MAX_HASHED_PART_COUNT} parts, and before release 5.0.0
+   * @param partCountsBySubdirectory by the name of each directory in the first of {@code paths};
+   *     empty above {@link #MAX_HASHED_PART_COUNT} parts
    */
   public record Listing(
-      String workerId, FileSetDigest digest, List<String> paths, List<Integer> partNameHashes) {
+      String workerId,
+      FileSetDigest digest,
+      List<String> paths,
+      List<Integer> partNameHashes,
+      Map<String, Integer> partCountsBySubdirectory) {
+    public Listing(
+        String workerId, FileSetDigest digest, List<String> paths, List<Integer> partNameHashes) {
+      this(workerId, digest, paths, partNameHashes, Map.of());
+    }
+
     public Listing(String workerId, FileSetDigest digest) {
       this(workerId, digest, List.of(), List.of());
     }

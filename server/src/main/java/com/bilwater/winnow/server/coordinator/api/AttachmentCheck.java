@@ -403,19 +403,21 @@ final class AttachmentCheck {
       JobEntry job, String location, @Nullable SourceIdentity recorded, boolean sealed) {
     List<WorkerEntry> workers = listWorkers();
     long startMillis = job.submission().getStartTime().wallMillis();
-    Set<String> lostIds =
+    Map<String, SourceIdentity.Listing> lostListingsByWorkerId =
         service.callLeader(
             leader ->
                 Optional.ofNullable(recorded).stream()
                     .flatMap(source -> source.listings().stream())
                     .filter(
-                        listing -> leader.getCatalog().getPartLosses().hasLostParts(listing, startMillis))
-                    .map(SourceIdentity.Listing::workerId)
-                    .collect(Collectors.toSet()));
+                        listing ->
+                            leader.getCatalog().getPartLosses().hasLostParts(listing, startMillis))
+                    .collect(
+                        Collectors.toMap(SourceIdentity.Listing::workerId, listing -> listing)));
     TaskMessage.DigestInput request =
         new TaskMessage.DigestInput(
             location,
-            !lostIds.isEmpty() || (recorded != null && !recorded.skippedWorkerIds().isEmpty()));
+            !lostListingsByWorkerId.isEmpty()
+                || (recorded != null && !recorded.skippedWorkerIds().isEmpty()));
     JobEntry.Acceptance acceptance = job.execution().acceptance();
     long listingMillis =
         Math.min(
@@ -426,11 +428,20 @@ final class AttachmentCheck {
         MAX_CONCURRENT_CALLS,
         worker -> {
           Message reply = digestInput(worker, request);
+          SourceIdentity.Listing lostListing = lostListingsByWorkerId.get(worker.getId());
+          int remainingCount =
+              reply instanceof TaskMessage.InputDigest current ? current.digest().fileCount() : 0;
           return new WorkerReply(
               worker.getId(),
               worker.getInfo().machineId(),
               worker.down() && sealed,
-              lostIds.contains(worker.getId()),
+              lostListing != null
+                  && service.callLeader(
+                      leader ->
+                          leader
+                              .getCatalog()
+                              .getPartLosses()
+                              .explainsPartCount(lostListing, startMillis, remainingCount)),
               reply instanceof TaskMessage.InputDigest digest
                   && runtime.getWallTimeMillis() - digest.ageMillis() > listingMillis,
               reply);

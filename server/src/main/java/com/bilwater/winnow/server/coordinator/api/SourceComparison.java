@@ -38,7 +38,8 @@ record SourceComparison(Verdict verdict, String detail) {
    *
    * @param exempt whether the worker's parts need no comparison, because it is down and the input
    *     is sealed with a version, which a new export would change
-   * @param partsLost whether the worker has had a disk change since the job was submitted
+   * @param partsLost whether a disk change since the job's start explains the worker's missing
+   *     parts
    * @param modified whether one of its files has changed since the job started, if that is known
    */
   record WorkerReply(

@@ -51,7 +51,13 @@ public record JobOrigin(
   /** Returns the origin of a job that has taken or lost a request id. */
   JobOrigin withHistory(RequestHistory newHistory) {
     return new JobOrigin(
-        submissionId, mainSource, sideSources, replacedJobId, false, offeredSideDigests, newHistory);
+        submissionId,
+        mainSource,
+        sideSources,
+        replacedJobId,
+        false,
+        offeredSideDigests,
+        newHistory);
   }
 
   static SourceIdentity packListings(SourceIdentity source) {
@@ -74,6 +80,6 @@ public record JobOrigin(
             replacedJobId,
             replacementPending,
             offeredSideDigests,
- history);
+            history);
   }
 }

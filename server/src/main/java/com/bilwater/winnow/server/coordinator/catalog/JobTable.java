@@ -82,9 +82,15 @@ final class JobTable {
       }
       JobOrigin origin = job.submission().origin();
       if (ReplacementChecks.isRetainedUntilAcceptance(replaced)) {
-        job = job.withOrigin(origin.withReplacedJob(request.replacedJobId(), ReplacementChecks.digestSideOffers(request)));
+        job =
+            job.withOrigin(
+                origin.withReplacedJob(
+                    request.replacedJobId(), ReplacementChecks.digestSideOffers(request)));
       } else {
-        job = moveRequestId(replaced, job.withOrigin(origin.withReplacedJob(request.replacedJobId(), Map.of())));
+        job =
+            moveRequestId(
+                replaced,
+                job.withOrigin(origin.withReplacedJob(request.replacedJobId(), Map.of())));
         retireReplacedJob(replaced, job.id(), time);
       }
     }

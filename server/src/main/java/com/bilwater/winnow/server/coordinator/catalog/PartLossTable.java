@@ -24,16 +24,38 @@ public final class PartLossTable {
     this.workers = workers;
   }
 
-  /** {@code listing} is one of a {@code worker://} input of a job that started at {@code startMillis}. */
+  /**
+   * {@code listing} is one of a {@code worker://} input of a job that started at {@code
+   * startMillis}.
+   */
   public boolean hasLostParts(SourceIdentity.Listing listing, long startMillis) {
-    WorkerEntry worker = workers.findWorker(listing.workerId());
+    return isAffected(listing.workerId(), listing.paths(), startMillis);
+  }
+
+  /**
+   * Returns whether losses can have left only {@code remainingCount} of the parts of {@code
+   * listing}. Behind links, any part may have been on a lost disk.
+   */
+  public boolean explainsPartCount(
+      SourceIdentity.Listing listing, long startMillis, int remainingCount) {
+    int intactCount = 0;
+    if (listing.paths().size() == 1) {
+      for (Map.Entry<String, Integer> entry : listing.partCountsBySubdirectory().entrySet()) {
+        List<String> paths = List.of(listing.paths().getFirst() + "/" + entry.getKey());
+        intactCount += isAffected(listing.workerId(), paths, startMillis) ? 0 : entry.getValue();
+      }
+    }
+    return remainingCount >= intactCount && hasLostParts(listing, startMillis);
+  }
+
+  private boolean isAffected(String workerId, List<String> paths, long startMillis) {
+    WorkerEntry worker = workers.findWorker(workerId);
     return worker == null
         || listChanges(worker, Long.MAX_VALUE).stream()
             .filter(change -> change.timeMillis() >= startMillis)
             .anyMatch(
                 change ->
-                    listing.paths().isEmpty()
-                        || listing.paths().stream().map(Path::of).anyMatch(change::affectsPath));
+                    paths.isEmpty() || paths.stream().map(Path::of).anyMatch(change::affectsPath));
   }
 
   void retainLoss(WorkerEntry worker, LogTime time) {

@@ -87,7 +87,7 @@ public record RequestHistory(List<Input> inputs, List<Output> outputs) {
       Output output =
           new Output(
               owner.id(),
- owner.outcome() == null ? owner.submission().getStartTime() : owner.outcome().time(),
+              owner.outcome() == null ? owner.submission().getStartTime() : owner.outcome().time(),
               owner.submission().spec().output(),
               owner.getState() == JobState.SUCCEEDED);
       addEntry(outputs, output, _ -> true, MAX_OUTPUT_COUNT);

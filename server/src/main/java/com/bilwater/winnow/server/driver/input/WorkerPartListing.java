@@ -286,6 +286,7 @@ final class WorkerPartListing {
     Map<String, FileSetDigest> digestsByWorkerId = new TreeMap<>();
     int minCopyCount = Integer.MAX_VALUE;
     Map<String, List<Integer>> nameHashesByWorkerId = new HashMap<>();
+    Map<String, Map<String, Integer>> countsByWorkerId = new HashMap<>();
     long partNameSum = 0;
     for (SourcePart part : parts) {
       for (long nameHash : hashPart(part.getFile(part.holders().getFirst()), mode)) {
@@ -294,6 +295,17 @@ final class WorkerPartListing {
           nameHashesByWorkerId
               .computeIfAbsent(part.holders().getFirst().getInfo().id(), _ -> new ArrayList<>())
               .add(Long.hashCode(nameHash));
+        }
+      }
+      String subdirectory =
+          parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT
+              ? evidence.findSubdirectory(part.file())
+              : null;
+      if (subdirectory != null) {
+        for (WorkerState holder : part.holders()) {
+          countsByWorkerId
+              .computeIfAbsent(holder.getInfo().id(), _ -> new TreeMap<>())
+              .merge(subdirectory, 1, Integer::sum);
         }
       }
       minCopyCount = Math.min(minCopyCount, part.holders().size());
@@ -319,7 +331,8 @@ final class WorkerPartListing {
                         entry.getKey(),
                         entry.getValue(),
                         evidence.listPaths(entry.getKey()),
-                        nameHashesByWorkerId.getOrDefault(entry.getKey(), List.of())))
+                        nameHashesByWorkerId.getOrDefault(entry.getKey(), List.of()),
+                        countsByWorkerId.getOrDefault(entry.getKey(), Map.of())))
             .toList(),
         false,
         minCopyCount,
@@ -328,7 +341,10 @@ final class WorkerPartListing {
         partNameSum);
   }
 
-  /** Every machine may use the name of a distinct part, so that has a second hash with its size and modification time. */
+  /**
+   * Every machine may use the name of a distinct part, so that has a second hash with its size and
+   * modification time.
+   */
   static List<Long> hashPart(InputFile file, WorkerPartMode mode) {
     long nameHash = MarkerIdentity.hashText(file.location());
     return mode == WorkerPartMode.DISTINCT

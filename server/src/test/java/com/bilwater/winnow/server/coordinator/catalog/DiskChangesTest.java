@@ -129,9 +129,43 @@ class DiskChangesTest {
     assertThat(hasLostParts("/input", "/data/link-target")).isTrue();
   }
 
+  @Test
+  void explainsNoMissingPartOfAnotherDisk() {
+    var intact = new DiskIdentity.Mount("/data/disk2", 6, false);
+    registerWorker(
+        1,
+        9,
+        new DiskIdentity(
+            5,
+            Map.of(
+                "/data/disk1",
+                new DiskIdentity.Mount("/data/disk1", 7, false),
+                "/data/disk2",
+                intact)));
+    registerWorker(
+        1,
+        9,
+        new DiskIdentity(
+            5,
+            Map.of(
+                "/data/disk1",
+                new DiskIdentity.Mount("/data/disk1", 8, false),
+                "/data/disk2",
+                intact)));
+    var listing =
+        new SourceIdentity.Listing(
+            "a", FileSetDigest.EMPTY, List.of("/data"), List.of(), Map.of("disk1", 3, "disk2", 2));
+
+    assertThat(catalog.getPartLosses().explainsPartCount(listing, 0, 2)).isTrue();
+    assertThat(catalog.getPartLosses().explainsPartCount(listing, 0, 1)).isFalse();
+  }
+
   private boolean hasLostParts(String... paths) {
     var listing = new SourceIdentity.Listing("a", FileSetDigest.EMPTY, List.of(paths), List.of());
-    return catalog.getPartLosses().hasLostParts(listing, catalog.findJobByRequestId("job").submission().getStartTime().wallMillis());
+    return catalog
+        .getPartLosses()
+        .hasLostParts(
+            listing, catalog.findJobByRequestId("job").submission().getStartTime().wallMillis());
   }
 
   private static boolean affectsInput(DiskChange change) {

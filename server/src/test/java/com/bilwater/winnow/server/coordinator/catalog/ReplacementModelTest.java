@@ -131,7 +131,8 @@ class ReplacementModelTest {
     private void registerWorker(String workerId) {
       applyRecord(
           new CatalogRecord.AddWorkers(
-              List.of(CoordinatorFixtures.createRegistration(workerId, clock + 1, workerId + ":1"))));
+              List.of(
+                  CoordinatorFixtures.createRegistration(workerId, clock + 1, workerId + ":1"))));
     }
 
     private void replaceWorker(String workerId) {
@@ -230,8 +231,7 @@ class ReplacementModelTest {
       if (!isLocal(output)) {
         JobLease lease = assignDriver(job);
         applyDriverRequest(new CatalogMessage.AcquireExportLease(lease, "e" + jobId));
-        applyDriverRequest(
-            new CatalogMessage.FinishExport(lease, JobCounters.ZERO, "e" + jobId));
+        applyDriverRequest(new CatalogMessage.FinishExport(lease, JobCounters.ZERO, "e" + jobId));
       }
       assertThat(catalog.getJob(jobId).getState()).isEqualTo(JobState.SUCCEEDED);
       contentsByLocation.put(output, new FileContent(++clock, jobId));
@@ -292,7 +292,9 @@ class ReplacementModelTest {
       laterResultIdsByLocation.put(
           previous,
           outputsByResultJobId.keySet().stream()
-              .filter(resultId -> finishTimesByJobId.get(resultId) > job.submission().time().wallMillis())
+              .filter(
+                  resultId ->
+                      finishTimesByJobId.get(resultId) > job.submission().time().wallMillis())
               .collect(Collectors.toCollection(HashSet::new)));
     }
 
@@ -304,7 +306,9 @@ class ReplacementModelTest {
       Map<String, List<Integer>> hashesByHolderId = new TreeMap<>();
       parts.forEach(
           (part, holderId) ->
-              hashesByHolderId.computeIfAbsent(holderId, _ -> new ArrayList<>()).add(part.hashCode()));
+              hashesByHolderId
+                  .computeIfAbsent(holderId, _ -> new ArrayList<>())
+                  .add(part.hashCode()));
       List<String> paths = List.of(spec.input().replace("worker://", ""));
       return new SourceIdentity(
           hashesByHolderId.entrySet().stream()

@@ -56,7 +56,10 @@ class JobReplacementTest {
     return FileSetDigest.ofFile(new InputFile("/input/part", 1, version));
   }
 
-  /** {@code part} is a worker id, the version of its only file, and optionally that file's name. The directory /link is a symbolic link to /input. */
+  /**
+   * {@code part} is a worker id, the version of its only file, and optionally that file's name. The
+   * directory /link is a symbolic link to /input.
+   */
   private SourceIdentity.Listing createListing(String part) {
     String directory = spec.input().replaceAll("worker://|/\\*.*", "");
     return new SourceIdentity.Listing(
@@ -67,10 +70,12 @@ class JobReplacementTest {
   }
 
   private void acceptJob(long jobId, String parts, String previousVersion) {
-    acceptListings(jobId, Stream.of(parts.split(" ")).map(this::createListing).toList(), previousVersion);
+    acceptListings(
+        jobId, Stream.of(parts.split(" ")).map(this::createListing).toList(), previousVersion);
   }
 
-  private void acceptListings(long jobId, List<SourceIdentity.Listing> listings, String previousVersion) {
+  private void acceptListings(
+      long jobId, List<SourceIdentity.Listing> listings, String previousVersion) {
     CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(harness.getLease(jobId));
     SourceIdentity main =
         new SourceIdentity(
@@ -80,7 +85,8 @@ class JobReplacementTest {
             Set.of(),
             0,
             listings.stream()
-                .flatMap(listing -> listing.partNameHashes().stream()).mapToLong(hash -> 1L << hash)
+                .flatMap(listing -> listing.partNameHashes().stream())
+                .mapToLong(hash -> 1L << hash)
                 .sum());
     SourceIdentity previous = SourceIdentity.ofSingleListing(digestFile(previousVersion), false, 0);
     harness.sendAcknowledged(
@@ -530,7 +536,8 @@ class JobReplacementTest {
     "a01 d04, true",
     "a01 d54, false"
   })
-  void identifiesALostDistinctPartByItsWorkerOrByItsVersion(String parts, boolean expectedAccepted) {
+  void identifiesALostDistinctPartByItsWorkerOrByItsVersion(
+      String parts, boolean expectedAccepted) {
     spec =
         spec.toBuilder()
             .inputOptions(spec.inputOptions().toBuilder().workerParts("distinct").build())

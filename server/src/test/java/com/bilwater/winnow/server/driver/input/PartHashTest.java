@@ -31,6 +31,7 @@ class PartHashTest {
   }
 
   private static List<Long> hashDistinctPart(String version) {
-    return WorkerPartListing.hashPart(new InputFile("/input/part.csv", 1, version), WorkerPartMode.DISTINCT);
+    return WorkerPartListing.hashPart(
+        new InputFile("/input/part.csv", 1, version), WorkerPartMode.DISTINCT);
   }
 }
