@@ -184,7 +184,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [664, 665 and 668](input-detection/bug-664-valid-tables-refused.md): The fixes for tables and range indexes refuse valid inputs
 - [707](input-detection/bug-707-weight-column-ignored.md): A weight column is silently ignored
 
-## batches (37)
+## batches (38)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -223,8 +223,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [725](batches/bug-725-corrected-vertex-table-refused.md): a corrected vertex table is refused as overwritten
 - [741 and 743](batches/bug-741-other-location-hides-lost-part.md): another location hides a lost part
 - [742](batches/bug-742-size-misjudges-distinct-part.md): the size misjudges whether a distinct part is lost
-- [744](batches/bug-744-predecessor-check-misjudges-previous.md): the check of the predecessors misjudges a previous result
+- [744](batches/bug-744-predecessor-check-misjudges-previous.md): the check of the predecessors misjudges a previous result (partly open)
 - [752 and 756](batches/bug-752-deleted-predecessor-hides-lost-part.md): a deleted predecessor hides a lost part
+- [757](batches/bug-757-deleted-part-beside-lost-disk.md): a deleted part beside a lost disk counts as gone (partly open)
 
 ## listings (34)
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskChangesTest {
   private static final DiskIdentity DISKS = createDisks(5, "/data", 7);
@@ -157,6 +158,21 @@ class DiskChangesTest {
             "a", FileSetDigest.EMPTY, List.of("/data"), List.of(), Map.of("disk1", 3, "disk2", 2));
 
     assertThat(catalog.getPartLosses().explainsPartCount(listing, 0, 2)).isTrue();
+    assertThat(catalog.getPartLosses().explainsPartCount(listing, 0, 1)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A listing does not tell which parts a link leads to",
+      withExceptions = AssertionError.class)
+  void explainsNoMissingPartBehindALinkToAnotherDisk() {
+    registerWorker(1, 9, DISKS);
+    registerWorker(1, 9, createDisks(5, "/data", 8));
+    List<String> paths = List.of("/input", "/data/edges", "/intact/edges");
+    var listing =
+        new SourceIdentity.Listing(
+            "a", FileSetDigest.EMPTY, paths, List.of(), Map.of("disk1", 3, "disk2", 2));
+
     assertThat(catalog.getPartLosses().explainsPartCount(listing, 0, 1)).isFalse();
   }
 

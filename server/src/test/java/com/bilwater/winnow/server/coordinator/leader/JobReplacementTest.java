@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a request id moves from one job to its replacement. */
 class JobReplacementTest {
@@ -582,6 +583,33 @@ class JobReplacementTest {
     assertThat(harness.catalog.findRejection(createRequest("third", secondId)))
         .asString()
         .contains("Job " + firstId + " has overwritten", "winnow delete " + secondId);
+  }
+
+  /** Job 1 may have been downloaded to any file, and the client compares only with job 2. */
+  private Reason findRejectionOfLocalFile(String firstPrevious) {
+    spec = spec.toBuilder().sideInput("previous", firstPrevious).build();
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    spec = spec.toBuilder().sideInput("previous", "/copy.csv").build();
+    long secondId = submitJob("second", firstId);
+    acceptJob(secondId, "a2", "1");
+    spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
+    UploadOffer offer =
+        new UploadOffer(List.of(), List.of(new InputFile("/job.csv", 1, "2")), false);
+    return harness.catalog.findRejection(createRequest("third", secondId).withUpload(offer));
+  }
+
+  @Test
+  void rejectsALocalFileThatHasChangedSinceAnEarlierResult() {
+    assertThat(findRejectionOfLocalFile("/job.csv")).asString().contains("may have overwritten");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The catalog does not know where a client writes",
+      withExceptions = AssertionError.class)
+  void rejectsAnEarlierResultInALocalFileThatNoJobHasRead() {
+    assertThat(findRejectionOfLocalFile("/copy.csv")).isNotNull();
   }
 
   /** Worker d is removed, and then joins again without its parts. */

@@ -1,4 +1,4 @@
-# A deleted part beside a lost disk counts as gone
+# Bug 757: a deleted part beside a lost disk counts as gone
 
 **Found by** a model that read the comparison of repeated submissions.
 
