@@ -16,9 +16,16 @@ public final class EdgeBatch {
   private int size;
 
   public EdgeBatch(int capacity) {
-    keys = new long[capacity];
-    lowerIds = new long[capacity];
-    higherIds = new long[capacity];
+    this(new long[capacity], new long[capacity], new long[capacity]);
+  }
+
+  /**
+   * Creates an empty batch on columns of the caller. Its capacity is the length of {@code keys}.
+   */
+  public EdgeBatch(long[] keys, long[] lowerIds, long[] higherIds) {
+    this.keys = keys;
+    this.lowerIds = lowerIds;
+    this.higherIds = higherIds;
   }
 
   public long[] getKeys() {

@@ -151,12 +151,7 @@ final class CostModel {
         boolean readsJoinRuns = count == joiningRangeCount;
         boolean parallel = pass.hasParallelRanges(index, limits.slotCount(), count, (long) records);
         RangeModel ranges =
-            new RangeModel(
-                records,
-                (double) groups.domain().maxVertexCount(),
-                runCount,
-                readsJoinRuns,
-                parallel);
+            new RangeModel(records, groups.domain(), runCount, readsJoinRuns, parallel);
         // The highest range still reads every edge, which a single thread does from few machines.
         double minNanos =
             parallel ? 0 : readNanos * (readsJoinRuns ? RangeModel.JOIN_RUN_FRACTION : 1);

@@ -10,7 +10,6 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.ThreadStates;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -115,24 +114,37 @@ final class ForestTask {
       Operation.Merge merge, List<UnionFind> components, ObjIntConsumer<EdgeBatch> joinEdges) {
     InputScanner scanner = merge.joinScanner();
     VertexDomain domain = task.groups().domain();
+    int pageRows = merge.merger().pageRows();
+    if (!JoinRuns.hasJoinRuns(context)) {
+      readSplits(
+          scanner,
+          (split, index) ->
+              scanner.readInputs(split, true, edges -> joinEdges.accept(edges, index)));
+    } else if (domain.isDense()) {
+      List<BitmapJoiner> joiners = BitmapJoiner.createJoiners(components, domain.minId());
+      int batchRows = Math.min(pageRows, BitmapJoiner.BATCH_ROWS);
+      readSplits(
+          scanner,
+          (split, index) ->
+              JoinRuns.readEdges(
+                  scanner, pageRows, batchRows, split, joiners.get(index)::joinEdges));
+      BitmapJoiner.finishJoins(context, joiners);
+    } else {
+      readSplits(
+          scanner,
+          (split, index) ->
+              JoinRuns.readEdges(
+                  scanner,
+                  pageRows,
+                  scanner.batchRows(),
+                  split,
+                  edges -> joinEdges.accept(edges, index)));
+    }
+  }
+
+  private void readSplits(InputScanner scanner, ObjIntConsumer<TaskContext> readSplit) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
-    task.splits()
-        .forEachSplit(
-            context,
-            scanner.readerBytes(),
-            (split, index) -> {
-              Consumer<EdgeBatch> joiner = edges -> joinEdges.accept(edges, index);
-              if (!JoinRuns.hasJoinRuns(split)) {
-                scanner.readInputs(split, true, joiner);
-                return;
-              }
-              if (domain.isDense()) {
-                joiner =
-                    new AscendingJoiner(components.get(index), domain.minId(), scanner.batchRows())
-                        ::joinEdges;
-              }
-              JoinRuns.readEdges(scanner, merge.merger().pageRows(), split, joiner);
-            });
+    task.splits().forEachSplit(context, scanner.readerBytes(), readSplit);
     context.getMemory().releaseTo(allocatedBytes);
   }
 

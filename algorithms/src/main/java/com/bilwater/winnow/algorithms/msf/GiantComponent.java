@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 
 /**
  * A bitmap of the dense slots that are not known to be in one large component, shared by all views
@@ -23,7 +24,7 @@ final class GiantComponent {
   private static final int MAX_SAMPLES_PER_MEMBER = 3;
 
   /** A bitmap that exceeds the cache misses as the table does, so it must reject most edges. */
-  private static final int MIN_SUMMARIZED_MEMBER_SAMPLES = SAMPLE_SIZE * 7 / 8;
+  private static final double MIN_SUMMARIZED_MEMBER_SHARE = 7.0 / 8;
 
   /** An edge that only the table rejects costs as much as sweeping this many other slots. */
   private static final int SWEPT_SLOTS_PER_MISSED_EDGE = 12;
@@ -103,12 +104,41 @@ final class GiantComponent {
       startSweepIfDue(components);
     }
     while (nextWord.get() < wordCount) {
-      int firstWord = nextWord.getAndAdd(SWEPT_WORDS_PER_STEP);
-      int count = Math.min(SWEPT_WORDS_PER_STEP, wordCount - firstWord) * Integer.SIZE;
-      if (count > 0) {
-        sweepSlots(
-            firstWord * Integer.SIZE, count, components.getVertices(), components.getScratch());
-      }
+      sweepWords(nextWord.getAndAdd(SWEPT_WORDS_PER_STEP), components);
+    }
+  }
+
+  /**
+   * Resets the bitmap to most of those slots below {@code endSlot} that are in the component of
+   * {@code slot}. This component stays empty.
+   */
+  void markMembers(int slot, IntSupplier endSlot, UnionFind components) {
+    bitmap.setAllBits();
+    addFormerRoots(slot, components);
+    for (int word = 0; word < endSlot.getAsInt() / Integer.SIZE; word += SWEPT_WORDS_PER_STEP) {
+      sweepWords(word, components);
+    }
+  }
+
+  /** Adopts the component of {@code slot}, whose {@code count} members the bitmap has, if large. */
+  void adoptMembers(int slot, long count) {
+    boolean large = isLarge(count, getSlotCount(), getSlotCount());
+    memberSlot = large ? slot : NO_SLOT;
+    memberCount.set(large ? count : 0);
+  }
+
+  /** Returns whether {@code count} members among {@code slotCount} slots justify the bitmap. */
+  private boolean isLarge(long count, long slotCount, long seenCount) {
+    return bitmap.hasSummary()
+        ? count >= MIN_SUMMARIZED_MEMBER_SHARE * (double) slotCount
+        : MAX_SAMPLES_PER_MEMBER * count > seenCount;
+  }
+
+  private void sweepWords(int firstWord, UnionFind components) {
+    int count = Math.min(SWEPT_WORDS_PER_STEP, wordCount - firstWord) * Integer.SIZE;
+    if (count > 0) {
+      sweepSlots(
+          firstWord * Integer.SIZE, count, components.getVertices(), components.getScratch());
     }
   }
 
@@ -142,7 +172,7 @@ final class GiantComponent {
     backoffShift += sweptCount - otherCount < sweptCount / MAX_SWEPT_SLOTS_PER_MEMBER ? 1 : 0;
     sweptCount = otherCount;
     maxMissedCount = getSweepCost(otherCount / 2) << backoffShift;
-    addFormerRoots(components);
+    addFormerRoots(memberSlot, components);
     nextWord.set(0);
   }
 
@@ -150,8 +180,8 @@ final class GiantComponent {
    * Adds the root, and the members among the lowest slots. Joins leave the former roots there,
    * which a sweep would reach in the same step as their parents, and so miss with all descendants.
    */
-  private void addFormerRoots(UnionFind components) {
-    int root = components.findRoot(memberSlot);
+  private void addFormerRoots(int slot, UnionFind components) {
+    int root = components.findRoot(slot);
     int[] slots = components.getScratch()[0];
     for (int first = 0; first < getSlotCount() / SLOTS_PER_SEARCHED_SLOT; first += slots.length) {
       int otherCount =
@@ -175,9 +205,7 @@ final class GiantComponent {
     int slotLimit = (int) Math.min(Integer.MAX_VALUE, getSlotCount());
     int[] roots = components.findSeenRoots(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, slotLimit));
     Map.Entry<Integer, Integer> mode = UnionFind.findMostFrequentRoot(roots);
-    if (bitmap.hasSummary()
-        ? mode.getValue() < MIN_SUMMARIZED_MEMBER_SAMPLES
-        : MAX_SAMPLES_PER_MEMBER * mode.getValue() <= roots.length) {
+    if (!isLarge(mode.getValue(), SAMPLE_SIZE, roots.length)) {
       return false;
     }
     bitmap.setAllBits();

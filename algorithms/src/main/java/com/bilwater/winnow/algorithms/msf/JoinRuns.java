@@ -2,7 +2,8 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
-import com.bilwater.winnow.algorithms.graph.EdgeReader;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -16,19 +17,21 @@ import java.util.function.Consumer;
 
 /**
  * A join run repeats the start of a sorted run for the range that only joins those edges. It has no
- * weights and ascends by higher id, so it takes about a third fewer bytes, and suits an {@link
- * AscendingJoiner}. A {@link JoinRunWriter} writes one for each range.
+ * weights and ascends by higher id, so it takes about a third fewer bytes, and suits a {@link
+ * BitmapJoiner}. A {@link JoinRunWriter} writes one for each range.
  */
 final class JoinRuns {
   /** The label of a join run, which no partition of {@link VertexGroups} has. */
   static final int PARTITION = 1;
+
+  private static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.INT64, ColumnType.INT64);
 
   /** A join run and the higher id of the last edge that was read from it. */
   private record Cursor(RecordReader source, long lastId) {}
 
   private JoinRuns() {}
 
-  /** Returns whether any input is a join run. A split then has no other run. */
+  /** Returns whether any input is a join run. The splits then have no other run. */
   static boolean hasJoinRuns(TaskContext context) {
     return context.getInputs().stream().anyMatch(run -> run.partition() == PARTITION);
   }
@@ -40,7 +43,11 @@ final class JoinRuns {
    * @param pageRows the records of the largest page of any run
    */
   static void readEdges(
-      InputScanner scanner, int pageRows, TaskContext split, Consumer<EdgeBatch> consumer) {
+      InputScanner scanner,
+      int pageRows,
+      int batchRows,
+      TaskContext split,
+      Consumer<EdgeBatch> consumer) {
     int runCount = split.getInputs().size();
     long minReaderBytes = TaskMemory.alignSize(2L * TaskContext.getMaxPageBytes(pageRows, 2));
     int readerCount =
@@ -48,9 +55,9 @@ final class JoinRuns {
             Math.min(
                 scanner.readerBytes() / minReaderBytes, scanner.readerRecords() / (2L * pageRows)),
             1,
-            runCount);
+            Math.max(1, runCount));
     int readerBytes = scanner.readerBytes() / readerCount;
-    EdgeReader reader = new EdgeReader(false, scanner.batchRows());
+    RecordBatch records = new RecordBatch(COLUMN_TYPES, batchRows);
     for (int firstRun = 0; firstRun < runCount; firstRun += readerCount) {
       long allocatedBytes = split.getMemory().getAllocatedBytes();
       List<RecordReader> sources = new ArrayList<>();
@@ -63,7 +70,7 @@ final class JoinRuns {
                   readerBytes - readerBytes % TaskMemory.ALIGNMENT_BYTES,
                   scanner.readerRecords() / readerCount));
         }
-        interleaveRuns(sources, reader, consumer);
+        interleaveRuns(sources, records, consumer);
       } finally {
         sources.forEach(RecordReader::close);
       }
@@ -72,18 +79,20 @@ final class JoinRuns {
   }
 
   private static void interleaveRuns(
-      List<RecordReader> sources, EdgeReader reader, Consumer<EdgeBatch> consumer) {
+      List<RecordReader> sources, RecordBatch records, Consumer<EdgeBatch> consumer) {
     Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::lastId));
     sources.forEach(source -> cursors.add(new Cursor(source, Long.MIN_VALUE)));
-    EdgeBatch edges = reader.getEdges();
+    // No key may equal the excluded key, and the lower id is already in the first column.
+    long[] keys = new long[records.getCapacity()];
+    Arrays.fill(keys, Edge.MIN.key());
+    EdgeBatch edges = new EdgeBatch(keys, records.getLongs(0), records.getLongs(1));
     while (!cursors.isEmpty()) {
       RecordReader source = cursors.remove().source();
-      if (reader.readEdges(source)) {
-        source.releaseBatch();
+      if (source.readBatch(records)) {
+        edges.setSize(records.getRowCount());
         cursors.add(new Cursor(source, edges.getHigherIds()[edges.getSize() - 1]));
-        // The unit weight of an unweighted edge could equal the excluded key.
-        Arrays.fill(edges.getKeys(), 0, edges.getSize(), Edge.MIN.key());
         consumer.accept(edges);
+        source.releaseBatch();
       }
     }
   }

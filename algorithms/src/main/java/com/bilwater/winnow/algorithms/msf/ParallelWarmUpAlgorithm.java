@@ -24,6 +24,9 @@ public final class ParallelWarmUpAlgorithm extends DelegatingAlgorithm {
   private static final int THREAD_COUNT = 2;
   private static final int RANGE_COUNT = 2;
 
+  /** The share of the prefix before the second range, whose {@link BitmapJoiner} needs a giant. */
+  private static final double JOINED_SHARE = 0.8;
+
   public ParallelWarmUpAlgorithm() {
     super(
         new MsfAlgorithm(ParallelWarmUpAlgorithm::choosePlan, ParallelWarmUpAlgorithm::choosePass));
@@ -38,12 +41,25 @@ public final class ParallelWarmUpAlgorithm extends DelegatingAlgorithm {
                     (Operation.Select)
                         requireNonNull(candidate.prefix()).stages().getFirst().operation(),
                 Comparator.comparingInt(Operation.Select::threadCount)
-                    .thenComparing(Operation.Select::writesJoinRun)));
+                    .thenComparing(Operation.Select::writesJoinRun)
+                    .thenComparingLong(Operation.Select::prefixEdgeCount)));
     return new MsfPlan(
-        enlargePass(requireNonNull(plan.prefix())),
+        enlargePass(lengthenJoinRuns(requireNonNull(plan.prefix()))),
         plan.wholeGraph().withCost(Double.MAX_VALUE),
         plan.limits(),
         plan.loadLimit());
+  }
+
+  private static Pass lengthenJoinRuns(Pass prefix) {
+    Stage map = prefix.stages().getFirst();
+    Operation.Select select = (Operation.Select) map.operation();
+    long size = (long) (JOINED_SHARE * (double) select.prefixEdgeCount()) / map.taskCount();
+    return prefix.withFirstStage(
+        Stage.createSelect(
+            select.withJoinRuns(select.writesJoinRun() ? List.of(size) : List.of()),
+            map.groups(),
+            prefix.recordCount(),
+            map.taskCount()));
   }
 
   private static Pass choosePass(List<Pass> passes) {

@@ -53,6 +53,20 @@ record Pass(
     return limitThreads(merge, slotCount, count, mergedRecords).threadCount() > 1;
   }
 
+  Pass withFirstStage(Stage stage) {
+    List<Stage> newStages = new ArrayList<>(stages);
+    newStages.set(0, stage);
+    return new Pass(
+        scope,
+        extension,
+        recordCount,
+        newStages,
+        maxPageRows,
+        rangeCount,
+        minParallelRecords,
+        cost);
+  }
+
   Pass withRangeCount(int count) {
     return new Pass(
         scope, extension, recordCount, stages, maxPageRows, count, minParallelRecords, cost);

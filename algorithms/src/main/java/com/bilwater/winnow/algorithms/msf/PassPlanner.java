@@ -32,8 +32,8 @@ final class PassPlanner {
   /** A task takes about as much of the driver's memory as this many runs. */
   private static final int RUNS_PER_TASK = 8;
 
-  /** The same for a task that selects a prefix, and so reports quantiles. */
-  private static final int RUNS_PER_SELECTING_TASK = 48;
+  /** The same for each quantile of a task that selects a prefix. */
+  private static final double RUNS_PER_QUANTILE = 1.5;
 
   /**
    * Each map task of a prefix may select this many times its even share, so that the prefix has its
@@ -54,6 +54,9 @@ final class PassPlanner {
    * save a twentieth of the merge.
    */
   private static final int MAX_JOINING_RANGE_COUNT = 6;
+
+  /** The same limit for the faster joins of a {@link BitmapJoiner}. */
+  private static final int MAX_BITMAP_RANGE_COUNT = 10;
 
   private static final long MIN_JOINING_RANGE_RECORDS = 1_000_000;
 
@@ -252,17 +255,19 @@ final class PassPlanner {
   private List<Operation.Select> listJoinRunVariants(Operation.Select select, long taskCount) {
     List<Operation.Select> variants = new ArrayList<>(List.of(select));
     long maxRangeCount =
-        Math.clamp(
-            select.prefixEdgeCount() / MIN_JOINING_RANGE_RECORDS, 2, MAX_JOINING_RANGE_COUNT);
+        Math.clamp(select.prefixEdgeCount() / MIN_JOINING_RANGE_RECORDS, 2, MAX_BITMAP_RANGE_COUNT);
     for (int rangeCount = 2; taskCount > 1 && rangeCount <= maxRangeCount; rangeCount += 2) {
       RangeModel ranges =
           new RangeModel(
               (double) select.prefixEdgeCount(),
-              (double) singleGroup.domain().maxVertexCount(),
+              singleGroup.domain(),
               (double) taskCount,
               true,
               select.prefixEdgeCount() >= Pass.DEFAULT_MIN_PARALLEL_RECORDS
                   && Math.min(limits.getWorkerSlotCount(), limits.slotCount() / rangeCount) > 1);
+      if (rangeCount > MAX_JOINING_RANGE_COUNT && !ranges.joinsInBitmap()) {
+        break;
+      }
       Operation.Select variant =
           select.withJoinRuns(
               Arrays.stream(ranges.estimateStarts(rangeCount))
@@ -423,8 +428,10 @@ final class PassPlanner {
   }
 
   private boolean fitsDriver(Stage stage) {
-    int runsPerTask =
-        stage.operation() instanceof Operation.Select ? RUNS_PER_SELECTING_TASK : RUNS_PER_TASK;
-    return stage.runCount() <= runLimit && stage.taskCount() * runsPerTask <= runLimit;
+    double runsPerTask =
+        stage.operation() instanceof Operation.Select select
+            ? RUNS_PER_QUANTILE * QuantileCollector.getMaxCount(select.getMaxEdgeCount())
+            : RUNS_PER_TASK;
+    return stage.runCount() <= runLimit && (double) stage.taskCount() * runsPerTask <= runLimit;
   }
 }

@@ -172,7 +172,7 @@ final class PassProgram {
     }
     return new RangeModel(
             (double) stageRecords,
-            (double) pass.getDomain().maxVertexCount(),
+            pass.getDomain(),
             stageInput.size(),
             joinRunEnds.length > 0,
             pass.hasParallelRanges(stageIndex, slotCount, pass.rangeCount(), stageRecords))

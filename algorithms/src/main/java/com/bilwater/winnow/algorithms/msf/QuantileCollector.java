@@ -14,11 +14,17 @@ import java.util.List;
  * with the edges.
  */
 final class QuantileCollector {
-  private static final int MAX_QUANTILE_COUNT = 32;
+  private static final int BASE_QUANTILE_COUNT = 32;
+
+  /** Each range of a merge also reads about one step of every run that is not its own. */
+  private static final int MAX_QUANTILE_COUNT = 128;
+
+  private static final int MIN_STEP_OF_FURTHER_QUANTILES = 32 * 1024;
   private static final int MAX_KEPT_ID_BITS = 8;
 
   private final long higherIdMask;
   private final List<Edge> quantiles = new ArrayList<>();
+  private int maxCount = BASE_QUANTILE_COUNT;
   private long step = 1;
   private long edgeCount;
 
@@ -27,15 +33,22 @@ final class QuantileCollector {
     higherIdMask = -1L << (idBits - Math.min(MAX_KEPT_ID_BITS, idBits / 2));
   }
 
+  /** Returns the most quantiles after {@link #expectEdges} of up to {@code edgeCount} edges. */
+  static int getMaxCount(long edgeCount) {
+    return Math.clamp(
+        edgeCount / MIN_STEP_OF_FURTHER_QUANTILES, BASE_QUANTILE_COUNT, MAX_QUANTILE_COUNT);
+  }
+
   /** Chooses the smallest step for a stream of {@code count} edges, before its first edge. */
   void expectEdges(long count) {
-    step = Math.max(1, Math.ceilDiv(count, MAX_QUANTILE_COUNT));
+    maxCount = getMaxCount(count);
+    step = Math.max(1, Math.ceilDiv(count, maxCount));
   }
 
   void addEdges(EdgeBatch edges) {
     long start = edgeCount;
     edgeCount += edges.getSize();
-    for (; edgeCount > MAX_QUANTILE_COUNT * step; step *= 2) {
+    for (; edgeCount > maxCount * step; step *= 2) {
       for (int index = 1; index < quantiles.size(); index++) {
         quantiles.remove(index);
       }

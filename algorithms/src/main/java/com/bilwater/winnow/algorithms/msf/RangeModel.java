@@ -1,16 +1,19 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
+
 /**
  * The time of each {@linkplain TaskInput range} of a merge, which joins the preceding edges and
- * merges its own. journal/msf-range-tasks.md and journal/msf-pruned-reads.md have the measurements.
+ * merges its own. journal/msf-range-tasks.md, journal/msf-pruned-reads.md and
+ * journal/msf-bitmap-joins.md have the measurements.
  *
- * @param vertexCount the vertices of the merge's union-find structure
+ * @param domain the vertices of the merge's union-find structure
  * @param readsJoinRuns whether the preceding edges are in {@link JoinRuns}
  * @param parallel whether each range has several threads, and so prunes edges as it reads them
  */
 record RangeModel(
     double recordCount,
-    double vertexCount,
+    VertexDomain domain,
     double runCount,
     boolean readsJoinRuns,
     boolean parallel) {
@@ -21,6 +24,11 @@ record RangeModel(
   private static final Rates SERIAL_MERGE = new Rates(1, 1, 0.75);
   private static final Rates PARALLEL_JOIN = new Rates(0.6, 0.55, 0.39, 0.26, 0.15);
   private static final Rates PARALLEL_MERGE = new Rates(0.6, 1, 0.88, 0.44, 0.33);
+
+  /** The parallel rates with a {@link BitmapJoiner}, whose bitmap also serves the merge. */
+  private static final Rates BITMAP_JOIN = new Rates(0.6, 0.55, 0.39, 0.14, 0.11);
+
+  private static final Rates BITMAP_MERGE = new Rates(0.6, 1, 0.88, 0.44, 0.24);
 
   /** What each run beyond {@link #BASE_RUN_COUNT} adds to the time of merging an edge. */
   private static final double RUN_TIME = 1.0 / 1000;
@@ -79,7 +87,7 @@ record RangeModel(
         1 - StrictMath.pow(1 - joinTime / estimateMergeTime(recordCount), rangeCount);
     return joinTime
         / mergedShare
-        / (parallel ? PARALLEL_MERGE : SERIAL_MERGE).sumTimes(recordCount, vertexCount);
+        / (parallel ? PARALLEL_MERGE : SERIAL_MERGE).sumTimes(recordCount, getVertexCount());
   }
 
   /** Returns the edges before each of {@code rangeCount} equally slow ranges but the first. */
@@ -115,23 +123,33 @@ record RangeModel(
   /** Returns the end of the range from {@code start} that takes {@code time}. */
   private double findEnd(double start, double time) {
     double mergeTime = estimateMergeTime(start) + Math.max(0, time - estimateJoinTime(start));
-    return getMergeRates().countEdges(mergeTime, vertexCount);
+    return getMergeRates().countEdges(mergeTime, getVertexCount());
+  }
+
+  private double getVertexCount() {
+    return (double) domain.maxVertexCount();
+  }
+
+  /** Returns whether the rates are those of a {@link BitmapJoiner}. */
+  boolean joinsInBitmap() {
+    return parallel && readsJoinRuns && domain.isDense();
   }
 
   private double estimateJoinTime(double edgeCount) {
-    return (parallel ? PARALLEL_JOIN : SERIAL_JOIN).sumTimes(edgeCount, vertexCount)
+    return (joinsInBitmap() ? BITMAP_JOIN : parallel ? PARALLEL_JOIN : SERIAL_JOIN)
+            .sumTimes(edgeCount, getVertexCount())
         * (readsJoinRuns ? JOIN_RUN_FRACTION : 1);
   }
 
   private double estimateMergeTime(double edgeCount) {
-    return getMergeRates().sumTimes(edgeCount, vertexCount);
+    return getMergeRates().sumTimes(edgeCount, getVertexCount());
   }
 
   /** A parallel merge spends the time of its runs only on the edges that it keeps. */
   private Rates getMergeRates() {
     double runTime = Math.max(0, runCount - BASE_RUN_COUNT) * RUN_TIME;
     return parallel
-        ? PARALLEL_MERGE.adjustTimes(1 + runTime, 0)
+        ? (joinsInBitmap() ? BITMAP_MERGE : PARALLEL_MERGE).adjustTimes(1 + runTime, 0)
         : SERIAL_MERGE.adjustTimes(1, runTime);
   }
 }

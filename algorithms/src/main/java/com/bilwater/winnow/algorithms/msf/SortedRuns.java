@@ -178,11 +178,16 @@ final class SortedRuns {
    */
   private long findQuantileIndex(Run run, Edge edge) {
     Summary summary = summaries.get(run.task());
-    int quantile = (int) Math.ceilDiv(run.offset(), summary.step());
-    while (quantile * summary.step() < run.offset() + run.recordCount()
-        && summary.quantiles().get(quantile).compareTo(edge) < 0) {
-      quantile++;
+    int low = (int) Math.ceilDiv(run.offset(), summary.step());
+    int high = (int) Math.ceilDiv(run.offset() + run.recordCount(), summary.step());
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (summary.quantiles().get(middle).compareTo(edge) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return quantile * summary.step() - run.offset();
+    return low * summary.step() - run.offset();
   }
 }

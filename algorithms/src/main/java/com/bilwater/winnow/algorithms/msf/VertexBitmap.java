@@ -1,8 +1,10 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 
 /**
  * One bit per dense slot, of which few are set. A bitmap that exceeds a core's cache also has a
@@ -17,6 +19,8 @@ final class VertexBitmap {
 
   /** With more set bits, two fifths of the lookups would read both levels. */
   private static final int MIN_SLOTS_PER_SUMMARIZED_BIT = 16;
+
+  private static final VarHandle WORDS = JAVA_INT.varHandle();
 
   private final MemorySegment words;
   private final MemorySegment summary;
@@ -54,9 +58,18 @@ final class VertexBitmap {
    * {@code firstSlot} is a multiple of 32.
    */
   int listSetBits(int firstSlot, int count, int[] slots) {
+    return listBits(firstSlot, count, 0, slots);
+  }
+
+  /** As {@link #listSetBits}, for the other slots. */
+  int listClearBits(int firstSlot, int count, int[] slots) {
+    return listBits(firstSlot, count, -1, slots);
+  }
+
+  private int listBits(int firstSlot, int count, int invertedBits, int[] slots) {
     int setCount = 0;
     for (int offset = 0; offset < count; offset += Integer.SIZE) {
-      int bits = getWord((firstSlot + offset) >>> 5);
+      int bits = getWord((firstSlot + offset) >>> 5) ^ invertedBits;
       for (bits &= -1 >>> Math.max(0, offset + Integer.SIZE - count); bits != 0; bits &= bits - 1) {
         slots[setCount++] = firstSlot + offset + Integer.numberOfTrailingZeros(bits);
       }
@@ -82,6 +95,18 @@ final class VertexBitmap {
       words.set(
           JAVA_INT_UNALIGNED, (long) word * Integer.BYTES, getWord(word) & ~(1 << slots[index]));
     }
+  }
+
+  /** Loses no bit to concurrent calls. */
+  void clearBitsAtomically(int[] slots, int count) {
+    for (int index = 0; index < count; index++) {
+      clearWordBits(slots[index] >>> 5, 1 << slots[index]);
+    }
+  }
+
+  /** Atomically clears those bits of a word that are set in {@code bits}. */
+  void clearWordBits(int index, int bits) {
+    int _ = (int) WORDS.getAndBitwiseAnd(words, (long) index * Integer.BYTES, ~bits);
   }
 
   /** Recomputes the summary of {@code count} words. {@code firstWord} is a multiple of 8. */
@@ -117,6 +142,11 @@ final class VertexBitmap {
       loadBits(summary, 3, slots, count, bits);
       loadSelectedBits(slots, scratch, selectSetBits(bits, count, scratch), bits);
     }
+  }
+
+  /** Reads the bits of {@code count} slots without the summary. */
+  void getBits(int[] slots, int count, int[] bits) {
+    loadBits(words, 0, slots, count, bits);
   }
 
   private static void loadBits(MemorySegment level, int shift, int[] slots, int count, int[] bits) {

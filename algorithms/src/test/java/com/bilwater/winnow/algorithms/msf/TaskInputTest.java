@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.bilwater.winnow.algorithms.graph.Edge;
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
@@ -44,8 +45,14 @@ class TaskInputTest {
         SortedRuns.decodeOutput(new StageOutput(runs, summaries))
             .selectPrefix(12L * STEP * RUN_COUNT);
 
+    long vertexCount = 4L * STEP * RUN_COUNT;
     RangeModel model =
-        new RangeModel(12.0 * STEP * RUN_COUNT, 4.0 * STEP * RUN_COUNT, RUN_COUNT, false, false);
+        new RangeModel(
+            12.0 * STEP * RUN_COUNT,
+            new VertexDomain(1, vertexCount, vertexCount),
+            RUN_COUNT,
+            false,
+            false);
 
     long[] expectedCounts = model.estimateStarts(RANGE_COUNT);
 
