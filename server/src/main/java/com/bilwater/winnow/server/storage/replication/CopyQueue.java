@@ -196,9 +196,10 @@ final class CopyQueue {
     for (Request request : pending.requests) {
       expectedCount += request.peer().slow ? 0 : 1;
     }
-    if (pending.syncRequired && expectedCount < REPLICA_COUNT && !getPeer(pending.source).slow) {
+    if (pending.syncRequired && expectedCount < REPLICA_COUNT) {
+      // A slow source is asked too, because a replica in its stead would cross its link.
       pending.syncRequired = !trySendRequest(pending, pending.source);
-      expectedCount++;
+      expectedCount += getPeer(pending.source).slow ? 0 : 1;
     }
     for (; expectedCount < REPLICA_COUNT; expectedCount++) {
       if (pending.untriedTargets.stream().allMatch(target -> getPeer(target).slow)) {

@@ -40,6 +40,7 @@ class CopyQueueTest implements ReplicationEnvironment {
   private boolean deferrable;
   private JobActivity activity = JobActivity.READING_INPUT;
   private final Set<String> busyAddresses = new HashSet<>();
+  private final Set<String> suspectAddresses = new HashSet<>();
   private int declinedCount;
   private final CopyQueue queue = new CopyQueue(new JobLease(1, 1), "driver", this, () -> {});
 
@@ -111,6 +112,18 @@ class CopyQueueTest implements ReplicationEnvironment {
     advanceTime(3000);
 
     assertReplicated(10);
+  }
+
+  @Test
+  void degradedWriterSyncsItsReplicaAndSendsOneCopy() {
+    deferrable = true;
+    suspectAddresses.add(WRITER);
+    writeBlocks(60);
+    activity = JobActivity.IDLE;
+    advanceTime(1000);
+
+    assertThat(copyAddresses).hasSize(60);
+    assertReplicated(60);
   }
 
   @Test
@@ -200,6 +213,6 @@ class CopyQueueTest implements ReplicationEnvironment {
 
   @Override
   public boolean isSuspect(String address) {
-    return false;
+    return suspectAddresses.contains(address);
   }
 }
