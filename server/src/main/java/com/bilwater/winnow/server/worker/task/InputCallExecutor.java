@@ -59,11 +59,17 @@ public final class InputCallExecutor implements AutoCloseable {
 
   InputCallExecutor(int coreCount, long heapBytes, Duration shortTimeout) {
     this.shortTimeout = shortTimeout;
-    long bufferBytes =
-        Long.highestOneBit(heapBytes / HEAP_BYTES_PER_READ_BUFFER_BYTE / (coreCount + 1));
+    // A worker runs up to two loads per core. One without a buffer reads through the page cache.
+    long poolBytes = heapBytes / HEAP_BYTES_PER_READ_BUFFER_BYTE;
+    int bufferCount =
+        Math.clamp(
+            poolBytes / IsolatedSource.MIN_PREFETCHING_BUFFER_BYTES,
+            coreCount + 1,
+            2 * (coreCount + 1));
+    long bufferBytes = Long.highestOneBit(poolBytes / bufferCount);
     readBuffers =
         new BufferPool(
-            Math.clamp(bufferBytes, MIN_READ_BUFFER_BYTES, MAX_READ_BUFFER_BYTES), coreCount + 1);
+            Math.clamp(bufferBytes, MIN_READ_BUFFER_BYTES, MAX_READ_BUFFER_BYTES), bufferCount);
     permits = new Semaphore(MAX_TASKS_PER_CORE * coreCount + REQUEST_CALL_COUNT, true);
     ThreadFactory factory = runtime.createThreadFactory("input-");
     threads =

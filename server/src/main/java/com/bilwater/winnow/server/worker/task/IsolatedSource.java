@@ -37,7 +37,7 @@ final class IsolatedSource implements ByteSource {
 
   private static final int MIN_POOLED_READ_BYTES = 64 << 10;
   private static final int MAX_WINDOW_COUNT = 4;
-  private static final int MIN_PREFETCHING_BUFFER_BYTES = 2 << 20;
+  static final int MIN_PREFETCHING_BUFFER_BYTES = 2 << 20;
 
   /** Longer reads of text save thread switches, but lose as much by leaving the CPU cache. */
   private static final int MAX_DOUBLED_BYTES = 512 << 10;

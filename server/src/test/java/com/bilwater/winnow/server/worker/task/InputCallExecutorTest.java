@@ -4,23 +4,45 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.input.FileLookup;
+import com.bilwater.winnow.server.storage.store.BufferPool;
+import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import com.bilwater.winnow.stores.local.LocalInputStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InputCallExecutorTest {
+  @Test
+  void largeWorkerHasAPrefetchingBufferForEachLongTaskWithinATwentiethOfItsHeap() {
+    long heapBytes = MemoryBudget.create(6L << 30, 3, true).heapBytes();
+    try (InputCallExecutor calls = new InputCallExecutor(3, heapBytes)) {
+      List<BufferPool.Buffer> buffers =
+          Stream.generate(calls.getReadBuffers()::tryAcquireBuffer)
+              .takeWhile(Objects::nonNull)
+              .toList();
+      List<Long> sizes = buffers.stream().map(buffer -> buffer.segment().byteSize()).toList();
+      buffers.forEach(BufferPool.Buffer::close);
+
+      assertThat(sizes)
+          .hasSizeGreaterThanOrEqualTo(7)
+          .allMatch(size -> size >= IsolatedSource.MIN_PREFETCHING_BUFFER_BYTES);
+      assertThat(sizes.size() * sizes.getFirst()).isLessThanOrEqualTo(heapBytes / 20);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "nested"})
   void listsAHealthyDirectoryBesideLinksToAHungMount(String linkName, @TempDir Path directory)

@@ -197,7 +197,10 @@ class IsolatedSourceTest {
   @Test
   void keepsTheBufferOfAHungPrefetchOutOfThePoolUntilTheReadReturns() throws Exception {
     BufferPool pool = largeExecutor.getReadBuffers();
-    assertThat(pool.tryAcquireBuffer()).isNotNull();
+    // Leaves one of the four buffers.
+    for (int count = 0; count < 3; count++) {
+      assertThat(pool.tryAcquireBuffer()).isNotNull();
+    }
     ArraySource file = new ArraySource();
     file.beforeRead = position -> readPermits.acquireUninterruptibly(position > 0 ? 1 : 0);
     ByteSource source = openAndPrefetch(file);
