@@ -48,12 +48,12 @@ class WorkStealingTest extends ScriptedScenario {
   }
 
   private long countRemoteLoads() {
-    return getStartedAttempts().stream()
-        .filter(
-            attempt ->
-                attempt.work() instanceof TaskWork.LoadInput load
-                    && load.splits().getFirst().source().remoteCopies() != null)
-        .count();
+    return getStartedAttempts().stream().filter(WorkStealingTest::isRemoteLoad).count();
+  }
+
+  private static boolean isRemoteLoad(Attempt attempt) {
+    return attempt.work() instanceof TaskWork.LoadInput load
+        && load.splits().getFirst().source().remoteCopies() != null;
   }
 
   /** Returns for each attempt of a scan whether its worker held most of its blocks. */
@@ -110,6 +110,25 @@ class WorkStealingTest extends ScriptedScenario {
 
     assertThat(countRemoteLoads()).isOne();
     assertJobSucceeds();
+  }
+
+  @Test
+  void slowRemoteLoadIsCancelledAndReturnsToItsHolder() {
+    cluster.getWorker("worker-5").slowdownFactor = SLOWDOWN_FACTOR;
+    cluster.attemptDelayMillis = attempt -> isRemoteLoad(attempt) ? 8000 : 0;
+
+    waitForScans();
+
+    List<Long> remoteIds =
+        getStartedAttempts().stream()
+            .filter(WorkStealingTest::isRemoteLoad)
+            .map(Attempt::attemptId)
+            .toList();
+    assertThat(getFinalStatuses().filter(status -> remoteIds.contains(status.attemptId())))
+        .singleElement()
+        .matches(status -> status.output() == null && status.runMillis() < 8000);
+    assertJobSucceeds();
+    assertThat(getEntry().execution().counters().getRerunCauses().failedAttempt()).isZero();
   }
 
   @Test

@@ -7,6 +7,7 @@ package com.bilwater.winnow.server.driver.schedule;
  */
 final class RemoteLoadWindow {
   private static final double MAX_SLOWDOWN = 1.1;
+  private static final double MAX_PROBE_SLOWDOWN = 1.5;
   private static final int INCREMENT = 3;
 
   private int runningCount;
@@ -14,6 +15,11 @@ final class RemoteLoadWindow {
 
   boolean hasRoom() {
     return runningCount < maxCount;
+  }
+
+  /** Returns whether a load is alone in the window, and already too slow to widen it. */
+  boolean isProbeFailing(double slowdown) {
+    return maxCount == 1 && slowdown > MAX_PROBE_SLOWDOWN;
   }
 
   void recordStart() {

@@ -319,6 +319,7 @@ public final class TaskScheduler {
       withdrawTask(task);
       return;
     }
+    stealing.cancelSlowRemoteLoad(task);
     TaskAttempt current = attempts.findResponsiveAttempt(task);
     if (task.inputTimeout != null
         && (current == null

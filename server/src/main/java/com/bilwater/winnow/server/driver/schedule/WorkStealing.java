@@ -120,14 +120,34 @@ final class WorkStealing {
     return true;
   }
 
+  /**
+   * Returns a long load to its holder once the remote attempt has proven slow. Sending the rest
+   * could cost that holder several times as much as parsing all of it.
+   */
+  void cancelSlowRemoteLoad(Task task) {
+    if (!task.stage.copiesDeferrable) {
+      return;
+    }
+    for (TaskAttempt attempt : List.copyOf(task.attempts)) {
+      if (attempt.remoteLoadWindow != null
+          && attempt.remoteLoadWindow.isProbeFailing(
+              getSlowdown(attempt, attempt.estimateRunMillis(context.getTimeMillis())))) {
+        attempts.cancelAttempt(attempt);
+        task.launched = !task.attempts.isEmpty();
+      }
+    }
+  }
+
+  private double getSlowdown(TaskAttempt attempt, long runMillis) {
+    return speculation.getTimes(attempt.task.stage).getSlowdown(attempt.task, runMillis);
+  }
+
   /** Records the end of any attempt, which counts as slow unless it has succeeded. */
   void recordEnd(TaskAttempt attempt, AttemptStatus status) {
     if (attempt.remoteLoadWindow != null) {
       attempt.remoteLoadWindow.recordEnd(
           status.state() == AttemptStatus.State.SUCCEEDED
-              ? speculation
-                  .getTimes(attempt.task.stage)
-                  .getSlowdown(attempt.task, status.runMillis())
+              ? getSlowdown(attempt, status.runMillis())
               : Double.POSITIVE_INFINITY);
     }
   }
