@@ -64,6 +64,10 @@ final class WorkerSelector {
 
   private static final long MIN_LONG_DIGEST_BYTES = 64 << 20;
   private static final double MIN_HELD_INPUT_SHARE = 0.75;
+
+  /** With a lower mean replica count, most of an input has no second replica. */
+  private static final double MAX_ONLY_HOLDER_REPLICAS = 1.5;
+
   private static final double IDLE_BONUS = 0.4;
   private static final double EMPTY_BONUS = 1;
   private static final double CONNECTED_BONUS = 0.5;
@@ -507,6 +511,7 @@ final class WorkerSelector {
       WorkerState worker = candidates.get((start + step) % candidates.size());
       double cost =
           getLoadCost(worker, wideStage)
+              - (isOnlyHolder(task, worker) ? getSlowdownCost(worker, wideStage) : 0)
               + slowdownWeight * (loads.getValue(worker).getSlowdown() + getBacklogCost(worker))
               - emptyBonus * placement.getFreeShare(worker)
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
@@ -529,6 +534,15 @@ final class WorkerSelector {
       connectedWorkers.put(new TaskPosition(task), best);
     }
     return best;
+  }
+
+  /** Returns whether a long scan on any other worker would wait for {@code worker} as well. */
+  private boolean isOnlyHolder(Task task, WorkerState worker) {
+    Map<WorkerState, Long> localBytes = getLocalBytes(task);
+    return task.getWorkBytes() >= WorkStealing.MIN_TASK_BYTES
+        && holdsInput(task, worker)
+        && localBytes.values().stream().mapToLong(Long::longValue).sum()
+            < MAX_ONLY_HOLDER_REPLICAS * task.getWorkBytes();
   }
 
   /** Returns whether an attempt that uses an external store is slow or failed in the same rack. */
