@@ -12,11 +12,13 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
 import com.bilwater.winnow.protocol.message.TaskWork.TableDigest;
 import com.bilwater.winnow.server.storage.read.ReadSession;
+import com.bilwater.winnow.server.worker.memory.MemoryBudget;
 import com.bilwater.winnow.server.worker.result.DigestCheckpoints;
 import com.bilwater.winnow.server.worker.result.TableDigester;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +49,19 @@ class TableDigesterTest extends StorageFixture {
     }
     assertThat(computeDigest(node, memoryBytes, new DigestCheckpoints(), prefix, remainder))
         .isEqualTo(expectedDigest);
+  }
+
+  /** Each range of several threads opens its own streams, and waits for their round trips. */
+  @Test
+  void usesOneReaderIfTheCapAllowsOnlySmallRanges() {
+    int rowCount = 2_000_000;
+    LocatedRun run = locateRun(List.of(new BlockInfo(1, rowCount, 1, false)), 0, rowCount);
+    var work = new TaskWork.DigestTable(COLUMNS, List.of(run), true, 0, 0);
+    MemoryBudget budget = MemoryBudget.create(256 << 20, 1, true);
+    long oneReaderBytes = TableDigester.getMemoryBytes(work, 1, budget);
+
+    assertThat(TableDigester.getMemoryBytes(work, 20_000, budget)).isEqualTo(oneReaderBytes);
+    assertThat(TableDigester.getMemoryBytes(work, 200_000, budget)).isGreaterThan(oneReaderBytes);
   }
 
   private static TableDigest computeDigest(

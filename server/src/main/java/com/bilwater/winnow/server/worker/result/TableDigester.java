@@ -42,7 +42,7 @@ public final class TableDigester {
   private static final int MAX_RANGE_VALUE_COUNT = TEXT_BUFFER_BYTES / 16;
 
   /** A smaller range would spend more time on requests than on formatting. */
-  private static final int MIN_RANGE_ROW_COUNT = 4096;
+  private static final int MIN_RANGE_ROW_COUNT = 32 << 10;
 
   /** More threads would wait for SHA-256. */
   private static final int MAX_THREAD_COUNT = 12;
