@@ -38,7 +38,9 @@ record VertexUnionTask(
   public byte[] runTask(TaskContext context) {
     long maxMemberCount = countPossibleMembers(context);
     VertexSet vertices = graph.createVertexSet(context.getMemory(), getCapacity());
-    try (RecordReader reader = scanBuffer.openInputs(context, 0)) {
+    // The input-fraction cap does not count state, so only the buffer's bytes limit the reader.
+    try (RecordReader reader =
+        context.openInputs(0, context.getInputs().size(), scanBuffer.byteCount(), Long.MAX_VALUE)) {
       vertices.mergeState(reader, maxMemberCount);
     }
     if (writesIds) {
