@@ -99,6 +99,7 @@ final class ChunkReader implements AutoCloseable {
       }
       releaseChunk();
       long waitStartNanos = NodeRuntime.getCurrent().getTimeNanos();
+      boolean refilled = false;
       while (true) {
         grantCredits();
         Cursor cursor = cursors.peekFirst();
@@ -106,6 +107,11 @@ final class ChunkReader implements AutoCloseable {
           return null;
         }
         if (cursor.isAwaitingPages() && followNewLocations(cursor)) {
+          continue;
+        }
+        if (cursor.isAwaitingPages() && !refilled) {
+          refilled = true;
+          session.refillWindows();
           continue;
         }
         try {
@@ -138,6 +144,17 @@ final class ChunkReader implements AutoCloseable {
                 credit, remainingPages, credit.recordCount() - PageFormat.getRowCount(pages, 0));
       }
       grantCredits();
+    }
+  }
+
+  /** Grants what is free of a small window, unless another thread is using the reader. */
+  void refillWindow() {
+    if (lock.tryLock()) {
+      try (lock) {
+        if (!closed && window.isUndivided()) {
+          window.runWithEarlyRefill(this::grantCredits);
+        }
+      }
     }
   }
 

@@ -30,8 +30,10 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,13 +55,17 @@ public final class ReadSession implements AutoCloseable {
   /** A worker learns of a limited number of suspects, so it asks its driver about further ones. */
   private static final int TIMEOUTS_PER_REFRESH = 4;
 
+  /** A wider merge is limited by the CPU time of its credits, and not by their round trips. */
+  private static final int MAX_REFILLED_READERS = 64;
+
   private final long jobId;
   private final AttemptControl control;
   private final ReplicaClient client;
   private final LocalBlocks localBlocks;
   private final BroadcastCache broadcastCache;
   private final BufferPool buffers;
-  private final Map<ChunkReader, Prefetch> prefetchesByReader = new ConcurrentHashMap<>();
+  private final Map<ChunkReader, Prefetch> prefetchesByReader =
+      Collections.synchronizedMap(new LinkedHashMap<>());
   private final Set<ReplicaFailure> broadcastFailures = ConcurrentHashMap.newKeySet();
   private final Map<Run, LocatedRun> relocationsByRun = new ConcurrentHashMap<>();
   private final Map<RunPosition, Integer> waitCountsByPosition = new ConcurrentHashMap<>();
@@ -191,7 +197,21 @@ public final class ReadSession implements AutoCloseable {
   /** Closes all readers. Afterwards no thread writes to their buffers. */
   @Override
   public void close() {
-    prefetchesByReader.keySet().forEach(this::closeReader);
+    listReaders().forEach(this::closeReader);
+  }
+
+  private List<ChunkReader> listReaders() {
+    return List.of(prefetchesByReader.keySet().toArray(ChunkReader[]::new));
+  }
+
+  /**
+   * Refills the windows of all readers when one must wait. The runs of a merge then wait for the
+   * same round trip, and not one after another.
+   */
+  void refillWindows() {
+    if (prefetchesByReader.size() <= MAX_REFILLED_READERS) {
+      listReaders().forEach(ChunkReader::refillWindow);
+    }
   }
 
   long getJobId() {

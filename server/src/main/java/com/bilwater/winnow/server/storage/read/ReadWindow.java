@@ -33,6 +33,9 @@ final class ReadWindow {
   /** The part of a small window that must be free for a credit that cannot hold its slice. */
   private static final double MIN_REFILL_SHARE = 0.66;
 
+  /** The same while the task waits for a round trip anyway. */
+  private static final double MIN_EARLY_REFILL_SHARE = 0.25;
+
   private final MemorySegment buffer;
   private final long maxRecords;
 
@@ -44,6 +47,7 @@ final class ReadWindow {
   private final NavigableMap<Long, Long> sizesByOffset = new TreeMap<>();
 
   private long grantedRecords;
+  private double minRefillShare = MIN_REFILL_SHARE;
   private double recordBytes = ESTIMATED_RECORD_BYTES;
 
   // The largest page so far, or 0.
@@ -147,7 +151,7 @@ final class ReadWindow {
         Math.min(freeRecords, gap.byteCount() >= bytes ? records : countRecords(gap.byteCount()));
     if (fittingRecords < records) {
       long efficientRecords =
-          undivided ? (long) (MIN_REFILL_SHARE * fullRecords) : fullRecords / MIN_PART_DIVISOR;
+          undivided ? (long) (minRefillShare * fullRecords) : fullRecords / MIN_PART_DIVISOR;
       if (fittingRecords < minRecords
           || (!urgent && (pageRecords == 0 || fittingRecords < efficientRecords))) {
         return null;
@@ -164,6 +168,16 @@ final class ReadWindow {
     sizesByOffset.put(gap.offset(), byteCount);
     grantedRecords += recordLimit;
     return new Credit(buffer.asSlice(gap.offset(), byteCount), recordLimit, records);
+  }
+
+  /** Runs {@code allocation}, whose credits need only {@link #MIN_EARLY_REFILL_SHARE}. */
+  void runWithEarlyRefill(Runnable allocation) {
+    minRefillShare = MIN_EARLY_REFILL_SHARE;
+    try {
+      allocation.run();
+    } finally {
+      minRefillShare = MIN_REFILL_SHARE;
+    }
   }
 
   void releaseCredit(Credit credit) {

@@ -133,6 +133,40 @@ class ReadSessionTest extends StorageFixture {
   }
 
   @Test
+  void refillsTheWindowsOfOtherReadersWhileOneWaits() throws Exception {
+    TestNode holder = startNode();
+    maxPageRecords = 10;
+    List<BlockInfo> blocks = writeBlocks(holder, 2000);
+    RecordBatch batch = new RecordBatch(TYPES);
+
+    try (ReadSession session = openSession(startNode())) {
+      RecordReader first =
+          session.openRuns(
+              List.of(locateRun(blocks, 0, 1000, holder)), allocateBuffer(1 << 16), 100);
+      for (int offset = 0; offset < 40; offset += 10) {
+        assertNextBatch(first, batch, offset);
+      }
+      first.releaseBatch();
+      assertThat(holder.creditedRecordCounts).containsExactly(100L);
+
+      holder.pauseRequests();
+      RecordReader second =
+          session.openRuns(
+              List.of(locateRun(blocks, 1000, 10, holder)), allocateBuffer(1 << 16), 10);
+      Thread consumer = Thread.ofPlatform().start(() -> second.readBatch(batch));
+      try {
+        for (int count = 0; count < 1000 && !holder.creditedRecordCounts.contains(40L); count++) {
+          Thread.sleep(20);
+        }
+        assertThat(holder.creditedRecordCounts).contains(40L);
+      } finally {
+        holder.resumeRequests();
+        consumer.join();
+      }
+    }
+  }
+
+  @Test
   void fetchesManySmallRunsConcurrently() throws Exception {
     TestNode holder = startNode();
     maxPageRecords = 100;
