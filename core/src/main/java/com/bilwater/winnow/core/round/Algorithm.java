@@ -109,7 +109,7 @@ public interface Algorithm {
    * Returns the program that executes the plan of {@link #planJob} for the same arguments.
    *
    * @param input the loaded input, in row order unless {@link #acceptsSortedInput}; empty if it has
-   *     no record
+   *     no record. The parts of edges with integer ids may be permuted if there is no side input
    * @param sideInput the loaded side inputs as ROUND_STATE runs, which a round may broadcast; see
    *     {@link Runs#selectTable}. The runs of partition 0 are the name bindings of a graph's load
    *     tasks.

@@ -240,9 +240,13 @@ public sealed interface TaskWork {
    *
    * @param checksumTerms the {@code RangeChecksum} of each split that is {@code checksummed}, in
    *     their order
+   * @param splitRecordCounts the records that each split has added, in their order
    */
   record LoadSummary(
-      byte[] statisticsState, InputObservations observations, List<Integer> checksumTerms) {}
+      byte[] statisticsState,
+      InputObservations observations,
+      List<Integer> checksumTerms,
+      List<Long> splitRecordCounts) {}
 
   /** The records from {@code start} to before {@code end} of a task's stream of {@code kind}. */
   record StreamRange(OutputKind kind, long start, long end) {}

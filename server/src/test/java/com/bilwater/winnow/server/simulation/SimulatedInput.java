@@ -238,7 +238,7 @@ final class SimulatedInput {
     return sliceRows(rows, chunk.location(), chunk.offset(), chunk.length());
   }
 
-  /** Returns the rows that start in a byte range, which may extend into the following files. */
+  /** Returns the rows that start in a byte range of a file. */
   private RecordRange sliceRows(
       RecordRange content, String fileLocation, long offset, long byteCount) {
     if (fileLocation.equals(EMPTY_PART_LOCATION)) {

@@ -107,7 +107,8 @@ final class WorkEvaluator {
                                 split.start() == 0
                                     ? (int) job.input.checksumByAddress.applyAsLong(worker.address)
                                     : 0)
-                        .toList())),
+                        .toList(),
+                    load.splits().stream().map(split -> getRows(split).recordCount()).toList())),
             List.of(new TaskResult.OutputStream(load.kind(), rows, 1)));
       }
       case TaskWork.Compute compute ->
@@ -151,7 +152,7 @@ final class WorkEvaluator {
     long byteCount = 0;
     for (TaskWork.SourceSplit split : count.splits()) {
       if (recordCount < count.maxRecords()) {
-        recordCount += readSplits(List.of(split)).recordCount();
+        recordCount += getRows(split).recordCount();
         byteCount += split.end() - split.start();
       }
     }
@@ -166,7 +167,7 @@ final class WorkEvaluator {
             .toList();
     return new TaskWork.FileCount(
         splits.stream().mapToLong(TaskWork.SourceSplit::end).sum(),
-        splits.stream().mapToLong(split -> readSplits(List.of(split)).recordCount()).sum());
+        splits.stream().mapToLong(split -> getRows(split).recordCount()).sum());
   }
 
   private RecordRange readSplits(List<TaskWork.SourceSplit> splits) {
@@ -187,11 +188,15 @@ final class WorkEvaluator {
         }
       }
     }
+    return splits.stream().map(this::getRows).reduce(RecordRange::appendRange).orElseThrow();
+  }
+
+  private RecordRange getRows(TaskWork.SourceSplit split) {
     return job.input.getRows(
         worker.address,
-        splits.getFirst().source().file().location(),
-        splits.getFirst().start(),
-        splits.stream().mapToLong(split -> split.end() - split.start()).sum());
+        split.source().file().location(),
+        split.start(),
+        split.end() - split.start());
   }
 
   private long readRuns(List<TaskWork.LocatedRun> runs) {

@@ -27,8 +27,11 @@ final class CountPolicy {
 
   private static final long MAX_WHOLE_SPLIT_BYTES = 64 << 20;
 
-  /** A task's own output, a copy of another's, and as much again, if 80% of the counts finish. */
-  private static final double SHARE_PER_TASK = 3.75;
+  /** The load starts when 80% of the counts have finished. */
+  private static final double COUNTED_SHARE_MARGIN = 1.25;
+
+  /** The copy of a task's output, and as much again. */
+  private static final double COPIES_PER_TASK = 2;
 
   private CountPolicy() {}
 
@@ -54,12 +57,14 @@ final class CountPolicy {
         || byteCount > MAX_WHOLE_SPLIT_BYTES * groups.size()) {
       return List.of();
     }
-    double firstTasksPerMachine =
-        Math.max(1, (double) Math.min(groups.size(), slotCount) / machineCount);
+    double firstTasksPerMachine = (double) Math.min(groups.size(), slotCount) / machineCount;
+    // The machines without a task take their part of the copies.
+    double outputsPerWriter =
+        Math.max(1, firstTasksPerMachine) + COPIES_PER_TASK * firstTasksPerMachine;
     // The shares are proportional to the input, so they hold for bytes as for records.
     long shareBytes = RecordCap.create(fraction, byteCount, machineCount).storedRecords();
     long splitCount =
-        (long) Math.ceil(SHARE_PER_TASK * firstTasksPerMachine * (double) byteCount / shareBytes);
+        (long) Math.ceil(COUNTED_SHARE_MARGIN * outputsPerWriter * (double) byteCount / shareBytes);
     return groups.stream().limit(splitCount).toList();
   }
 

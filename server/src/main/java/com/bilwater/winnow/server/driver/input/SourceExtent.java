@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.driver.input;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.core.hash.Hashing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,19 +9,39 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The consecutive parts that a load task read, in a form that is small enough for the manifest.
+ * The parts that a load task read, in a form that is small enough for the manifest.
  *
  * @param firstPartHash the hash of the first part's key
  * @param start the byte offset in the first part
  * @param end the byte offset in the last part
+ * @param partOffsets the index of each part relative to the first; empty if they are consecutive
  */
-record SourceExtent(long firstPartHash, int partCount, long start, long end) {
-  static SourceExtent describeRanges(SourceSet sources, List<SourceSet.FileRange> ranges) {
+record SourceExtent(
+    long firstPartHash, int partCount, long start, long end, List<Integer> partOffsets) {
+  /**
+   * Describes {@code ranges} of {@code sources}, whose {@link #indexParts} is {@code partIndexes}.
+   */
+  static SourceExtent describeRanges(
+      SourceSet sources, Map<Long, Integer> partIndexes, List<SourceSet.FileRange> ranges) {
+    List<Long> hashes =
+        ranges.stream().map(range -> hashPart(sources, range.part())).distinct().toList();
+    int firstIndex = requireNonNull(partIndexes.get(hashes.getFirst()));
+    List<Integer> offsets =
+        hashes.stream().map(hash -> requireNonNull(partIndexes.get(hash)) - firstIndex).toList();
     return new SourceExtent(
-        hashPart(sources, ranges.getFirst().part()),
-        (int) ranges.stream().map(SourceSet.FileRange::part).distinct().count(),
+        hashes.getFirst(),
+        hashes.size(),
         ranges.getFirst().start(),
-        ranges.getLast().end());
+        ranges.getLast().end(),
+        offsets.getLast() == offsets.size() - 1 ? List.of() : offsets);
+  }
+
+  boolean isConsecutive() {
+    return partOffsets.isEmpty();
+  }
+
+  private int getPartOffset(int index) {
+    return isConsecutive() ? index : partOffsets.get(index);
   }
 
   /** Returns the index of each part of {@code sources} by the hash of its key. */
@@ -38,12 +60,12 @@ record SourceExtent(long firstPartHash, int partCount, long start, long end) {
   /** Returns the same ranges in a later listing, or none if it cannot have them. */
   List<SourceSet.FileRange> findRanges(SourceSet sources, Map<Long, Integer> partIndexes) {
     Integer firstIndex = partIndexes.get(firstPartHash);
-    if (firstIndex == null || firstIndex + partCount > sources.parts().size()) {
+    if (firstIndex == null || firstIndex + getPartOffset(partCount - 1) >= sources.parts().size()) {
       return List.of();
     }
     List<SourceSet.FileRange> ranges = new ArrayList<>();
     for (int index = 0; index < partCount; index++) {
-      SourcePart part = sources.parts().get(firstIndex + index);
+      SourcePart part = sources.parts().get(firstIndex + getPartOffset(index));
       long rangeStart = index == 0 ? start : 0;
       long rangeEnd = index == partCount - 1 ? end : part.file().sizeBytes();
       if (rangeStart > rangeEnd || rangeEnd > part.file().sizeBytes()) {

@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputObservations;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.NetworkModel;
-import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.job.StrictInput;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.page.WeightSorter;
@@ -28,6 +27,7 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -39,10 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class SourceLoader {
   private static final int MAX_INSPECTED_FILES = 256;
   private static final long MIN_TASK_BYTES = WidthPolicy.MIN_BYTES_PER_SLOT;
-  private static final long MIN_CAPPED_TASK_BYTES = 128 << 10;
-
-  /** Leaves a margin for splits with shorter rows. */
-  private static final double MAX_FILLED_SHARE = 0.8;
 
   private static final long MAX_TASK_BYTES = 64 << 20;
 
@@ -128,6 +124,9 @@ public final class SourceLoader {
   private boolean hasRecords;
   private InputObservations observations = InputObservations.NONE;
   private SealVerifier seal = new SealVerifier();
+
+  /** Set until the load is confirmed, if the order of its tasks does not give the row numbers. */
+  private @Nullable RowNumbering numbering;
 
   /**
    * Creates a loader.
@@ -340,6 +339,10 @@ public final class SourceLoader {
   /** Returns whether the finished load tasks are proven to have read one version of the input. */
   public boolean confirmLoad() {
     seal.requireSealedContent();
+    if (numbering != null) {
+      numbering.assignRowRanges(groups, loadTasks);
+      numbering = null;
+    }
     return comparison == null || comparison.compareLoad(groups, loadTasks);
   }
 
@@ -472,9 +475,19 @@ public final class SourceLoader {
     groups =
         SplitPolicy.splitSources(
             getSources(),
-            hasStringIds ? taskBytes : Math.min(taskBytes, getMaxLocalTaskBytes()),
+            hasStringIds
+                ? taskBytes
+                : Math.min(
+                    taskBytes,
+                    SplitPolicy.getMaxLocalTaskBytes(
+                        getSources(),
+                        getCappingFraction(),
+                        machineCount,
+                        workers.getUpMachineCount())),
             slotCount,
-            getMaxTaskCount());
+            getMaxTaskCount(),
+            mainLoader == null
+                && SplitPolicy.isInterleavable(context.assignment.spec(), shape, hasStringIds));
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
   }
 
@@ -510,23 +523,6 @@ public final class SourceLoader {
       counter.addTasks(this, found, groups, fraction, workers);
     }
     scheduler.submitStage(stage);
-  }
-
-  /**
-   * A task writes what exceeds its machine's share of the cap to other machines, with several round
-   * trips per block. Where machines are plentiful, it therefore reads no more than it can store,
-   * whatever the job's width is. That does not help the holder of a large worker part.
-   */
-  private long getMaxLocalTaskBytes() {
-    SourcePart largestPart = getSources().getLargestPart();
-    if (workers.getUpMachineCount() <= NetworkModel.CONNECTED_PEER_COUNT
-        || (!largestPart.holders().isEmpty()
-            && largestPart.file().sizeBytes() > TaskWork.SourceFile.MAX_SMALL_PART_BYTES)) {
-      return Long.MAX_VALUE;
-    }
-    // The shares are proportional to the input, so they hold for bytes as for records.
-    RecordCap cap = RecordCap.create(getCappingFraction(), getSources().countBytes(), machineCount);
-    return Math.max(MIN_CAPPED_TASK_BYTES, (long) (MAX_FILLED_SHARE * cap.storedRecords()));
   }
 
   /** Returns a size that a task's input could fill. */
@@ -577,6 +573,11 @@ public final class SourceLoader {
     observations = InputObservations.NONE;
     discardComparison();
     var workKeys = publishPlan(sketch, loadStage.tasks.size());
+    numbering =
+        shape == InputShape.POINTS
+                && !describeExtents().stream().allMatch(SourceExtent::isConsecutive)
+            ? new RowNumbering(getSources())
+            : null;
     for (List<SourceSet.FileRange> group : groups) {
       int index = loadStage.tasks.size();
       // A rerun is compared with the digest of the first run.
@@ -600,6 +601,9 @@ public final class SourceLoader {
                 var summary = RecordCodec.decode(TaskWork.LoadSummary.class, encodedSummary);
                 statisticsConsumer.accept(summary.statisticsState());
                 seal.addTerms(group, summary.checksumTerms());
+                if (numbering != null) {
+                  numbering.addRowCounts(group, summary.splitRecordCounts());
+                }
                 observations = observations.mergeWith(summary.observations());
               });
       task.setWorkKey(workKeys.apply(group));
@@ -639,9 +643,13 @@ public final class SourceLoader {
   }
 
   private List<SourceExtent> describeExtents() {
-    return plan != null
-        ? plan.extents()
-        : groups.stream().map(group -> SourceExtent.describeRanges(getSources(), group)).toList();
+    if (plan != null) {
+      return plan.extents();
+    }
+    Map<Long, Integer> partIndexes = SourceExtent.indexParts(getSources());
+    return groups.stream()
+        .map(group -> SourceExtent.describeRanges(getSources(), partIndexes, group))
+        .toList();
   }
 
   /** Returns what a later driver needs in order to repeat the load tasks. */

@@ -7,7 +7,10 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -204,6 +207,45 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
             .add(new FileRange(part, index * rangeBytes, Math.min(size, (index + 1) * rangeBytes)));
         freeBytes -= rangeBytes;
       }
+    }
+    groups.replaceAll(List::copyOf);
+    return groups;
+  }
+
+  /**
+   * Groups whole parts that have the same holders, whether or not they are consecutive. The groups
+   * are in the order of their first parts.
+   */
+  List<List<FileRange>> splitFilesByHolders(long groupBytes) {
+    Map<List<WorkerState>, List<SourcePart>> partsByHolders = new LinkedHashMap<>();
+    IdentityHashMap<SourcePart, Integer> indexes = new IdentityHashMap<>();
+    for (SourcePart part : parts) {
+      partsByHolders.computeIfAbsent(part.holders(), _ -> new ArrayList<>()).add(part);
+      indexes.put(part, indexes.size());
+    }
+    return partsByHolders.values().stream()
+        .flatMap(held -> new SourceSet(held, distinct, upload).splitWholeParts(groupBytes).stream())
+        .sorted(Comparator.comparing(group -> indexes.get(group.getFirst().part())))
+        .toList();
+  }
+
+  /** Divides the parts evenly among about as many groups as {@code groupBytes} require. */
+  private List<List<FileRange>> splitWholeParts(long groupBytes) {
+    long byteCount = Math.max(1, countBytes());
+    long groupCount =
+        Math.max(1, Math.ceilDiv(byteCount - groupBytes / MIN_GROUP_PER_ERROR, groupBytes));
+    List<List<FileRange>> groups = new ArrayList<>();
+    long offset = 0;
+    long lastGroupIndex = -1;
+    for (SourcePart part : parts) {
+      long size = part.file().sizeBytes();
+      long groupIndex = Math.min(offset + size / 2, byteCount - 1) * groupCount / byteCount;
+      if (groupIndex != lastGroupIndex || groups.getLast().size() == MAX_FILES_PER_TASK) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(new FileRange(part, 0, size));
+      lastGroupIndex = groupIndex;
+      offset += size;
     }
     groups.replaceAll(List::copyOf);
     return groups;

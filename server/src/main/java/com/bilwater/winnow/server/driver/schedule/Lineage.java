@@ -137,7 +137,9 @@ public final class Lineage {
   private List<BlockRange> getStoredRanges(Run run) {
     Task producer = getProducer(run);
     return BlockRange.sliceStream(
-        producer.getBlocks(run.kind()), run.offset() - producer.baseOffset, run.recordCount());
+        producer.getBlocks(run.kind()),
+        producer.stage.getStreamPosition(producer, run.offset()),
+        run.recordCount());
   }
 
   public Set<Block> getBlocks(List<Run> runs) {

@@ -9,7 +9,10 @@ import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.BlockTable;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,8 @@ public final class Stage {
   /** The number of leading tasks that are known to have an output. */
   private int finishedPrefixLength;
 
+  private final Map<Task, List<RowRange>> rowRangesByTask = new HashMap<>();
+
   public Stage(String name, Output output) {
     this.name = name;
     writesBlocks = output != Output.NONE;
@@ -99,6 +104,28 @@ public final class Stage {
       }
     }
     return true;
+  }
+
+  /**
+   * Numbers the rows of a load task whose parts are not consecutive. Its only run consists of
+   * {@code ranges} in their order, and its base offset does not apply.
+   */
+  public void setRowRanges(Task task, List<RowRange> ranges) {
+    if (!ranges.isEmpty()) {
+      rowRangesByTask.put(task, ranges);
+    }
+  }
+
+  /**
+   * Returns how many records of the stream of {@code task} precede its run at {@code runOffset}.
+   */
+  long getStreamPosition(Task task, long runOffset) {
+    List<RowRange> ranges = rowRangesByTask.get(task);
+    return ranges == null
+        ? runOffset - task.baseOffset
+        : ranges.stream()
+            .mapToLong(range -> Math.clamp(runOffset - range.firstRow(), 0, range.rowCount()))
+            .sum();
   }
 
   public int getIndex() {
@@ -161,7 +188,7 @@ public final class Stage {
     return createOutput(futureIndex, tasks.stream().takeWhile(Task::isFinished).toList());
   }
 
-  private static StageOutput createOutput(int index, List<Task> tasks) {
+  private StageOutput createOutput(int index, List<Task> tasks) {
     List<Run> runs = new ArrayList<>();
     List<byte[]> summaries = new ArrayList<>();
     for (Task task : tasks) {
@@ -170,18 +197,24 @@ public final class Stage {
         long offset = task.baseOffset;
         for (int run = 0; run < stream.runPartitions().length; run++) {
           long recordCount = stream.runRecordCounts()[run];
-          runs.add(
-              new Run(
-                  index,
-                  task.index,
-                  stream.kind(),
-                  offset,
-                  recordCount,
-                  stream.runPartitions()[run],
-                  task.localityGroup));
+          for (RowRange range :
+              rowRangesByTask.getOrDefault(task, List.of(new RowRange(offset, recordCount)))) {
+            runs.add(
+                new Run(
+                    index,
+                    task.index,
+                    stream.kind(),
+                    range.firstRow(),
+                    range.rowCount(),
+                    stream.runPartitions()[run],
+                    task.localityGroup));
+          }
           offset += recordCount;
         }
       }
+    }
+    if (!rowRangesByTask.isEmpty()) {
+      runs.sort(Comparator.comparing(Run::kind).thenComparingLong(Run::offset));
     }
     return new StageOutput(runs, summaries);
   }
@@ -196,7 +229,12 @@ public final class Stage {
 
   public List<TaskRecord> createRecords() {
     return tasks.stream()
-        .map(task -> new TaskRecord(task.getOutput(), task.localityGroup))
+        .map(
+            task ->
+                new TaskRecord(
+                    task.getOutput(),
+                    task.localityGroup,
+                    rowRangesByTask.getOrDefault(task, List.of())))
         .toList();
   }
 
@@ -206,6 +244,7 @@ public final class Stage {
       TaskRecord record = records.get(task.index);
       task.output = record.output();
       task.localityGroup = record.localityGroup();
+      setRowRanges(task, record.rowRanges());
       task.launched = true;
       task.setStreams(record.output(), blocks::registerBlock);
     }

@@ -40,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ final class InputTask {
   private @Nullable RangeChecksum splitChecksum;
 
   private final List<Integer> checksumTerms = new ArrayList<>();
+  private final List<Long> splitRecordCounts = new ArrayList<>();
 
   InputTask(
       AttemptContext context,
@@ -272,7 +274,7 @@ final class InputTask {
           writer.writeBatch(batch);
         });
     return new TaskWork.LoadSummary(
-        statistics.encodeState(), InputObservations.NONE, checksumTerms);
+        statistics.encodeState(), InputObservations.NONE, checksumTerms, splitRecordCounts);
   }
 
   private TaskWork.LoadSummary loadMainInput(TaskWork.LoadInput work, TaskOutputWriter output) {
@@ -305,7 +307,8 @@ final class InputTask {
     if (sorter != null) {
       sorter.finishRun();
     }
-    return new TaskWork.LoadSummary(writer.finishLoad(), observer.getObservations(), checksumTerms);
+    return new TaskWork.LoadSummary(
+        writer.finishLoad(), observer.getObservations(), checksumTerms, splitRecordCounts);
   }
 
   /**
@@ -326,6 +329,7 @@ final class InputTask {
               ? loadReader.withRequiredTerminators()
               : loadReader.withUnterminatedLineListener(
                   () -> unterminatedListener.accept(file.location()));
+      AtomicLong recordCount = new AtomicLong();
       Runnable read =
           () ->
               splitReader.readSplit(
@@ -335,6 +339,7 @@ final class InputTask {
                   split.end(),
                   batch -> {
                     context.checkCancellation();
+                    recordCount.addAndGet(batch.getRowCount());
                     writer.writeBatch(batch);
                   });
       if (split.checksummed()) {
@@ -343,6 +348,7 @@ final class InputTask {
       } else {
         read.run();
       }
+      splitRecordCounts.add(recordCount.get());
     }
   }
 

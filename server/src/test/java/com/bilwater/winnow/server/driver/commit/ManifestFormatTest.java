@@ -27,7 +27,8 @@ class ManifestFormatTest {
             List.of(new BlockInfo(1, 2, 3, true)),
             new int[] {4},
             new long[] {5});
-    var tasks = List.of(new TaskRecord(new TaskOutput(List.of(stream), new byte[] {6}, 7), 8));
+    var tasks =
+        List.of(new TaskRecord(new TaskOutput(List.of(stream), new byte[] {6}, 7), 8, List.of()));
     var schema = new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), true, false, 9);
     var input =
         new Manifest.Input(

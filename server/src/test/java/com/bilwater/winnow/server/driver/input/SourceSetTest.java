@@ -70,7 +70,7 @@ class SourceSetTest {
             group -> {
               assertThat(SourceSet.countBytes(group)).isCloseTo(groupBytes, within(2L << 20));
               assertThat(
-                      SourceExtent.describeRanges(shared, group)
+                      SourceExtent.describeRanges(shared, SourceExtent.indexParts(shared), group)
                           .findRanges(shared, SourceExtent.indexParts(shared)))
                   .isEqualTo(group);
             });
@@ -81,6 +81,37 @@ class SourceSetTest {
     }
     assertThat(endsByFile.keySet()).containsExactlyElementsOf(files);
     endsByFile.forEach((file, end) -> assertThat(end).isEqualTo(file.sizeBytes()));
+  }
+
+  @Test
+  void splitFilesByHoldersGivesEvenGroupsThatTheirExtentsRestore() {
+    SourceSet alternating =
+        new SourceSet(
+            IntStream.range(0, 12)
+                .mapToObj(index -> createPart(index, index % 2 == 0 ? first : second))
+                .toList(),
+            false,
+            null);
+    Map<Long, Integer> partIndexes = SourceExtent.indexParts(alternating);
+
+    List<List<SourceSet.FileRange>> groups = alternating.splitFilesByHolders(50);
+
+    assertThat(groups)
+        .map(
+            group ->
+                group.stream().map(range -> alternating.parts().indexOf(range.part())).toList())
+        .containsExactly(List.of(0, 2, 4), List.of(1, 3, 5), List.of(6, 8, 10), List.of(7, 9, 11));
+    for (List<SourceSet.FileRange> group : groups) {
+      assertThat(
+              SourceExtent.describeRanges(alternating, partIndexes, group)
+                  .findRanges(alternating, partIndexes))
+          .isEqualTo(group);
+    }
+    SourceSet shortened = new SourceSet(alternating.parts().subList(0, 11), false, null);
+    assertThat(
+            SourceExtent.describeRanges(alternating, partIndexes, groups.getLast())
+                .findRanges(shortened, SourceExtent.indexParts(shortened)))
+        .isEmpty();
   }
 
   @Test

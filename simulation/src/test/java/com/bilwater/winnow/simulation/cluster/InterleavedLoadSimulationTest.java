@@ -1,0 +1,138 @@
+package com.bilwater.winnow.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.JobSpecBuilder;
+import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.runtime.NodeCounter;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Consecutive parts are on different workers, and one task loads all parts of its holders. */
+class InterleavedLoadSimulationTest {
+  private static final int WORKER_COUNT = 6;
+  private static final int PART_COUNT = 60;
+  private static final int EMPTY_PART_INDEX = 7;
+  private static final int KILL_COUNT = 6;
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(5);
+  private static final String SHARED_DIRECTORY = SimulatedCluster.INPUT_DIRECTORY + "/shared";
+  private static final String WORKER_LOCATION =
+      WorkerPartMode.SCHEME + SimulatedCluster.INPUT_DIRECTORY + "/own";
+
+  /** The columns are edges, or the coordinates of points. */
+  private static final List<String> PARTS =
+      List.copyOf(ClusterSimulationTest.generateEdges(500, PART_COUNT, 50).values());
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kmeans", "msf", "matching"})
+  void tasksReadOnlyLocalPartsAndGiveTheResultOfASharedInput(String type) {
+    Simulation.runSeed(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = startCluster(simulation);
+          List<String> digests = runJob(cluster, type, WORKER_LOCATION);
+
+          assertThat(sumCounts(cluster, NodeCounter.SENT_REQUESTS, "ReadPart"))
+              .as("only the inspection reads remote parts")
+              .isLessThan(PART_COUNT / 4);
+          assertThat(sumCounts(cluster, NodeCounter.STARTED_ATTEMPTS, "LoadInput"))
+              .isEqualTo(WORKER_COUNT);
+          assertThat(digests).isEqualTo(runJob(cluster, type, SHARED_DIRECTORY));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kmeans", "matching"})
+  void successorGivesTheSameResult(String type) {
+    List<String> expectedDigests = new ArrayList<>();
+    long[] eventCount = {0};
+    Simulation.runSeed(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = startCluster(simulation);
+          long firstEventIndex = simulation.getEventCount();
+          runJob(cluster, type, WORKER_LOCATION);
+          eventCount[0] = simulation.getEventCount() - firstEventIndex;
+          expectedDigests.addAll(runJob(cluster, type, SHARED_DIRECTORY));
+        });
+    for (int index = 1; index <= KILL_COUNT; index++) {
+      long killEventCount = index * eventCount[0] / (KILL_COUNT + 1);
+      Simulation.runSeed(
+          1,
+          simulation -> {
+            SimulatedCluster cluster = startCluster(simulation);
+            simulation.runAfterEvents(killEventCount, () -> restartDriverHost(simulation, cluster));
+            assertThat(runJob(cluster, type, WORKER_LOCATION)).isEqualTo(expectedDigests);
+          });
+    }
+  }
+
+  private static void restartDriverHost(Simulation simulation, SimulatedCluster cluster) {
+    WorkerHost host = cluster.findDriverHost(getRequestId(WORKER_LOCATION));
+    if (host != null) {
+      host.getProcess().kill();
+      simulation
+          .addMachine("operator")
+          .startProcess()
+          .startAction(
+              () -> {
+                NodeRuntime.getCurrent().sleep(RESTART_DELAY);
+                host.startProcess();
+              });
+    }
+  }
+
+  /** Each part has a copy on two neighboring workers, and one in the shared directory. */
+  private static SimulatedCluster startCluster(Simulation simulation) throws Exception {
+    return new SimulatedCluster(
+        simulation,
+        WORKER_COUNT,
+        workerIndex -> {
+          Map<String, String> textsByName = new TreeMap<>();
+          for (int index = 0; index < PART_COUNT; index++) {
+            String name = "/part-%02d.csv".formatted(index);
+            List<String> lines = PARTS.get(index).lines().toList();
+            int rowCount = index == EMPTY_PART_INDEX ? 0 : lines.size() - 1 - index % 11;
+            String text = String.join("\n", lines.subList(0, 1 + rowCount)) + "\n";
+            textsByName.put("shared" + name, text);
+            if (Math.floorMod(index - workerIndex, WORKER_COUNT) < 2) {
+              textsByName.put("own" + name, text);
+            }
+          }
+          return textsByName;
+        });
+  }
+
+  private static String getRequestId(String location) {
+    return location.substring(location.lastIndexOf('/') + 1);
+  }
+
+  private static List<String> runJob(SimulatedCluster cluster, String type, String location)
+      throws InterruptedException {
+    JobSpecBuilder spec = JobSpec.builder(type, location);
+    if (type.equals("kmeans")) {
+      spec.parameters(Map.of("k", "20", "list_assignments", "true"))
+          .inputOptions(InputOptions.builder().columns(List.of("source", "target")).build());
+    }
+    return Workload.listDigests(cluster.runJob(getRequestId(location), spec.build()));
+  }
+
+  private static long sumCounts(SimulatedCluster cluster, NodeCounter counter, String label)
+      throws Exception {
+    long count = 0;
+    for (WorkerHost worker : cluster.getWorkers()) {
+      count +=
+          worker.getProcess().submitTask(counter::getCountsByLabel).get().getOrDefault(label, 0L);
+    }
+    return count;
+  }
+}
