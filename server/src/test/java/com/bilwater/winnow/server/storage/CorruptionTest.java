@@ -160,6 +160,21 @@ class CorruptionTest extends StorageFixture {
     assertThat(store.getBlocks()).isEmpty();
   }
 
+  /** Each inventory makes this call, and a large disk is verified for minutes. */
+  @Test
+  @Timeout(60)
+  void waitsForAnUnfinishedVerificationShareOneDeadline() throws Exception {
+    var store = new BlockStore(new BlockDirectory(damaged.directory, Long.MAX_VALUE), damaged);
+    var buffers = new BufferPool(PageFormat.MAX_PAGE_BYTES, 1);
+    try (var _ = buffers.acquireBuffer();
+        var verifier = new BlockVerifier(store, buffers, BlockVerifier.SCRUB_INTERVAL)) {
+      for (int count = 0; count < 1000; count++) {
+        verifier.awaitRecovery(Duration.ofMillis(100));
+      }
+      assertThat(store.getBlocks()).singleElement().matches(block -> !block.isVerified());
+    }
+  }
+
   @Test
   void unreadableReplicaIsNotCountedAndIsKeptUntilItsJobIsDeleted() throws IOException {
     // Opening a directory succeeds, and reading it fails.

@@ -37,6 +37,8 @@ public final class BlockVerifier implements AutoCloseable {
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
 
+  private final long recoveryStartNanos = runtime.getTimeNanos();
+
   /** The checks of many jobs would otherwise take all buffers from the requests of tasks. */
   private final Semaphore checkPermits = new Semaphore(MAX_CONCURRENT_CHECKS, true);
 
@@ -63,9 +65,15 @@ public final class BlockVerifier implements AutoCloseable {
             });
   }
 
-  /** Waits at most {@code timeout} until all files found at start are verified. */
-  public void awaitRecovery(Duration timeout) {
-    Waits.awaitCompletion(recovery, timeout);
+  /**
+   * Waits until all files found at start are verified, or their verification has run for {@code
+   * maxDuration}.
+   */
+  public void awaitRecovery(Duration maxDuration) {
+    Duration timeout = maxDuration.minusNanos(runtime.getTimeNanos() - recoveryStartNanos);
+    if (timeout.isPositive()) {
+      Waits.awaitCompletion(recovery, timeout);
+    }
   }
 
   /** Throws {@link MissingBlockException}, and deletes the block, if it is corrupt. */
