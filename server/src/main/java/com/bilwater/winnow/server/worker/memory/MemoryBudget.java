@@ -127,8 +127,8 @@ public record MemoryBudget(
         "-Xmx" + heapBytes / MEBIBYTE + "m",
         "-Xmn" + Math.min(heapBytes / MEBIBYTE * 2 / 9, 128) + "m",
         "-Xss512k",
-        // The JDK's class archive is resident as a whole, and a worker uses only part of it.
-        "-Xshare:off",
+        // The JDK's class archive shortens a restart, but is resident as a whole.
+        reserveScarce ? "-Xshare:off" : "-Xshare:auto",
         // The parallel collector has 3 MiB of queues per core.
         coreCount > 2 && !reserveScarce ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
         "-XX:ActiveProcessorCount=" + coreCount,
