@@ -10,6 +10,8 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,19 +101,19 @@ class LargeLoadTest extends ScriptedScenario {
   }
 
   /** Gives 8 workers equal parts, so that their loads and scans end at about the same time. */
-  private void submitEvenLoad() {
+  private void submitEvenLoad(int scanCount) {
     startCluster(new SimulatedCluster.Topology(8, 1, 0, 3, LARGE_DISK_BYTES));
     SimulatedInput input =
         new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 8 * 120_000_000L, 96, 26);
     for (int index = 0; index < 96; index++) {
       input.setHolders(index, List.of(cluster.addresses.get(index % 8)));
     }
-    job = cluster.submitJob(new JobShape(1, 24, 1, 1, false, 8), input, 1, 0);
+    job = cluster.submitJob(new JobShape(1, scanCount, 1, 1, false, 8), input, 1, 0);
   }
 
   @Test
   void successorSpreadsTheDeferredCopiesOfEachWriter() {
-    submitEvenLoad();
+    submitEvenLoad(24);
     waitUntil("the scans start", () -> !getStartedAttempts(_ -> true).isEmpty());
     getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
     waitForAcceptance();
@@ -141,7 +143,7 @@ class LargeLoadTest extends ScriptedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void driverOrdersNoCopyFromOrToAWorkerThatStillLoads(boolean driverHostRestarted) {
-    submitEvenLoad();
+    submitEvenLoad(24);
     waitUntil("the load starts", () -> findWorkers(TaskWork.LoadInput.class).findAny().isPresent());
     String hostAddress = getDriverHost().address;
     String address =
@@ -168,6 +170,37 @@ class LargeLoadTest extends ScriptedScenario {
                 sent.message() instanceof BlockMessage.StoreBlock store
                     && store.sourceAddresses().contains(address) != sent.target().equals(address))
         .isEmpty();
+    assertJobSucceeds();
+  }
+
+  @Test
+  void onlyTheFirstScanOfARestartedWorkerIsDuplicatedAtOnce() {
+    submitEvenLoad(8);
+    waitUntil("the load starts", () -> findWorkers(TaskWork.LoadInput.class).findAny().isPresent());
+    List<SimulatedWorker> workers = new ArrayList<>(cluster.getWorkers());
+    workers.remove(getDriverHost());
+    SimulatedWorker victim = workers.getFirst();
+    // This load ends last, so the other workers copy their blocks before the scans.
+    workers.getLast().slowdownFactor = 2;
+    waitUntil(
+        "the victim has sent copies",
+        () ->
+            countStoreRequests(sent -> sent.source().equals(victim.address) && !isLocal(sent))
+                >= 80);
+    victim.killProcess();
+    waitUntil("the scans start", () -> !getStartedAttempts(_ -> true).isEmpty());
+    loop.advanceTime(20_000);
+    sentMessages.clear();
+    cluster.restartWorker(victim);
+    waitUntil("the remaining scans start", () -> !getStartedAttempts(_ -> true).isEmpty());
+    loop.advanceTime(500);
+
+    List<String> labels = getStartedAttempts(_ -> true).stream().map(Attempt::label).toList();
+    String coldLabel =
+        labels.get(findWorkers(TaskWork.Compute.class).toList().indexOf(victim.address));
+    assertThat(labels)
+        .filteredOn(label -> Collections.frequency(labels, label) > 1)
+        .containsExactly(coldLabel, coldLabel);
     assertJobSucceeds();
   }
 

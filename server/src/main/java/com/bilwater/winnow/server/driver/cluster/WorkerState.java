@@ -48,6 +48,7 @@ public final class WorkerState {
   /** Whether it is degraded while the job can do without it. */
   private boolean excluded;
 
+  private boolean cold;
   private boolean fallbackTarget;
   private boolean overloaded;
   private long lastHealthyMillis;
@@ -106,6 +107,7 @@ public final class WorkerState {
   /** Applies a change of the cluster's membership. */
   void updateMembership(WorkerInfo newInfo) {
     inventoried &= info.incarnation() == newInfo.incarnation() && !isDown();
+    cold |= info.incarnation() != newInfo.incarnation();
     info = newInfo;
   }
 
@@ -279,6 +281,18 @@ public final class WorkerState {
 
   public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
+  }
+
+  /**
+   * Returns whether it has restarted, and run no attempt since. The new process has no compiled
+   * code, and verifies the whole of each earlier block before it reads a page.
+   */
+  public boolean isCold() {
+    return cold;
+  }
+
+  public void markWarm() {
+    cold = false;
   }
 
   public void addAttempts(JobActivity activity, int attemptCount) {

@@ -76,6 +76,9 @@ final class AttemptTable {
     load.attempts.remove(attempt);
     load.usedSlotCount -= attempt.slotCount;
     attempt.worker.addAttempts(attempt.activity, -1);
+    if (status.runMillis() > 0) {
+      attempt.worker.markWarm();
+    }
     if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
       // The peak of held records includes these blocks beside the attempt's buffers.
       registerStreams(attempt, requireNonNull(status.output()));

@@ -86,6 +86,13 @@ public sealed class RunTask extends Task permits DigestTask {
   }
 
   @Override
+  boolean hasMostBlocksElsewhere(WorkerState worker) {
+    Set<Block> blocks = getInputBlocks();
+    return 2 * blocks.stream().filter(block -> block.getHolders().equals(List.of(worker))).count()
+        < blocks.size();
+  }
+
+  @Override
   boolean hasReliableInputs() {
     return getInputBlocks().stream().allMatch(Block::hasReliableHolder);
   }

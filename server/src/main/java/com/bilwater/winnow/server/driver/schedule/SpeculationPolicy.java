@@ -182,6 +182,7 @@ final class SpeculationPolicy {
         && task.attempts.size() < (suspect || ignoresOptional ? MAX_CONCURRENT_ATTEMPTS : 2)
         && (suspect
             || ((task.critical || workers.isChurning()) && !shuffleReplication.isCopying())
+            || isColdScan(attempt)
             || getTimes(task.stage).isStraggler(attempt, now))
         && attempts.launchAttempt(
             task,
@@ -193,6 +194,16 @@ final class SpeculationPolicy {
       task.critical = false;
     }
     duplicateOnWriter(task);
+  }
+
+  /**
+   * Returns whether {@code attempt} is a long scan on a restarted worker, which a duplicate would
+   * read mostly from other holders.
+   */
+  private static boolean isColdScan(TaskAttempt attempt) {
+    return attempt.worker.isCold()
+        && attempt.task.getWorkBytes() >= MIN_LOCAL_SCAN_BYTES
+        && attempt.task.hasMostBlocksElsewhere(attempt.worker);
   }
 
   /**

@@ -181,6 +181,11 @@ public abstract class Task {
     return stage.durable;
   }
 
+  /** Returns whether it reads blocks, most of which have a holder other than {@code worker}. */
+  boolean hasMostBlocksElsewhere(WorkerState worker) {
+    return false;
+  }
+
   /** Returns whether a rerun has replaced one of its inputs. */
   boolean hasReplacedInput() {
     return false;
