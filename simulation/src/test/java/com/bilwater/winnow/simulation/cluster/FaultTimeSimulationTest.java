@@ -17,6 +17,8 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Bounds the virtual time that a fault adds to a job on real nodes. Each worker has the only copy
@@ -108,6 +110,27 @@ class FaultTimeSimulationTest {
             });
 
     trial.assertDelayIsBelow(new Trial(syncLatency, Duration.ZERO, _ -> {}), Duration.ofSeconds(3));
+  }
+
+  /** The periodic probe of the host, once per second, cannot be due soon after both times. */
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 2000})
+  void brokenConnectionStartsTheReplacementOfAKilledDriver(int faultMillis) {
+    List<Boolean> replaced = new ArrayList<>();
+    Trial trial =
+        new Trial(
+            Duration.ofMillis(2),
+            Duration.ofMillis(faultMillis),
+            running -> {
+              WorkerHost host = running.cluster.findDriverHost("job");
+              host.getProcess().kill();
+              NodeRuntime.getCurrent().parkNanos(Duration.ofMillis(300).toNanos());
+              replaced.add(!running.cluster.findDriverHost("job").equals(host));
+              host.startProcess();
+            });
+
+    assertThat(trial.digest).isNotEmpty();
+    assertThat(replaced).containsExactly(true);
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * longer.
  *
  * <p>A worker that accepts no requests may still send heartbeats, and its drivers would then hold
- * their leases without progress. So the hosts of drivers are probed even while they are punctual.
+ * their leases without progress. So the hosts of drivers are probed even while they are punctual,
+ * and at once when their connection breaks.
  */
 public final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -201,6 +203,22 @@ public final class FailureDetector {
         || getSilenceMillis(worker) > getTimeouts().getStallMillis(liveness.isDriverHost());
   }
 
+  /** Makes the next check probe the answering hosts of drivers among {@code addresses}. */
+  public void recordDisconnects(Set<String> addresses) {
+    for (WorkerEntry worker : workers.getEntries()) {
+      Liveness liveness =
+          addresses.contains(worker.getInfo().address())
+              ? livenessByProcess.get(worker.getProcess())
+              : null;
+      if (liveness != null
+          && liveness.hostProbeAnswered
+          && liveness.nextHostProbeMillis != Long.MAX_VALUE) {
+        liveness.nextHostProbeMillis = Long.MIN_VALUE;
+        nextScanMillis = Long.MIN_VALUE;
+      }
+    }
+  }
+
   /** Probes late workers, hosts of drivers without limit, and declares silent ones down. */
   public void checkWorkers(Predicate<WorkerProcess> isDriverHost) {
     long nowMillis = environment.getTimeMillis();
@@ -340,6 +358,7 @@ public final class FailureDetector {
           boolean firstRefusal =
               liveness.failedHostProbeCount == 0 && reply.equals(new Message.Unreachable(false));
           liveness.nextHostProbeMillis = firstRefusal ? checkMillis : nextProbeMillis;
+          nextScanMillis = firstRefusal ? checkMillis : nextScanMillis;
           liveness.hostProbeAnswered = !(reply instanceof Message.Unreachable);
           liveness.failedHostProbeCount =
               liveness.hostProbeAnswered ? 0 : liveness.failedHostProbeCount + 1;

@@ -31,6 +31,7 @@ import com.bilwater.winnow.server.coordinator.repair.ReplicaAudit;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,11 @@ public final class Leader {
     initializeCluster();
     detector.checkWorkers(supervisor::isDriverHost);
     detector.checkHealth(supervisor.getActiveJobCount() > 0);
+  }
+
+  /** Records the workers' addresses to which this coordinator's connection has broken. */
+  public void recordDisconnects(Set<String> addresses) {
+    detector.recordDisconnects(addresses);
   }
 
   private void initializeCluster() {

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -77,6 +78,9 @@ public final class CoordinatorService implements AutoCloseable {
   /** Lets one request at a time wait for the monitor, so the log never queues behind thousands. */
   private final ReentrantLock requestLock = new ReentrantLock();
 
+  /** The workers' addresses whose connection has broken since the last check. */
+  private final Set<String> disconnectedAddresses = ConcurrentHashMap.newKeySet();
+
   private final RegistrationQuorum registrationQuorum;
   private final ContinuityGuard continuity;
   private final SettingsOverrides configuredSettings;
@@ -116,6 +120,7 @@ public final class CoordinatorService implements AutoCloseable {
     continuity = new ContinuityGuard(catalog, log, registrationQuorum);
     this.algorithms = algorithms;
     this.workerClient = workerClient;
+    workerClient.addDisconnectListener(disconnectedAddresses::add);
     var _ =
         eventThread.scheduleWithFixedDelay(
             () -> runEvent(this::runChecks),
@@ -362,6 +367,11 @@ public final class CoordinatorService implements AutoCloseable {
 
   private void runChecks() {
     Leader current = updateLeader();
+    Set<String> addresses = Set.copyOf(disconnectedAddresses);
+    disconnectedAddresses.removeAll(addresses);
+    if (current != null && !addresses.isEmpty()) {
+      current.recordDisconnects(addresses);
+    }
     if (current != null && continuity.isRolledBack()) {
       current.checkWorkers();
     } else if (current != null) {
