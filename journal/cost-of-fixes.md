@@ -23,7 +23,7 @@ The series ran on different machines, so their differences may be noise. Each bu
 
 The medians differ by 1.03x and 0.99x, well inside the ranges. Two counters rose beyond their ranges, and neither was profiled:
 
-- The workers' fsyncs rose from 5,793 to 7,354 per night, probably because witnesses now confirm each submission (bug 536).
+- The workers' fsyncs rose from 5,793 to 7,354 per night, because of the witnesses of bug 536 ([measured since](witness-fsyncs.md)).
 - The client's CPU time rose from 5.45 to 6.92 s. One candidate is the extra serialization of each offer (bug 626).
 
 A second series with the same command, on a noisier machine, covers the later fixes too. Every result was valid.

@@ -18,7 +18,7 @@ The version does not travel in the call itself, because a leader that has not ch
 
 **Tests.** Two scenarios of `RollbackSimulationTest`. Three tests submitted a job that no worker could store. `ClusterCommandsIT` now pauses its workers after the submission, `WebPageIT` removes its dead ones first, and `CatalogHistoryTest` makes another change.
 
-**Cost.** While more than half of the workers are down, submissions get status 503 until they return or are removed. A submission, and the first read after a change, wait for one call, one heartbeat and two fsyncs on half of at most 16 workers.
+**Cost.** While more than half of the workers are down, submissions get status 503 until they return or are removed. A submission, and the first read after a change, wait for one call, one heartbeat and [one fsync](../../witness-fsyncs.md) on half of at most 16 workers.
 Drivers and tasks wait for nothing. There is one new message, and no stored format changes.
 
 ## Workers that join
@@ -48,7 +48,7 @@ Waiting is no remedy: "the larger zone is lost for good" and "it returns beside 
 **What remains.** A catalog without groups, which precedes the first workers, equals that of a new cluster. `cluster remove` is the operator's statement that a worker does not return with its old disk.
 An emptied worker counts toward a restart's majority like one that has rolled back.
 
-**Tests.** `RollbackSimulationTest` has the former expected failure, both other forms, a replacement of every worker with a rollback to each join, and a growth from 1 to 40 workers.
+**Tests.** `RollbackSimulationTest` has the former expected failure, both other forms, a replacement of every worker with a rollback to each join, and a growth from 1 to 40 workers. With real processes, the symptom shows at b6e0910d and not with the fix.
 
 **Cost.** A join or a drain adds two log entries with the workers' ids, and one fsync on each witness. Concurrent joins share them. The snapshot's header has one more component.
 If most of a small cluster's workers die within about 100 ms of a join, submissions wait for them or their removal.
