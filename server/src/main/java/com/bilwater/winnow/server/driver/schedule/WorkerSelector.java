@@ -68,6 +68,7 @@ final class WorkerSelector {
   /** With a lower mean replica count, most of an input has no second replica. */
   private static final double MAX_ONLY_HOLDER_REPLICAS = 1.5;
 
+  private static final double HOST_SLOT_COST = 0.6;
   private static final double IDLE_BONUS = 0.4;
   private static final double EMPTY_BONUS = 1;
   private static final double CONNECTED_BONUS = 0.5;
@@ -504,6 +505,7 @@ final class WorkerSelector {
     // The job waits for a result's digest as for a critical task.
     boolean longDigest = !task.stage.writesBlocks && task.getWorkBytes() >= MIN_LONG_DIGEST_BYTES;
     double slowdownWeight = task.critical || longDigest ? CRITICAL_SLOWDOWN_WEIGHT : 0;
+    Map<String, Integer> slotCountsByHost = countUsedSlotsByHost(task.getRequiredWorkers());
     int start = context.random.nextInt(candidates.size());
     WorkerState best = candidates.get(start);
     double bestCost = Double.POSITIVE_INFINITY;
@@ -520,6 +522,9 @@ final class WorkerSelector {
                       + (placement.isMachineAvoided(worker) ? 1 : 0)
                       + (mayNotReachStore(task, worker) ? 1 : 0)
                       + (reachesInput(task, worker) ? 0 : 1));
+      if (slotCountsByHost.size() > 1) {
+        cost += HOST_SLOT_COST * slotCountsByHost.getOrDefault(worker.getInfo().getHostName(), 0);
+      }
       if (localBytes.containsKey(worker)) {
         cost -= localityBonus * localBytes.getOrDefault(worker, 0L) / workBytes;
         cost -= wideStage && worker.index == task.inputLocalityGroup ? WRITER_BONUS : 0;
@@ -543,6 +548,16 @@ final class WorkerSelector {
         && holdsInput(task, worker)
         && localBytes.values().stream().mapToLong(Long::longValue).sum()
             < MAX_ONLY_HOLDER_REPLICAS * task.getWorkBytes();
+  }
+
+  /** Workers with one host name share its cores. Returns no entry if no two {@code holders} do. */
+  private Map<String, Integer> countUsedSlotsByHost(List<WorkerState> holders) {
+    Map<String, Integer> slotCounts = new HashMap<>();
+    for (WorkerState holder : holders) {
+      slotCounts.merge(
+          holder.getInfo().getHostName(), loads.getValue(holder).usedSlotCount, Integer::sum);
+    }
+    return slotCounts.size() < holders.size() ? slotCounts : Map.of();
   }
 
   /** Returns whether an attempt that uses an external store is slow or failed in the same rack. */
