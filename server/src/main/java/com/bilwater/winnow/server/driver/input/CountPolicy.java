@@ -33,6 +33,9 @@ final class CountPolicy {
   /** The copy of a task's output, and as much again. */
   private static final double COPIES_PER_TASK = 2;
 
+  /** A block takes only part of a share, and a task's output should fit one block. */
+  private static final double MIN_OUTPUTS_PER_SHARE = 1.75;
+
   private CountPolicy() {}
 
   private static boolean isRemote(SourceSet sources) {
@@ -64,7 +67,12 @@ final class CountPolicy {
     // The shares are proportional to the input, so they hold for bytes as for records.
     long shareBytes = RecordCap.create(fraction, byteCount, machineCount).storedRecords();
     long splitCount =
-        (long) Math.ceil(COUNTED_SHARE_MARGIN * outputsPerWriter * (double) byteCount / shareBytes);
+        (long)
+            Math.ceil(
+                COUNTED_SHARE_MARGIN
+                    * Math.max(MIN_OUTPUTS_PER_SHARE, outputsPerWriter)
+                    * (double) byteCount
+                    / shareBytes);
     return groups.stream().limit(splitCount).toList();
   }
 
