@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A load in which every core parses for seconds. */
 class LargeLoadTest extends ScriptedScenario {
@@ -29,9 +28,6 @@ class LargeLoadTest extends ScriptedScenario {
 
   /** On 1,000 workers, the requests probably delay the driver until attempts time out. */
   @Test
-  @ExpectedToFail(
-      value = "The counted splits prove too small a cap for the first tasks",
-      withExceptions = AssertionError.class)
   void fewWorkersRequestAGrantAtTheStartOfAWideLoad() {
     int machineCount = 1000;
     startCluster(new SimulatedCluster.Topology(machineCount, 1, 0, 1, LARGE_DISK_BYTES));

@@ -36,6 +36,9 @@ final class CountPolicy {
   /** A block takes only part of a share, and a task's output should fit one block. */
   private static final double MIN_OUTPUTS_PER_SHARE = 1.75;
 
+  /** The second task of a slot is queued on its worker at once, and so gets the first cap too. */
+  private static final int FIRST_TASKS_PER_SLOT = 2;
+
   private CountPolicy() {}
 
   private static boolean isRemote(SourceSet sources) {
@@ -60,7 +63,8 @@ final class CountPolicy {
         || byteCount > MAX_WHOLE_SPLIT_BYTES * groups.size()) {
       return List.of();
     }
-    double firstTasksPerMachine = (double) Math.min(groups.size(), slotCount) / machineCount;
+    double firstTasksPerMachine =
+        (double) Math.min(groups.size(), (long) FIRST_TASKS_PER_SLOT * slotCount) / machineCount;
     // The machines without a task take their part of the copies.
     double outputsPerWriter =
         Math.max(1, firstTasksPerMachine) + COPIES_PER_TASK * firstTasksPerMachine;
