@@ -20,7 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Consecutive parts are on different workers, and one task loads all parts of its holders. */
 class InterleavedLoadSimulationTest {
   private static final int WORKER_COUNT = 6;
-  private static final int PART_COUNT = 60;
+
+  /** Fewer would share one or two tasks that read them remotely. */
+  private static final int PART_COUNT = 600;
+
   private static final int EMPTY_PART_INDEX = 7;
   private static final int KILL_COUNT = 6;
   private static final Duration RESTART_DELAY = Duration.ofSeconds(5);
@@ -30,7 +33,7 @@ class InterleavedLoadSimulationTest {
 
   /** The columns are edges, or the coordinates of points. */
   private static final List<String> PARTS =
-      List.copyOf(ClusterSimulationTest.generateEdges(500, PART_COUNT, 50).values());
+      List.copyOf(ClusterSimulationTest.generateEdges(500, PART_COUNT, 12).values());
 
   @ParameterizedTest
   @ValueSource(strings = {"kmeans", "msf", "matching"})
@@ -43,7 +46,7 @@ class InterleavedLoadSimulationTest {
 
           assertThat(sumCounts(cluster, NodeCounter.SENT_REQUESTS, "ReadPart"))
               .as("only the inspection reads remote parts")
-              .isLessThan(PART_COUNT / 4);
+              .isLessThan(PART_COUNT / 2);
           assertThat(sumCounts(cluster, NodeCounter.STARTED_ATTEMPTS, "LoadInput"))
               .isEqualTo(WORKER_COUNT);
           assertThat(digests).isEqualTo(runJob(cluster, type, SHARED_DIRECTORY));
@@ -99,7 +102,7 @@ class InterleavedLoadSimulationTest {
         workerIndex -> {
           Map<String, String> textsByName = new TreeMap<>();
           for (int index = 0; index < PART_COUNT; index++) {
-            String name = "/part-%02d.csv".formatted(index);
+            String name = "/part-%03d.csv".formatted(index);
             List<String> lines = PARTS.get(index).lines().toList();
             int rowCount = index == EMPTY_PART_INDEX ? 0 : lines.size() - 1 - index % 11;
             String text = String.join("\n", lines.subList(0, 1 + rowCount)) + "\n";

@@ -17,6 +17,9 @@ final class SplitPolicy {
   /** Leaves a margin for splits with shorter rows. */
   private static final double MAX_FILLED_SHARE = 0.8;
 
+  /** More tasks with local parts than this, per task with remote ones, would widen every round. */
+  private static final int MAX_LOCAL_TASK_RATIO = 2;
+
   private SplitPolicy() {}
 
   /**
@@ -57,23 +60,22 @@ final class SplitPolicy {
       SourceSet sources, long taskBytes, int slotCount, long maxTaskCount, boolean interleavable) {
     long groupBytes = Math.max(taskBytes, 2 * sources.countBytes() / maxTaskCount);
     List<List<SourceSet.FileRange>> groups = sources.splitFiles(groupBytes);
-    int minSavedCount = MIN_SAVED_TASK_COUNT;
+    int maxInterleavedCount = groups.size() - MIN_SAVED_TASK_COUNT;
+    if (groups.size() > Math.max(MIN_SAVED_TASK_COUNT, 2L * slotCount)) {
+      List<List<SourceSet.FileRange>> combined =
+          sources.splitFiles(
+              groupBytes, Math.min(groupBytes / 2, TaskWork.SourceFile.MAX_SMALL_PART_BYTES));
+      groups = groups.size() - combined.size() >= MIN_SAVED_TASK_COUNT ? combined : groups;
+    }
     // The driver keeps an entry for each interleaved part, and numbers only whole ones.
     if (interleavable
         && sources.parts().size() <= maxTaskCount
         && groups.stream().flatMap(List::stream).allMatch(range -> range.start() == 0)) {
       List<List<SourceSet.FileRange>> interleaved = sources.splitFilesByHolders(groupBytes);
-      if (groups.size() - interleaved.size() >= MIN_SAVED_TASK_COUNT) {
-        groups = interleaved;
-        // Each of the remaining tasks has several parts, which would all become remote reads.
-        minSavedCount = Math.max(minSavedCount, groups.size() / 2);
+      if (interleaved.size()
+          <= Math.min(maxInterleavedCount, MAX_LOCAL_TASK_RATIO * groups.size())) {
+        return interleaved;
       }
-    }
-    if (groups.size() > Math.max(MIN_SAVED_TASK_COUNT, 2L * slotCount)) {
-      List<List<SourceSet.FileRange>> combined =
-          sources.splitFiles(
-              groupBytes, Math.min(groupBytes / 2, TaskWork.SourceFile.MAX_SMALL_PART_BYTES));
-      groups = groups.size() - combined.size() >= minSavedCount ? combined : groups;
     }
     return groups.size() > maxTaskCount ? sources.splitFiles(groupBytes, Long.MAX_VALUE) : groups;
   }
