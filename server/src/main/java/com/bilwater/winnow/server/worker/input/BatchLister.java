@@ -10,7 +10,6 @@ import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.worker.relay.RelayEnvironment;
 import com.bilwater.winnow.server.worker.relay.RelayTree;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -81,8 +80,6 @@ public final class BatchLister {
         view.workers().values().stream()
             .filter(worker -> worker.state() != WorkerInfo.State.DOWN)
             .toList();
-    // Workers list in this order, so the first jobs of a batch need not wait for the others.
-    queries.sort(Comparator.comparingLong(query -> query.lease().jobId()));
     tree.scatterMessages(
         view,
         List.of(

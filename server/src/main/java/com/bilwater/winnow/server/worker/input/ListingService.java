@@ -14,16 +14,14 @@ import com.bilwater.winnow.server.worker.relay.RelayTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers listing queries for the parts on this worker's disk. Each location is listed on its own,
- * so a hung mount delays the other answers only briefly. Thread-safe, and never blocks.
+ * so a hung mount delays no other answer. Thread-safe, and never blocks.
  */
 public final class ListingService {
   /** What one report may carry. Drivers fetch the rest directly, within their own heap limits. */
@@ -32,10 +30,7 @@ public final class ListingService {
   private static final int MAX_REPORTED_LISTING_BYTES = 2 << 10;
 
   /** How long finished answers wait for the other locations of their request. */
-  private static final long REPORT_DELAY_MILLIS = 150;
-
-  private static final long CONCURRENCY_DELAY_MILLIS = 200;
-  private static final int CONCURRENCY_FACTOR = 3;
+  private static final long REPORT_DELAY_MILLIS = 200;
 
   private static final int MIN_RELAY_DELAY_MILLIS = 5;
   private static final int MAX_RELAY_DELAY_MILLIS = 100;
@@ -105,34 +100,9 @@ public final class ListingService {
   /** Lists the locations of {@code request}, and reports on {@code route}. */
   public void listLocations(ListingMessage.ListLocations request, RelayMessage.Route route) {
     Report report = new Report(route, request.queries().size());
-    startListings(new ConcurrentLinkedQueue<>(request.queries()), report, worker.slotCount());
-  }
-
-  /**
-   * Lets {@code count} further listings run at once, and more after a delay. Few listings at a time
-   * answer the first queries early, while a slow or hung location delays the others only briefly.
-   */
-  private void startListings(Queue<Query> queries, Report report, int count) {
-    for (int index = 0; index < count; index++) {
-      startNextListing(queries, report);
-    }
-    if (!queries.isEmpty()) {
-      environment.scheduleAction(
-          CONCURRENCY_DELAY_MILLIS,
-          () -> startListings(queries, report, CONCURRENCY_FACTOR * count));
-    }
-  }
-
-  private void startNextListing(Queue<Query> queries, Report report) {
-    Query query = queries.poll();
-    if (query != null) {
+    for (Query query : request.queries()) {
       CompletableFuture<byte[]> listing = listingsByQuery.computeIfAbsent(query, lister);
-      var _ =
-          listing.whenComplete(
-              (_, _) -> {
-                report.addAnswer(query, listing);
-                startNextListing(queries, report);
-              });
+      var _ = listing.whenComplete((_, _) -> report.addAnswer(query, listing));
     }
   }
 
