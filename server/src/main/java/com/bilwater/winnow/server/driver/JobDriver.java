@@ -50,6 +50,10 @@ public final class JobDriver {
   private static final long SHORTAGE_DELAY_MILLIS = 5_000;
 
   private static final long MAX_ADVANCE_DELAY_MILLIS = 100;
+
+  /** Each core has another task queued then, and the driver's host needs its cores for its own. */
+  private static final long LONG_LOAD_ADVANCE_DELAY_MILLIS = 25;
+
   private static final long MAX_TICK_MILLIS = 250;
 
   private final JobServices job;
@@ -183,12 +187,13 @@ public final class JobDriver {
       return;
     }
     job.context.setAdvanceDelayMillis(
-        Math.min(
-            MAX_ADVANCE_DELAY_MILLIS,
+        Math.clamp(
             (job.workers.getRing().size()
                     + job.storage.blocks.getChangedBlocks().size()
                     + job.scheduler.countScannedTasks())
-                / SCANNED_ENTRIES_PER_MILLI));
+                / SCANNED_ENTRIES_PER_MILLI,
+            job.scheduler.isLongLoadWaiting() ? LONG_LOAD_ADVANCE_DELAY_MILLIS : 0,
+            MAX_ADVANCE_DELAY_MILLIS));
     Phase next = phase == null ? createFirstPhase() : phase;
     if (next == null) {
       return;

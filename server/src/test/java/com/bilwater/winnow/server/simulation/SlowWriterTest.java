@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-/** A long load that ends with one slow worker, which has the only copy of its parts. */
+/** The writers that end a long load: a slow worker, and the host of the driver. */
 class SlowWriterTest extends ScriptedScenario {
   private static final int MACHINE_COUNT = 32;
 
@@ -37,5 +38,28 @@ class SlowWriterTest extends ScriptedScenario {
     assertThat(getStartedAttempts(_ -> true)).hasSize(MACHINE_COUNT);
     assertThat(findWorkers(TaskWork.Compute.class)).doesNotHaveDuplicates();
     assertJobSucceeds();
+  }
+
+  /** Each pass scans all started tasks, on a host that has parts of its own to load. */
+  @Test
+  void driverStartsTheTasksOfALongLoadInAboutFortyPassesPerSecondAtMost() {
+    startCluster(new SimulatedCluster.Topology(MACHINE_COUNT, 1, 0, 3, LARGE_DISK_BYTES));
+    cluster.attemptDelayMillis = attempt -> Math.floorMod(attempt.label().hashCode() * 37, 500);
+    TreeSet<Long> launchMillis = new TreeSet<>();
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.LoadInput) {
+            launchMillis.add(loop.getTimeMillis());
+          }
+        };
+    SimulatedInput input =
+        new SimulatedInput(
+            cluster, SimulatedInput.Location.SHARED, MACHINE_COUNT * 180_000_000L, 384, 26);
+    job = cluster.submitJob(new JobShape(1, MACHINE_COUNT, 1, 1, false, 8), input, 1, 0);
+    waitUntil("the scans start", () -> getStartedAttempts(_ -> true).size() >= MACHINE_COUNT);
+
+    assertThat(launchMillis)
+        .hasSizeGreaterThan(40)
+        .allMatch(millis -> launchMillis.subSet(millis, millis + 1000).size() <= 41);
   }
 }

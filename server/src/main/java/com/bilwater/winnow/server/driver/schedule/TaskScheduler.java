@@ -264,6 +264,11 @@ public final class TaskScheduler {
     return startedTasks.size() + waitingTasks.countQueues();
   }
 
+  /** Returns whether tasks of a long load wait for workers, whose queues are then full. */
+  public boolean isLongLoadWaiting() {
+    return waitingTasks.hasLongLoad();
+  }
+
   /** Starts what can run in the stages up to {@code maxStageIndex}. */
   public void launchAttempts(int maxStageIndex) {
     long now = context.getTimeMillis();

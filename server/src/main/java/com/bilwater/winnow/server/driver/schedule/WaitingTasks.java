@@ -30,6 +30,10 @@ final class WaitingTasks {
     return queues.size();
   }
 
+  boolean hasLongLoad() {
+    return queues.keySet().stream().anyMatch(key -> key.stage().copiesDeferrable);
+  }
+
   /**
    * Removes the first task of each queue in turn, for as long as {@code launcher} accepts them. A
    * worker that owns several queues then serves each of them.
