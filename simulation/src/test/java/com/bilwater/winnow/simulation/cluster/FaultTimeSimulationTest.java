@@ -133,6 +133,32 @@ class FaultTimeSimulationTest {
     assertThat(replaced).containsExactly(true);
   }
 
+  /** Cancelling a reducer would make no room for a load task whose only holder is down. */
+  @Test
+  void reducersContinueWhenTheOnlyHolderOfAnUnacceptedPartReturns() {
+    Duration syncLatency = Duration.ofSeconds(1);
+    Trial trial =
+        new Trial(
+            syncLatency,
+            Duration.ZERO,
+            running -> {
+              while (running.firstReducers.size() < 4) {
+                NodeRuntime.getCurrent().parkNanos(Duration.ofMillis(10).toNanos());
+              }
+              assertThat(running.cluster.findJob("job").getState()).isEqualTo(JobState.LOADING);
+              List<WorkerHost> others = new ArrayList<>(running.cluster.getWorkers());
+              others.removeAll(running.firstReducers);
+              others.remove(running.cluster.findDriverHost("job"));
+              others.getFirst().getProcess().kill();
+              NodeRuntime.getCurrent().parkNanos(Duration.ofSeconds(10).toNanos());
+              others.getFirst().startProcess();
+            });
+
+    assertThat(trial.digest).isEqualTo(new Trial(syncLatency, Duration.ZERO, _ -> {}).digest);
+    assertThat(trial.duration).isGreaterThan(Duration.ofSeconds(10));
+    assertThat(trial.firstReducers).hasSize(4);
+  }
+
   @Test
   void reducersWaitOneTimeoutForAllWorkersOfASilentRack() {
     Duration syncLatency = Duration.ofMillis(2);

@@ -64,7 +64,7 @@ public final class TaskScheduler {
   /** In this pass no worker is free for a task that buffers as many records. */
   private long blockedRecords;
 
-  /** Whether this pass has found no worker for a task that restores a block. */
+  /** Whether this pass has found only occupied workers for a task that restores a block. */
   private boolean recoveryBlocked;
 
   public TaskScheduler(DriverContext context, WorkerTable workers, JobStorage storage) {
@@ -362,7 +362,7 @@ public final class TaskScheduler {
         || task.getResources(placement.getCap()).bufferedRecords() < blockedRecords) {
       List<WorkerState> freeWorkers = stealing.findFreeWorkers(task);
       if (freeWorkers.isEmpty()) {
-        recoveryBlocked |= task.isRecovery();
+        recoveryBlocked |= task.isRecovery() && selector.hasEligibleWorker(task);
         blockedRecords =
             unrestricted ? task.getResources(placement.getCap()).bufferedRecords() : blockedRecords;
         reportMissingWorkers(task);

@@ -146,7 +146,7 @@ final class WaitingReaders {
    * Returns a reader to cancel, or null. A waiting reader keeps its core, memory and buffered
    * records, which a rerun may need.
    *
-   * @param recoveryBlocked whether this pass has found no worker for a task that restores a block
+   * @param recoveryBlocked whether a task that restores a block has found only occupied workers
    */
   @Nullable TaskAttempt findObstacle(boolean recoveryBlocked, Collection<Task> startedTasks) {
     List<TaskAttempt> waiting = readers.keySet().stream().filter(this::isWaiting).toList();
