@@ -32,6 +32,8 @@ public final class TaskOutputWriter implements AutoCloseable {
   /** The capped records of all streams that wait for a remote write. */
   private long unsentRecords;
 
+  private long borrowedRecords;
+
   public TaskOutputWriter(
       GrantCursor cursor,
       GrantClient grantClient,
@@ -91,6 +93,11 @@ public final class TaskOutputWriter implements AutoCloseable {
     return cursor.getWriteBufferRecords();
   }
 
+  /** Adds {@code recordCount} records, which the attempt has borrowed, to the write buffer. */
+  public void extendWriteBuffer(long recordCount) {
+    borrowedRecords = recordCount;
+  }
+
   /** Returns the remote targets that could not be written. */
   public List<ReplicaFailure> getReplicaFailures() {
     return sinks.getFailures();
@@ -143,7 +150,7 @@ public final class TaskOutputWriter implements AutoCloseable {
    */
   boolean addUnsentRecords(long recordCount) {
     unsentRecords += recordCount;
-    return unsentRecords > cursor.getWriteBufferRecords();
+    return unsentRecords > cursor.getWriteBufferRecords() + borrowedRecords;
   }
 
   private final class RunWriter implements RecordWriter {

@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.server.storage.AttemptBuffers;
@@ -29,6 +30,7 @@ import com.bilwater.winnow.stores.source.InputStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Executes each kind of {@link TaskWork} against the worker's storage and input stores. */
 public final class WorkExecutor implements AttemptExecutor {
@@ -104,13 +106,25 @@ public final class WorkExecutor implements AttemptExecutor {
     try (AttemptBuffers buffers = storage.reserveBuffers(context.getLease(), attempt, output);
         session;
         output) {
-      session.extendPrefetch(buffers.getPrefetchRecords(), getInputs(attempt.work()));
+      long writerRecords = computeWriterRecords(attempt.grant(), buffers.getPrefetchRecords());
+      output.extendWriteBuffer(writerRecords);
+      session.extendPrefetch(
+          buffers.getPrefetchRecords() - writerRecords, getInputs(attempt.work()));
       return output.finishOutput(executeWork(context, memory, session, output));
     } finally {
       List<ReplicaFailure> failures = new ArrayList<>(session.getReplicaFailures());
       failures.addAll(output.getReplicaFailures());
       context.setReplicaFailures(failures);
     }
+  }
+
+  /** Returns the part of {@code borrowedRecords} with which a remote block takes one round trip. */
+  private static long computeWriterRecords(@Nullable WriteGrant grant, long borrowedRecords) {
+    long missingRecords =
+        grant == null || grant.ranges().size() < 2
+            ? 0
+            : grant.maxBlockRecords() - grant.writeBufferRecords();
+    return missingRecords > 0 && missingRecords <= borrowedRecords / 2 ? missingRecords : 0;
   }
 
   private static List<TaskWork.LocatedRun> getInputs(TaskWork work) {

@@ -181,6 +181,20 @@ class TaskOutputWriterTest extends StorageFixture {
   }
 
   @Test
+  void sendsABlockAtOnceWithBorrowedRecords() throws IOException {
+    TestNode target = startNode();
+
+    maxBlockRecords = 90;
+    writeBufferRecords = 20;
+    try (TaskOutputWriter output = openOutput(startNode(), target)) {
+      output.extendWriteBuffer(70);
+      writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 110, 10);
+
+      assertThat(target.writtenRecordCounts).containsExactly(90L);
+    }
+  }
+
+  @Test
   void fillsEachTargetToItsShareAndReportsTheRefusals() throws IOException {
     TestNode writer = startNode();
     TestNode first = startNode();
