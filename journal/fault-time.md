@@ -61,7 +61,7 @@ The local times are from 4 TLS workers of 2 GiB with a core each, and a forest o
 With the driver's host killed during the load, that job took 9.5, 9.8 and 10.7 s against 10.9, 9.6 and 11.4. Healthy, it took 5.1 to 8.5 s.
 
 With a fifth of the night on 33 machines, one run each: bd7c3690 took 46.6 s with faults and 38.2 s without, and b6e0910d 53.4 and 42.9 s. The host was killed at 6 s in the first and at 9 s in the second.
-An intermediate version took 50.8 and 36.5 s, in the night whose merges were cancelled.
+An intermediate version took 50.8 and 36.5 s, in the night whose merges were cancelled. A later one with all these changes took 66.9 and 54.4 s; its merge had not started when the rack failed.
 
 What remains:
 
