@@ -14,9 +14,14 @@ import java.util.Arrays;
  * journal/msf-ascending-joins.md.
  */
 final class AscendingJoiner {
+  /** The edges of a larger batch conflict more often, and their entries leave the TLB. */
+  private static final int BATCH_EDGES = 512;
+
   private final UnionFind components;
   private final VertexTable vertices;
   private final ConcurrentLinker linker;
+  private final int[] lowerSlots = new int[EdgeBatch.MAX_CAPACITY];
+  private final int[] higherSlots = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] lowerValues = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] higherValues = new int[EdgeBatch.MAX_CAPACITY];
 
@@ -32,25 +37,34 @@ final class AscendingJoiner {
     linker = new ConcurrentLinker(components);
   }
 
-  /** Joins {@code edgeCount} edges, and overwrites both arrays. */
-  void joinSlots(int[] lowerSlots, int[] higherSlots, int edgeCount) {
+  /** Joins the first {@code count} edges of two columns. */
+  void joinSlots(int[] lowerColumn, int[] higherColumn, int count) {
+    for (int start = 0; start < count; start += BATCH_EDGES) {
+      int edgeCount = Math.min(BATCH_EDGES, count - start);
+      System.arraycopy(lowerColumn, start, lowerSlots, 0, edgeCount);
+      System.arraycopy(higherColumn, start, higherSlots, 0, edgeCount);
+      joinBatch(edgeCount);
+    }
+  }
+
+  private void joinBatch(int edgeCount) {
     int count = edgeCount;
     vertices.getValues(lowerSlots, count, lowerValues);
     vertices.getValues(higherSlots, count, higherValues);
     linker.markUnseenVertices(lowerSlots, lowerValues, count);
-    count = selectDifferentParents(lowerSlots, higherSlots, count);
+    count = selectDifferentParents(count);
     // Links lead to lower slots, so each of these roots is below its edge's higher endpoint.
     components.findRoots(lowerSlots, lowerValues, count);
-    int childCount = separateUnseenVertices(lowerSlots, higherSlots, count);
+    int childCount = separateUnseenVertices(count);
     vertices.exchangeValues(children, childCount, unseenValues, links, previousValues);
-    count = appendFailedLinks(lowerSlots, higherSlots, childCount, count - childCount);
+    count = appendFailedLinks(childCount, count - childCount);
     components.findRoots(higherSlots, higherValues, count);
-    linker.joinRoots(lowerSlots, higherSlots, selectDifferentRoots(lowerSlots, higherSlots, count));
+    linker.joinRoots(lowerSlots, higherSlots, selectDifferentRoots(count));
   }
 
   /**
-   * Joins {@code count} distinct slots to the set of {@code root}, and overwrites them. Other
-   * threads may only call this, for other slots, so an unseen slot needs no atomic operation.
+   * Joins {@code count} distinct slots to the set of {@code root}. Other threads may only call
+   * this, for other slots, so an unseen slot needs no atomic operation.
    */
   void joinMembers(int root, int[] slots, int count) {
     vertices.getValues(slots, count, higherValues);
@@ -59,9 +73,9 @@ final class AscendingJoiner {
     vertices.setValues(children, childCount, links);
     components.addSeenVertices(childCount);
     int seenCount = selectOtherLinks(slots, count, ~root);
-    components.findRoots(slots, higherValues, seenCount);
-    Arrays.fill(links, 0, seenCount, root);
-    linker.joinRoots(links, slots, selectDifferentRoots(links, slots, seenCount));
+    components.findRoots(higherSlots, higherValues, seenCount);
+    Arrays.fill(lowerSlots, 0, seenCount, root);
+    linker.joinRoots(lowerSlots, higherSlots, selectDifferentRoots(seenCount));
   }
 
   private int selectUnseenSlots(int[] slots, int count) {
@@ -73,19 +87,19 @@ final class AscendingJoiner {
     return selectedCount;
   }
 
-  /** Keeps the slots whose values were neither 0 nor {@code link}, and returns their count. */
+  /** Selects the slots whose values were neither 0 nor {@code link}, and returns their count. */
   private int selectOtherLinks(int[] slots, int count, int link) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
       int value = higherValues[index];
-      slots[selectedCount] = slots[index];
+      higherSlots[selectedCount] = slots[index];
       higherValues[selectedCount] = value;
       selectedCount += UnionFind.countDifferent(value, link) - UnionFind.countUnseen(value);
     }
     return selectedCount;
   }
 
-  private int selectDifferentParents(int[] lowerSlots, int[] higherSlots, int count) {
+  private int selectDifferentParents(int count) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
       int lowerSlot = lowerSlots[index];
@@ -102,7 +116,7 @@ final class AscendingJoiner {
   }
 
   /** Moves the edges of unseen higher endpoints to {@link #children}, and returns their count. */
-  private int separateUnseenVertices(int[] lowerSlots, int[] higherSlots, int count) {
+  private int separateUnseenVertices(int count) {
     int childCount = 0;
     for (int index = 0; index < count; index++) {
       int root = lowerSlots[index];
@@ -119,8 +133,7 @@ final class AscendingJoiner {
   }
 
   /** Appends the edges whose children had been seen meanwhile, and returns the new edge count. */
-  private int appendFailedLinks(
-      int[] lowerSlots, int[] higherSlots, int childCount, int edgeCount) {
+  private int appendFailedLinks(int childCount, int edgeCount) {
     int count = edgeCount;
     for (int index = 0; index < childCount; index++) {
       lowerSlots[count] = ~links[index];
@@ -132,7 +145,7 @@ final class AscendingJoiner {
     return count;
   }
 
-  private static int selectDifferentRoots(int[] lowerSlots, int[] higherSlots, int count) {
+  private int selectDifferentRoots(int count) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
       int lowerRoot = lowerSlots[index];

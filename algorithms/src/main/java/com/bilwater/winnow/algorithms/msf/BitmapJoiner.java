@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.LongAdder;
  * #finishJoins} has linked the members in the table. See journal/msf-bitmap-joins.md.
  */
 final class BitmapJoiner {
-  /** Smaller batches spend more time on decoding, and larger ones on misses in the table. */
+  /** Smaller batches spend more time on decoding. */
   static final int BATCH_ROWS = 2048;
 
   private static final int SAMPLE_SIZE = 256;
@@ -32,7 +32,10 @@ final class BitmapJoiner {
   private static final double MIN_MEMBER_SHARE = 0.7;
 
   /** Beyond this share of the slots, the remaining edges save less than the linking costs. */
-  private static final double MAX_SAMPLED_SHARE = 0.75;
+  private static final double MAX_SAMPLED_SHARE = 0.6;
+
+  /** Each sample raises {@link #bitmapCredit} to one edge per this many slots. */
+  private static final int SLOTS_PER_TRIAL_EDGE = 1024;
 
   /** Other threads miss the members in a window, so it has at most this part of the slots. */
   private static final int MIN_WINDOW_COUNT = 64;
@@ -58,6 +61,14 @@ final class BitmapJoiner {
   private final int[] window;
 
   private int windowWord;
+
+  /**
+   * The edges that the bitmap has joined, minus those that it has left to the table. At 0 the
+   * thread skips the bitmap until its next sample: the component has ended, or its edges are local
+   * in id.
+   */
+  private long bitmapCredit;
+
   private long nextSampledSlot;
 
   /** What the threads share. */
@@ -88,12 +99,21 @@ final class BitmapJoiner {
     int count = edges.getSize();
     VertexTable.subtractMinId(minId, edges.getLowerIds(), count, lowerSlots);
     VertexTable.subtractMinId(minId, edges.getHigherIds(), count, higherSlots);
-    if (count > 0 && component.memberSlot != UnionFind.NO_ROOT) {
+    if (count > 0 && higherSlots[0] >= nextSampledSlot) {
+      nextSampledSlot = higherSlots[0] + getSlotCount() / SAMPLE_COUNT;
+      bitmapCredit = Math.max(bitmapCredit, 1 + getSlotCount() / SLOTS_PER_TRIAL_EDGE);
+      if (component.memberSlot == UnionFind.NO_ROOT) {
+        sampleComponents(Math.min(count, SAMPLE_SIZE));
+      }
+    }
+    if (count > 0 && bitmapCredit > 0 && component.memberSlot != UnionFind.NO_ROOT) {
       count = joinMemberEdges(count);
-    } else if (count > 0 && higherSlots[0] >= nextSampledSlot) {
-      sampleComponents(Math.min(count, SAMPLE_SIZE));
     }
     tableJoiner.joinSlots(lowerSlots, higherSlots, count);
+  }
+
+  private long getSlotCount() {
+    return (long) otherSlots.getWordCount() * Integer.SIZE;
   }
 
   /**
@@ -101,15 +121,13 @@ final class BitmapJoiner {
    * next sample until its members are marked, because the bitmap would lack their vertices.
    */
   private void sampleComponents(int sampleSize) {
-    long slotCount = (long) otherSlots.getWordCount() * Integer.SIZE;
-    nextSampledSlot = higherSlots[0] + slotCount / SAMPLE_COUNT;
     component.sampledSlot.accumulateAndGet(higherSlots[0], Math::max);
     Map.Entry<Integer, Integer> mode =
         UnionFind.findMostFrequentRoot(
             sets.findSeenRoots(Arrays.stream(lowerSlots, 0, sampleSize)));
     synchronized (component) {
       if (component.memberSlot == UnionFind.NO_ROOT
-          && higherSlots[0] < MAX_SAMPLED_SHARE * slotCount
+          && higherSlots[0] < MAX_SAMPLED_SHARE * (double) getSlotCount()
           && mode.getValue() > MIN_MEMBER_SHARE * sampleSize) {
         sets.getGiantComponent().markMembers(mode.getKey(), component.sampledSlot::get, sets);
         component.memberSlot = mode.getKey();
@@ -130,7 +148,9 @@ final class BitmapJoiner {
     otherSlots.getBits(higherSlots, otherCount, higherBits);
     applyWindow(otherCount);
     otherSlots.clearBitsAtomically(newMembers, selectNewMembers(otherCount));
-    return selectOtherEdges(otherCount);
+    int keptCount = selectOtherEdges(otherCount);
+    bitmapCredit += count - 2L * keptCount;
+    return keptCount;
   }
 
   /**
