@@ -231,7 +231,10 @@ final class BitmapJoiner {
         .forEachItem(
             Math.ceilDiv(first.otherSlots.getWordCount(), LINKED_WORDS_PER_STEP),
             (joiner, step) -> memberCount.add(joiner.linkMembers(step * LINKED_WORDS_PER_STEP)));
-    first.sets.getGiantComponent().adoptMembers(first.component.memberSlot, memberCount.sum());
+    first
+        .sets
+        .getGiantComponent()
+        .adoptMembers(first.component.memberSlot, memberCount.sum(), first.sets);
   }
 
   /** Links the members of one step's words in the table, and returns their count. */

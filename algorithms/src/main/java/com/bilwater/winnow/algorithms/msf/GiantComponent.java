@@ -24,7 +24,7 @@ final class GiantComponent {
   private static final int MAX_SAMPLES_PER_MEMBER = 3;
 
   /** A bitmap that exceeds the cache misses as the table does, so it must reject most edges. */
-  private static final double MIN_SUMMARIZED_MEMBER_SHARE = 7.0 / 8;
+  private static final int MIN_SUMMARIZED_MEMBER_SAMPLES = SAMPLE_SIZE * 7 / 8;
 
   /** An edge that only the table rejects costs as much as sweeping this many other slots. */
   private static final int SWEPT_SLOTS_PER_MISSED_EDGE = 12;
@@ -120,18 +120,18 @@ final class GiantComponent {
     }
   }
 
-  /** Adopts the component of {@code slot}, whose {@code count} members the bitmap has, if large. */
-  void adoptMembers(int slot, long count) {
-    boolean large = isLarge(count, getSlotCount(), getSlotCount());
-    memberSlot = large ? slot : NO_SLOT;
-    memberCount.set(large ? count : 0);
-  }
-
-  /** Returns whether {@code count} members among {@code slotCount} slots justify the bitmap. */
-  private boolean isLarge(long count, long slotCount, long seenCount) {
-    return bitmap.hasSummary()
-        ? count >= MIN_SUMMARIZED_MEMBER_SHARE * (double) slotCount
-        : MAX_SAMPLES_PER_MEMBER * count > seenCount;
+  /**
+   * Adopts the component of {@code slot} if it is large enough, and starts a sweep for the members
+   * beyond the {@code count} that the bitmap has.
+   */
+  void adoptMembers(int slot, long count, UnionFind components) {
+    int root = findLargeRoot(components);
+    memberCount.set(0);
+    if (root == components.findRoot(slot)) {
+      memberSlot = root;
+      memberCount.set(count);
+      startSweep(components);
+    }
   }
 
   private void sweepWords(int firstWord, UnionFind components) {
@@ -202,15 +202,25 @@ final class GiantComponent {
 
   /** Returns false if no component is large enough. */
   private boolean chooseComponent(UnionFind components) {
-    int slotLimit = (int) Math.min(Integer.MAX_VALUE, getSlotCount());
-    int[] roots = components.findSeenRoots(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, slotLimit));
-    Map.Entry<Integer, Integer> mode = UnionFind.findMostFrequentRoot(roots);
-    if (!isLarge(mode.getValue(), SAMPLE_SIZE, roots.length)) {
+    int root = findLargeRoot(components);
+    if (root == UnionFind.NO_ROOT) {
       return false;
     }
     bitmap.setAllBits();
-    memberSlot = mode.getKey();
+    memberSlot = root;
     return true;
+  }
+
+  /** Returns the root of a component that justifies the bitmap, or {@link UnionFind#NO_ROOT}. */
+  private int findLargeRoot(UnionFind components) {
+    int slotLimit = (int) Math.min(Integer.MAX_VALUE, getSlotCount());
+    int[] roots = components.findSeenRoots(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, slotLimit));
+    Map.Entry<Integer, Integer> mode = UnionFind.findMostFrequentRoot(roots);
+    boolean large =
+        bitmap.hasSummary()
+            ? mode.getValue() >= MIN_SUMMARIZED_MEMBER_SAMPLES
+            : MAX_SAMPLES_PER_MEMBER * mode.getValue() > roots.length;
+    return large ? mode.getKey() : UnionFind.NO_ROOT;
   }
 
   /** Adds the slots whose parents are members. Most parents precede their children. */
