@@ -29,18 +29,14 @@ final class BitmapJoiner {
   private static final int SAMPLE_COUNT = 64;
 
   /** With a smaller share of the lower endpoints, too many edges still need the table. */
-  private static final double MIN_MEMBER_SHARE = 0.7;
+  private static final double MIN_MEMBER_SHARE = 0.65;
 
   /** Beyond this share of the slots, the remaining edges save less than the linking costs. */
-  private static final double MAX_SAMPLED_SHARE = 0.6;
+  private static final double MAX_SAMPLED_SHARE = 0.65;
 
   /** Each sample raises {@link #bitmapCredit} to one edge per this many slots. */
   private static final int SLOTS_PER_TRIAL_EDGE = 1024;
 
-  /** Other threads miss the members in a window, so it has at most this part of the slots. */
-  private static final int MIN_WINDOW_COUNT = 64;
-
-  private static final int MAX_WINDOW_WORDS = 32 * 1024;
   private static final int LINKED_WORDS_PER_STEP = EdgeBatch.MAX_CAPACITY / Integer.SIZE;
 
   private final Component component;
@@ -55,8 +51,8 @@ final class BitmapJoiner {
   private final int[] newMembers = new int[EdgeBatch.MAX_CAPACITY];
 
   /**
-   * The members that this thread has added from {@link #windowWord} on, as set bits. Threads that
-   * cleared them in the bitmap one by one would need an atomic operation for each.
+   * The members that this thread has added in the stripe at {@link #windowWord}, as set bits.
+   * Threads that cleared them in the bitmap one by one would need an atomic operation for each.
    */
   private final int[] window;
 
@@ -86,7 +82,7 @@ final class BitmapJoiner {
     this.minId = minId;
     otherSlots = sets.getVertices().getBitmap();
     tableJoiner = new AscendingJoiner(sets);
-    window = new int[Math.clamp(otherSlots.getWordCount() / MIN_WINDOW_COUNT, 1, MAX_WINDOW_WORDS)];
+    window = new int[(1 << JoinOrder.getStripeBits(getSlotCount())) / Integer.SIZE];
   }
 
   /** Returns one joiner for each of {@code views}, whose sets are empty. */
@@ -137,10 +133,10 @@ final class BitmapJoiner {
 
   /** Joins the edges that have a member, and returns the count of the others, which it keeps. */
   private int joinMemberEdges(int count) {
-    int firstWord = higherSlots[0] >>> 5;
-    if (firstWord < windowWord || firstWord - windowWord > window.length / 2) {
+    int firstWord = (higherSlots[0] >>> 5) & -window.length;
+    if (firstWord != windowWord) {
       flushWindow();
-      windowWord = firstWord - window.length / 8;
+      windowWord = firstWord;
     }
     otherSlots.getBits(lowerSlots, count, lowerBits);
     int otherCount = addToWindow(lowerSlots, higherSlots, lowerBits, count, window, windowWord);

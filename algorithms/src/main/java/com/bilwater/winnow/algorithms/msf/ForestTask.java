@@ -127,13 +127,14 @@ final class ForestTask {
           scanner,
           (split, index) ->
               JoinRuns.readEdges(
-                  scanner, pageRows, batchRows, split, joiners.get(index)::joinEdges));
+                  domain, scanner, pageRows, batchRows, split, joiners.get(index)::joinEdges));
       BitmapJoiner.finishJoins(context, joiners);
     } else {
       readSplits(
           scanner,
           (split, index) ->
               JoinRuns.readEdges(
+                  domain,
                   scanner,
                   pageRows,
                   scanner.batchRows(),

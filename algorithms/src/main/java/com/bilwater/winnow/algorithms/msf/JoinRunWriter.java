@@ -10,12 +10,14 @@ import com.bilwater.winnow.core.data.RecordWriter;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the {@link JoinRuns} of a sorted run.
  *
- * <p>It sorts one word per edge: up to 32 leading bits of the higher id, and the edge's rank in the
- * sorted run. Each join run is then the edges whose ranks are below its size.
+ * <p>It sorts one word per edge: up to 32 leading bits of the higher id, or its position in the
+ * {@link JoinOrder}, and the edge's rank in the sorted run. Each join run is then the edges whose
+ * ranks are below its size.
  */
 final class JoinRunWriter {
   /**
@@ -27,6 +29,10 @@ final class JoinRunWriter {
   private static final int BATCH_ROWS = 1024;
 
   private final VertexDomain domain;
+
+  /** Present if the runs are tiled, which needs dense ids. */
+  private final @Nullable JoinOrder order;
+
   private final int pageRows;
   private final Supplier<RecordWriter> runFactory;
   private final Runnable cancellationCheck;
@@ -41,10 +47,12 @@ final class JoinRunWriter {
 
   JoinRunWriter(
       VertexDomain domain,
+      boolean tiled,
       int pageRows,
       Supplier<RecordWriter> runFactory,
       Runnable cancellationCheck) {
     this.domain = domain;
+    order = tiled ? new JoinOrder(domain) : null;
     this.pageRows = pageRows;
     this.runFactory = runFactory;
     this.cancellationCheck = cancellationCheck;
@@ -82,14 +90,40 @@ final class JoinRunWriter {
     gatherIds(edges, edgeCount, columns);
     EdgeWriter writer = new EdgeWriter(false, pageRows);
     for (int index = sizes.length - 1; index >= 0; index--) {
-      RecordWriter run = runFactory.get();
-      for (long start = 0; start < edgeCount; start += BATCH_ROWS) {
-        cancellationCheck.run();
-        loadMembers(columns, start, countBatchRows(start, edgeCount), sizes[index]);
-        writer.writeEdges(batch, run);
-      }
-      writer.flushPage(run);
+      writeRun(columns, edgeCount, sizes[index], writer);
     }
+  }
+
+  /** No page of a tiled run spans two stripes, which would widen both of its columns. */
+  private void writeRun(Columns columns, int edgeCount, int size, EdgeWriter writer) {
+    RecordWriter run = runFactory.get();
+    for (long start = 0; start < edgeCount; ) {
+      cancellationCheck.run();
+      int maxCount = countBatchRows(start, edgeCount);
+      int count = order == null ? maxCount : countStripeRows(order, columns, start, maxCount);
+      loadMembers(columns, start, count, size);
+      writer.writeEdges(batch, run);
+      start += count;
+      if (start == edgeCount
+          || (order != null
+              && getStripe(order, columns, start) != getStripe(order, columns, start - 1))) {
+        writer.flushPage(run);
+      }
+    }
+  }
+
+  private int countStripeRows(JoinOrder stripes, Columns columns, long start, int maxCount) {
+    long stripe = getStripe(stripes, columns, start);
+    int count = maxCount;
+    while (getStripe(stripes, columns, start + count - 1) != stripe) {
+      count--;
+    }
+    return count;
+  }
+
+  private long getStripe(JoinOrder stripes, Columns columns, long position) {
+    long word = columns.words().get(JAVA_LONG_UNALIGNED, position * Long.BYTES);
+    return stripes.getStripe(domain.minId() + (word >>> Integer.SIZE));
   }
 
   /** The edges in the order of their words. {@code higherIds} is empty if the words have them. */
@@ -106,6 +140,9 @@ final class JoinRunWriter {
     for (long start = 0; start < edgeCount; start += BATCH_ROWS) {
       int count = countBatchRows(start, edgeCount);
       edges.readEdges(start, count, batch);
+      if (order != null) {
+        replaceByPositions(order, batch.getLowerIds(), batch.getHigherIds(), count);
+      }
       createWords(batch.getHigherIds(), start, count);
       storeValues(words, count, spare, start);
       for (int digit = 0; digit < DIGIT_COUNT; digit++) {
@@ -126,6 +163,12 @@ final class JoinRunWriter {
 
   private int getDigitShift(int digit) {
     return Integer.SIZE + digit * digitBitCount;
+  }
+
+  private void replaceByPositions(JoinOrder stripes, long[] lowerIds, long[] higherIds, int count) {
+    for (int index = 0; index < count; index++) {
+      higherIds[index] = domain.minId() + stripes.getPosition(lowerIds[index], higherIds[index]);
+    }
   }
 
   private void createWords(long[] higherIds, long firstRank, int count) {
@@ -170,7 +213,17 @@ final class JoinRunWriter {
       storeValues(batch.getLowerIds(), count, columns.lowerIds(), start);
       if (droppedBitCount > 0) {
         storeValues(batch.getHigherIds(), count, columns.higherIds(), start);
+      } else if (order != null) {
+        restoreHigherIds(batch.getHigherIds(), count);
+        storeValues(words, count, columns.words(), start);
       }
+    }
+  }
+
+  private void restoreHigherIds(long[] higherIds, int count) {
+    long minId = domain.minId();
+    for (int index = 0; index < count; index++) {
+      words[index] = ((higherIds[index] - minId) << Integer.SIZE) | indexes[index];
     }
   }
 

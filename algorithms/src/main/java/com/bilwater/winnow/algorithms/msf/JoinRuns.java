@@ -2,9 +2,11 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.ArrayList;
@@ -24,25 +26,33 @@ final class JoinRuns {
   /** The label of a join run, which no partition of {@link VertexGroups} has. */
   static final int PARTITION = 1;
 
+  /** The label of a join run in the tiled {@link JoinOrder}. */
+  static final int TILED_PARTITION = 2;
+
   private static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.INT64, ColumnType.INT64);
 
-  /** A join run and the higher id of the last edge that was read from it. */
-  private record Cursor(RecordReader source, long lastId) {}
+  /** A join run and the position of the last edge that was read from it. */
+  private record Cursor(RecordReader source, boolean tiled, long position) {}
 
   private JoinRuns() {}
 
   /** Returns whether any input is a join run. The splits then have no other run. */
   static boolean hasJoinRuns(TaskContext context) {
-    return context.getInputs().stream().anyMatch(run -> run.partition() == PARTITION);
+    return context.getInputs().stream().anyMatch(JoinRuns::isJoinRun);
+  }
+
+  static boolean isJoinRun(Run run) {
+    return run.partition() == PARTITION || run.partition() == TILED_PARTITION;
   }
 
   /**
    * Reads a split's join runs side by side, as many as the buffers of {@code scanner} allow, so
-   * that the higher ids of the batches roughly ascend.
+   * that the batches are roughly in the order of the runs.
    *
    * @param pageRows the records of the largest page of any run
    */
   static void readEdges(
+      VertexDomain domain,
       InputScanner scanner,
       int pageRows,
       int batchRows,
@@ -70,7 +80,8 @@ final class JoinRuns {
                   readerBytes - readerBytes % TaskMemory.ALIGNMENT_BYTES,
                   scanner.readerRecords() / readerCount));
         }
-        interleaveRuns(sources, records, consumer);
+        interleaveRuns(
+            domain, sources, split.getInputs().subList(firstRun, runCount), records, consumer);
       } finally {
         sources.forEach(RecordReader::close);
       }
@@ -79,18 +90,32 @@ final class JoinRuns {
   }
 
   private static void interleaveRuns(
-      List<RecordReader> sources, RecordBatch records, Consumer<EdgeBatch> consumer) {
-    Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::lastId));
-    sources.forEach(source -> cursors.add(new Cursor(source, Long.MIN_VALUE)));
+      VertexDomain domain,
+      List<RecordReader> sources,
+      List<Run> runs,
+      RecordBatch records,
+      Consumer<EdgeBatch> consumer) {
+    JoinOrder order = new JoinOrder(domain);
+    Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::position));
+    for (int run = 0; run < sources.size(); run++) {
+      cursors.add(
+          new Cursor(
+              sources.get(run), runs.get(run).partition() == TILED_PARTITION, Long.MIN_VALUE));
+    }
     // No key may equal the excluded key, and the lower id is already in the first column.
     long[] keys = new long[records.getCapacity()];
     Arrays.fill(keys, Edge.MIN.key());
     EdgeBatch edges = new EdgeBatch(keys, records.getLongs(0), records.getLongs(1));
     while (!cursors.isEmpty()) {
-      RecordReader source = cursors.remove().source();
+      Cursor cursor = cursors.remove();
+      RecordReader source = cursor.source();
       if (source.readBatch(records)) {
         edges.setSize(records.getRowCount());
-        cursors.add(new Cursor(source, edges.getHigherIds()[edges.getSize() - 1]));
+        long lowerId = edges.getLowerIds()[edges.getSize() - 1];
+        long higherId = edges.getHigherIds()[edges.getSize() - 1];
+        long position =
+            cursor.tiled() ? domain.minId() + order.getPosition(lowerId, higherId) : higherId;
+        cursors.add(new Cursor(source, cursor.tiled(), position));
         consumer.accept(edges);
         source.releaseBatch();
       }

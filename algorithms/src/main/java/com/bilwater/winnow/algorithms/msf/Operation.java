@@ -83,12 +83,14 @@ sealed interface Operation {
    *
    * @param prefixEdgeCount the edges of all tasks that the next stage reads
    * @param joinRunSizes the most edges of each {@linkplain JoinRuns join run} of a task, ascending
+   * @param minTiledSize the least of {@code joinRunSizes} whose run has the tiled {@link JoinOrder}
    */
   record Select(
       InputScanner scanner,
       int maxSplitEdgeCount,
       long prefixEdgeCount,
       List<Long> joinRunSizes,
+      long minTiledSize,
       int threadCount)
       implements Operation {
     /** The buffer of a split holds this many times its output. */
@@ -111,12 +113,13 @@ sealed interface Operation {
       return joinRunSizes.stream().mapToLong(Long::longValue).sum();
     }
 
-    Select withJoinRuns(List<Long> sizes) {
-      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, sizes, threadCount);
+    Select withJoinRuns(List<Long> sizes, long tiledSize) {
+      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, sizes, tiledSize, threadCount);
     }
 
     Select withThreadCount(int count) {
-      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, joinRunSizes, count);
+      return new Select(
+          scanner, maxSplitEdgeCount, prefixEdgeCount, joinRunSizes, minTiledSize, count);
     }
 
     long getSplitBytes(VertexDomain domain) {

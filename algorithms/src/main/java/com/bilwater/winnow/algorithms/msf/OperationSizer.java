@@ -261,6 +261,7 @@ final class OperationSizer {
             Math.min(edgeCount, capacity / Operation.Select.BUFFER_FACTOR), 1, Integer.MAX_VALUE),
         prefix.edgeCount(),
         List.of(),
+        Long.MAX_VALUE,
         1);
   }
 

@@ -56,7 +56,9 @@ public final class ParallelWarmUpAlgorithm extends DelegatingAlgorithm {
     long size = (long) (JOINED_SHARE * (double) select.prefixEdgeCount()) / map.taskCount();
     return prefix.withFirstStage(
         Stage.createSelect(
-            select.withJoinRuns(select.writesJoinRun() ? List.of(size) : List.of()),
+            select.withJoinRuns(
+                select.writesJoinRun() ? List.of(size) : List.of(),
+                map.groups().domain().isDense() ? 0 : Long.MAX_VALUE),
             map.groups(),
             prefix.recordCount(),
             map.taskCount()));

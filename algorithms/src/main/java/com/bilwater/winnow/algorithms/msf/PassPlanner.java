@@ -272,7 +272,8 @@ final class PassPlanner {
           select.withJoinRuns(
               Arrays.stream(ranges.estimateStarts(rangeCount))
                   .mapToObj(end -> end / taskCount)
-                  .toList());
+                  .toList(),
+              JoinOrder.getMinTiledSize(singleGroup.domain(), taskCount));
       if (rangeCount == 2 || taskCount * variant.countJoinRunEdges() <= recordCount) {
         variants.add(variant);
       }

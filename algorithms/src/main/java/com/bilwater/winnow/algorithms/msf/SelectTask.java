@@ -61,12 +61,20 @@ final class SelectTask implements ParallelEdgeSink {
   }
 
   private void writeJoinRuns(EdgeBuffer edges, MemorySegment scratch) {
-    new JoinRunWriter(
-            task.groups().domain(),
-            task.outputPageRows(),
-            () -> context.startRun(task.outputKind(), JoinRuns.PARTITION),
-            context::checkCancellation)
-        .writeRuns(edges, select.joinRunSizes(), output.getQuantileStep(), scratch);
+    for (boolean tiled : List.of(false, true)) {
+      int partition = tiled ? JoinRuns.TILED_PARTITION : JoinRuns.PARTITION;
+      List<Long> sizes =
+          select.joinRunSizes().stream()
+              .filter(size -> (size >= select.minTiledSize()) == tiled)
+              .toList();
+      new JoinRunWriter(
+              task.groups().domain(),
+              tiled,
+              task.outputPageRows(),
+              () -> context.startRun(task.outputKind(), partition),
+              context::checkCancellation)
+          .writeRuns(edges, sizes, output.getQuantileStep(), scratch);
+    }
   }
 
   private EdgeSelector selectSplit(TaskContext split) {

@@ -57,7 +57,7 @@ final class SortedRuns {
     List<Run> runs = new ArrayList<>();
     Map<Integer, List<Run>> joinRuns = new HashMap<>();
     for (Run run : output.runs()) {
-      if (run.partition() == JoinRuns.PARTITION) {
+      if (JoinRuns.isJoinRun(run)) {
         joinRuns.computeIfAbsent(run.task(), _ -> new ArrayList<>()).add(run);
       } else {
         runs.add(run);

@@ -22,6 +22,7 @@ class JoinRunWriterTest {
   private record Pair(long lowerId, long higherId) {}
 
   private final List<List<Pair>> runs = new ArrayList<>();
+  private final List<List<Pair>> pages = new ArrayList<>();
 
   @ParameterizedTest
   @CsvSource({
@@ -34,13 +35,10 @@ class JoinRunWriterTest {
   })
   void eachRunHasTheFirstEdgesInTheOrderOfTheirHigherIds(long minId, long maxId) {
     VertexDomain domain = new VertexDomain(minId, maxId, 2 * EDGE_COUNT);
-    long bufferBytes = 2L * EDGE_COUNT * EdgeBuffer.getEdgeBytes(domain);
-    EdgeBuffer edges =
-        new EdgeBuffer(
-            new StackMemory(Arena.ofAuto().allocate(bufferBytes, 64)), domain, 2 * EDGE_COUNT);
+    EdgeBuffer edges = createBuffer(domain);
     List<Pair> pairs = appendRandomEdges(domain, edges);
 
-    new JoinRunWriter(domain, 700, this::startRun, () -> {})
+    new JoinRunWriter(domain, false, 700, this::startRun, () -> {})
         .writeRuns(edges, List.of(100L, 1600L, 1610L, 9000L), QUANTILE_STEP, edges.getFreeMemory());
 
     assertThat(runs).extracting(List::size).containsExactly(4950, 1500);
@@ -50,6 +48,36 @@ class JoinRunWriterTest {
     for (List<Pair> run : runs) {
       assertThat(run).isEqualTo(pairs.stream().limit(run.size()).sorted(order).toList());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 6", "5, 24", "-7, 1000", "0, 4095", "0, 124999999", "-1, 2147483645"})
+  void eachTiledRunHasTheFirstEdgesInPagesOfOneStripe(long minId, long maxId) {
+    VertexDomain domain = new VertexDomain(minId, maxId, maxId - minId + 1);
+    EdgeBuffer edges = createBuffer(domain);
+    List<Pair> pairs = appendRandomEdges(domain, edges);
+    JoinOrder order = new JoinOrder(domain);
+
+    new JoinRunWriter(domain, true, 700, this::startRun, () -> {})
+        .writeRuns(edges, List.of(1600L, 9000L), QUANTILE_STEP, edges.getFreeMemory());
+
+    assertThat(runs).extracting(List::size).containsExactly(4950, 1500);
+    Comparator<Pair> comparator =
+        Comparator.comparingLong(pair -> order.getPosition(pair.lowerId(), pair.higherId()));
+    for (List<Pair> run : runs) {
+      assertThat(run).isEqualTo(pairs.stream().limit(run.size()).sorted(comparator).toList());
+    }
+    assertThat(pages)
+        .allMatch(
+            page ->
+                page.stream().map(pair -> order.getStripe(pair.higherId())).distinct().count()
+                    <= 1);
+  }
+
+  private static EdgeBuffer createBuffer(VertexDomain domain) {
+    long bufferBytes = 2L * EDGE_COUNT * EdgeBuffer.getEdgeBytes(domain);
+    return new EdgeBuffer(
+        new StackMemory(Arena.ofAuto().allocate(bufferBytes, 64)), domain, 2 * EDGE_COUNT);
   }
 
   private static List<Pair> appendRandomEdges(VertexDomain domain, EdgeBuffer edges) {
@@ -76,6 +104,7 @@ class JoinRunWriterTest {
       for (int row = 0; row < batch.getRowCount(); row++) {
         run.add(new Pair(batch.getLongs(0)[row], batch.getLongs(1)[row]));
       }
+      pages.add(List.copyOf(run.subList(run.size() - batch.getRowCount(), run.size())));
     };
   }
 }

@@ -165,7 +165,9 @@ class MsfContractionTest {
     long share = getSelect(plan).prefixEdgeCount() / map.taskCount();
     Operation.Select select =
         getSelect(plan)
-            .withJoinRuns(LongStream.range(1, 7).mapToObj(index -> index * share / 7).toList());
+            .withJoinRuns(
+                LongStream.range(1, 7).mapToObj(index -> index * share / 7).toList(),
+                map.groups().domain().isDense() ? share / 2 : Long.MAX_VALUE);
     stages.set(0, Stage.createSelect(select, map.groups(), prefix.recordCount(), map.taskCount()));
     return new MsfPlan(
         new Pass(prefix.scope(), null, prefix.recordCount(), stages, prefix.maxPageRows(), 5, 0, 0),
