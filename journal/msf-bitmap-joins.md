@@ -2,7 +2,7 @@
 
 ## Problem
 
-The six ranges of the production prefix took 10 to 14 s at b6e0910d, while 72 to 83% of all cores were idle. The aim was half of that. **It is missed:** the changes below are expected to save about a fifth.
+The six ranges of the production prefix took 10 to 14 s at b6e0910d, while 72 to 83% of all cores were idle. The aim was half of that. **It is missed:** the changes below are expected to save 15 to 20% on 160 machines.
 
 Samples of one night on 160 machines of 3 cores show why. The highest range used 18 to 21 CPU-s in its task and left 2 to 3 idle. The transfer threads, the kernel, the tunnel and stolen time took about 16 more for its 1.75 GB.
 That is **9 ns per byte,** not the 5.5 that earlier estimates used, so the bytes alone take over 5 s. The lowest range took 10.5 to 11.2 s for 0.6n edges.
@@ -67,12 +67,15 @@ Tiled runs have 1% fewer bytes. They need a second sort, and a select task took 
 
 ## Ranges
 
-The planner now compares up to 10 ranges if they use this kernel, and chooses 8 on 160 machines; on 33 it keeps 6. The shuffle has 10.4 GB instead of 8.8.
+The planner now compares up to 10 ranges if they use this kernel, and chooses 10 on 160 machines; on 33 it keeps 6. The shuffle has 8.8 GB with 6 ranges, 10.4 with 8, and about 12.5 with 10.
 A long run reports up to 128 quantiles instead of 32, so a range reads about 0.04n edges of its neighbors instead of 0.16n.
 
-CPU-s of each range on the development machine, in three alternating passes. All ranges but the two highest also receive fewer bytes.
+My first rates came from the development machine, and made the upper ranges too long. In six nights on 33 machines, still without tiles, the three lowest ranges took about 10 s and the two highest 12; the stage was no shorter than before.
+Merging an edge beyond 1.3n cost 1.5 to 1.7 times what I had assumed. `RangeModel` now has rates between those and mine, because that graph had a fifth of production's edges. **They have not been timed on a cluster.**
 
-| Pass | b6e0910d | With all changes |
+These are the CPU-s of each range on the development machine, in three alternating passes, with the first rates and 8 ranges. The highest range receives as many bytes as before.
+
+| Pass | b6e0910d | With tiles |
 |---|---|---|
 | 1 | 15.9, 15.9, 14.4, 14.9, 14.7, 15.9 | 13.4, 13.7, 11.5, 12.3, 10.7, 11.1, 10.3, 10.1 |
 | 2 | 15.5, 14.2, 13.4, 14.8, 16.3, 14.6 | 12.8, 13.1, 10.9, 10.7, 9.8, 9.7, 9.3, 9.4 |

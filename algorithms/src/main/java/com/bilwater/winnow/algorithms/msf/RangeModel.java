@@ -26,9 +26,9 @@ record RangeModel(
   private static final Rates PARALLEL_MERGE = new Rates(0.6, 1, 0.88, 0.44, 0.33);
 
   /** The parallel rates with a {@link BitmapJoiner}, whose bitmap also serves the merge. */
-  private static final Rates BITMAP_JOIN = new Rates(0.6, 0.55, 0.39, 0.14, 0.11);
+  private static final Rates BITMAP_JOIN = new Rates(0.6, 0.5, 0.36, 0.24, 0.11);
 
-  private static final Rates BITMAP_MERGE = new Rates(0.6, 1, 0.88, 0.44, 0.24);
+  private static final Rates BITMAP_MERGE = new Rates(0.6, 1, 0.92, 0.6, 0.36);
 
   /** What each run beyond {@link #BASE_RUN_COUNT} adds to the time of merging an edge. */
   private static final double RUN_TIME = 1.0 / 1000;
