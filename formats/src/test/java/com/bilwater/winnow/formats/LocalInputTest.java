@@ -183,6 +183,25 @@ class LocalInputTest {
   }
 
   @Test
+  void looksUpEachPartOnceInEachOfTwoScans() throws IOException {
+    Path directory = Files.createDirectory(root.resolve("parts"));
+    Files.writeString(directory.resolve("first.csv"), "1,2\n");
+    long singlePartCount = countLookups(directory);
+    for (int index = 0; index < 10; index++) {
+      Files.writeString(directory.resolve(index + ".csv"), "1,2\n");
+    }
+
+    assertThat(countLookups(directory) - singlePartCount).isEqualTo(20);
+  }
+
+  private long countLookups(Path directory) {
+    AtomicLong lookupCount = new AtomicLong();
+    ScopedValue.where(FileLookup.LOOKUP_COUNT, lookupCount)
+        .run(() -> store.listFiles(directory.toString()));
+    return lookupCount.get();
+  }
+
+  @Test
   void recognizesZstdByAnySkippableFrame() throws IOException {
     Path path = Files.write(root.resolve("frame"), HexFormat.of().parseHex("5e2a4d1800000000"));
     InputFile file = store.listFiles(path.toString()).getFirst();

@@ -360,7 +360,7 @@ public final class LocalInputFiles {
       Path realPath = FileLookup.isPresent(link.path()) ? link.path().toRealPath() : link.path();
       if (!link.realDirectory().startsWith(realPath)) {
         long selectedCount = listedRealPaths.size() + (long) visitedTargets.size();
-        visitEntry(link.path(), realPath, link.state(), true);
+        visitLink(link, realPath);
         if (pattern.isRecording()
             && listedRealPaths.size() + (long) visitedTargets.size() > selectedCount) {
           checkLinkTarget(realPath);
@@ -390,10 +390,12 @@ public final class LocalInputFiles {
         pattern.checkEntry(directoryName, state, name);
         if (state.selectsFile(name) || state.enterDirectory(name).hasSegments()) {
           tree.accessCheck().accept(entry);
-          if (FileLookup.isSymbolicLink(entry)) {
+          Optional<BasicFileAttributes> attributes =
+              FileLookup.findAttributes(entry, LinkOption.NOFOLLOW_LINKS);
+          if (attributes.filter(BasicFileAttributes::isSymbolicLink).isPresent()) {
             queueLink(new Link(entry, realDirectory, state), name);
           } else {
-            visitEntry(entry, realDirectory.resolve(entry.getFileName()), state, false);
+            visitEntry(entry, realDirectory.resolve(entry.getFileName()), state, false, attributes);
           }
         }
       }
@@ -407,7 +409,7 @@ public final class LocalInputFiles {
       chargePath(link.path(), LINK_BYTES);
       pendingLinks.add(link);
     } else {
-      visitEntry(link.path(), link.path(), link.state(), true);
+      visitLink(link, link.path());
     }
   }
 
@@ -430,11 +432,16 @@ public final class LocalInputFiles {
     }
   }
 
+  private void visitLink(Link link, Path realPath) throws IOException {
+    visitEntry(link.path(), realPath, link.state(), true, FileLookup.findAttributes(link.path()));
+  }
+
   /** Visits a file or subdirectory of a directory whose glob state is {@code state}. */
-  private void visitEntry(Path entry, Path realPath, GlobState state, boolean link)
+  private void visitEntry(
+      Path entry, Path realPath, GlobState state, boolean link, Optional<BasicFileAttributes> found)
       throws IOException {
     String name = String.valueOf(entry.getFileName());
-    if (FileLookup.isDirectory(entry)) {
+    if (found.filter(BasicFileAttributes::isDirectory).isPresent()) {
       GlobState nextState = state.enterDirectory(name);
       if (nextState.hasSegments()
           && (!link || addCharged(visitedTargets, new LinkTarget(realPath, nextState), realPath))) {
@@ -442,7 +449,9 @@ public final class LocalInputFiles {
       }
     } else if (state.selectsFile(name)
         && (!pattern.isRecording() || addCharged(listedRealPaths, realPath, realPath))) {
-      BasicFileAttributes attributes = Files.readAttributes(entry, BasicFileAttributes.class);
+      // For an absent file, the second lookup throws with the cause.
+      BasicFileAttributes attributes =
+          found.isPresent() ? found.get() : Files.readAttributes(entry, BasicFileAttributes.class);
       pattern.addFile(
           describeFile(entry, attributes), attributes.lastModifiedTime().toInstant(), state, name);
     } else if (link && pattern.isRecording() && state.enterDirectory(name).hasSegments()) {
