@@ -34,3 +34,33 @@ A second series with the same command, on a noisier machine, covers the later fi
 | abf62993 | 11.76, 14.01, 12.57, 9.88 | 11.30, 12.48, 9.40, 9.01 | 181; 154 | 220 |
 
 The medians differ by 1.13x and 1.02x, and the ranges overlap. The pair with the least wait for the host's cores gives 1.04x and 0.98x. Beside the two counters above, the requests of the first night rose from 13,290–14,232 to 14,436–15,159.
+
+A third series, again on a noisy machine, has seven alternating, verified pairs.
+
+| Commit | First night, s | Median CPU-s of the first night |
+|---|---|---|
+| 4dc3f606 | 9.83, 10.72, 8.88, 10.76, 11.98, 10.78, 13.52 | 158.5 |
+| 4fe159d6 | 11.19, 11.55, 9.95, 11.79, 10.68, 13.71, 11.68 | 169.8 |
+
+The medians differ by 1.07x, and those of the second nights by 1.04x.
+
+### The profile
+
+Sequential runs cannot resolve 5%, so clusters of 4dc3f606 and b6e0910d ran the same three nights at the same time on the same 4 cores, under `perf`. Each had 4 warmed-up workers, and the night had scale 0.3.
+The reference checkers did not run.
+
+| CPU-s of three nights | 4dc3f606 | b6e0910d |
+|---|---|---|
+| Workers | 45.0, 42.4, 40.4 | 45.7, 42.2, 40.0 |
+| Coordinators | 9.2, 7.2, 6.6 | 9.7, 7.5, 6.8 |
+| Client | 2.9, 3.3, 3.2 | 3.0, 3.4, 3.5 |
+
+**At that scale the fixes cost 1% of the CPU time,** and 2% in the first night. The makespans differed by at most 1.2%, but clusters that share cores would hide a longer wait. That scale has 2,300 parts instead of up to 8,000, and a quarter of the witnesses.
+
+| Suspect | Finding |
+|---|---|
+| More requests | 302 of the workers' 401 further requests in the second night are the witnesses' `StoreCatalogVersion`. Their handlers take about 0.3 CPU-seconds |
+| The extra serialization of each offer | Skipping it for 8,000 parts took a cold client's listing thread from 514 to 492 ms, as medians of five runs whose ranges overlap. It stays |
+| A log entry per job for its markers | The coordinators' `JobTable` takes 0.1 CPU-seconds more, and their Raft messages did not rise |
+| The demotion of narrow stages | The sampler's thread is not among the differences above 0.1 CPU-seconds |
+| Smaller pages of capped jobs | Not tested, because 4 workers have no cap |
