@@ -6,14 +6,20 @@ import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
 import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.storage.store.BlockDirectory;
+import com.bilwater.winnow.server.worker.relay.RelayLimits;
 import com.bilwater.winnow.simulation.Simulation;
+import com.bilwater.winnow.simulation.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,6 +85,50 @@ class InterleavedLoadSimulationTest {
     }
   }
 
+  @Test
+  void reloadsLostBlocksWithTheSameRowNumbers() {
+    Simulation.runSeed(
+        1,
+        simulation -> {
+          SimulatedCluster cluster =
+              startCluster(
+                  simulation,
+                  new SimulatedCluster.Layout(
+                      1,
+                      WORKER_COUNT,
+                      0,
+                      0,
+                      Map.of(),
+                      Duration.ofSeconds(1),
+                      RelayLimits.DEFAULTS));
+          simulation
+              .addMachine("operator")
+              .startProcess()
+              .startAction(() -> deleteAcceptedBlocks(cluster));
+
+          List<String> digests = runJob(cluster, "kmeans", WORKER_LOCATION);
+
+          assertThat(sumCounts(cluster, NodeCounter.STARTED_ATTEMPTS, "LoadInput"))
+              .isGreaterThanOrEqualTo(2 * WORKER_COUNT);
+          assertThat(digests).isEqualTo(runJob(cluster, "kmeans", SHARED_DIRECTORY));
+        });
+  }
+
+  private static void deleteAcceptedBlocks(SimulatedCluster cluster) throws Exception {
+    JobEntry job;
+    do {
+      NodeRuntime.getCurrent().sleep(Duration.ofMillis(10));
+      job = cluster.findJob(getRequestId(WORKER_LOCATION));
+    } while (job == null || job.getState() == JobState.LOADING);
+    for (WorkerHost worker : cluster.getWorkers()) {
+      SimulatedDisk disk = worker.getMachine().getDisk();
+      for (String location :
+          disk.readFiles(SimulatedCluster.DATA_DIRECTORY + "/" + BlockDirectory.NAME).keySet()) {
+        disk.deleteFiles(location);
+      }
+    }
+  }
+
   private static void restartDriverHost(Simulation simulation, SimulatedCluster cluster) {
     WorkerHost host = cluster.findDriverHost(getRequestId(WORKER_LOCATION));
     if (host != null) {
@@ -94,11 +144,16 @@ class InterleavedLoadSimulationTest {
     }
   }
 
-  /** Each part has a copy on two neighboring workers, and one in the shared directory. */
   private static SimulatedCluster startCluster(Simulation simulation) throws Exception {
+    return startCluster(simulation, new SimulatedCluster.Layout(WORKER_COUNT, 0));
+  }
+
+  /** Each part has a copy on two neighboring workers, and one in the shared directory. */
+  private static SimulatedCluster startCluster(
+      Simulation simulation, SimulatedCluster.Layout layout) throws Exception {
     return new SimulatedCluster(
         simulation,
-        WORKER_COUNT,
+        layout,
         workerIndex -> {
           Map<String, String> textsByName = new TreeMap<>();
           for (int index = 0; index < PART_COUNT; index++) {
