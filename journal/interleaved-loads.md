@@ -26,12 +26,16 @@ One behavior changes: if several parts are malformed, the refusal names the firs
 
 Six of the night's jobs of 4M to 15M rows on 1,000 real nodes in virtual time, with the same digests: 6.3 GB sent before and 3.4 after, 4,438 remote parts before and none after, 12,900 connections and 10,300.
 
-On 264 real workers on 33 machines, with a quarter of the night, one cluster each and equal digests. The second row also has [fewer round trips](tight-cap-round-trips.md), a slower listing (below) and other changes of that hour, so **it does not isolate this change.**
+On 264 real workers on 33 machines, with a quarter of the night, one cluster each and equal digests. The later rows also have [fewer round trips](tight-cap-round-trips.md) and other changes, and nothing alternated, so **they do not isolate this change.**
 
 | | Nights 1 to 3, s | CPU-s of the third | Tasks | GiB sent |
 |---|---|---|---|---|
 | b6e0910d | 29.0, 18.4, 16.3 | 1,026 | 6,249 | 9.5 |
 | 54419bbd | 24.1, 16.2, 14.4 | 879 | 3,889 | 6.0 |
+| 4b7f6deb | 27.7, 17.1, 15.4 | 880 | 3,918 | 7.2 |
+| The same with long tasks at nice +1 instead of +8 | 23.3, 18.4, 14.6 | 906 | 3,910 | 6.3 |
+
+A large load task takes 0.3 s on an idle machine, and up to 5.8 s beside compilers and smaller jobs. I suspected its low priority, but the last row is within the noise, so that stays.
 
 ## What went wrong
 
@@ -48,8 +52,11 @@ A worker's 40 locations take 6,600 lookups in code that has hardly run before. A
 | Option | Result |
 |---|---|
 | Check the input root only for links, and parse the mounts only when they change | Within the noise of that JVM |
-| One location at a time, in the order of the jobs, and more after 200 ms | 35% less CPU time in the first pass and 22% in later ones. But on the 264 workers the first job's listing ended after 1.4 s instead of 1.6, and most others' after 2.4 to 3.8 s, beside the first loads. Commit 7584ece2, **reverted** |
+| One location at a time, in the order of the jobs, and more after 200 ms | 35% less CPU time in the first pass and 22% in later ones. On the 264 workers the median listing took 1.9 to 3.0 s. I **reverted** it (commit 7584ece2), because b6e0910d had taken 1.6 s when warm. But later runs without it took 2.1 to 3.5 s, so they show neither a gain nor a loss |
 | One worker lists for its host | Not built: an equal host name does not prove equal mounts |
+
+The median machine spent the same CPU time on listing in all those runs. In the slowest ones, one machine lost half of its time to other tenants, and the others were idle while every job waited for it.
+A late worker is called directly only after a silence as long as the listing so far, which each of its neighbors' answers restarts, and cannot be skipped before that call. Calling the last few workers sooner is the next thing to try.
 
 ## Not changed
 
