@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -93,7 +94,7 @@ class ResultFormatTest {
     return output.toByteArray();
   }
 
-  private static final class ListReader implements RecordReader {
+  private static class ListReader implements RecordReader {
     private final List<List<Object>> rows;
     private int start;
     private int end;
@@ -251,6 +252,64 @@ class ResultFormatTest {
     assertThat(rereadRowCount).hasValue(3L * rows.size());
     assertThat(Arrays.mismatch(writeRows(ResultFormat.PARQUET, idType, rows, 1000), bytes))
         .isEqualTo(-1);
+  }
+
+  @Test
+  void readsParquetRowGroupsAgainOnceTheirBufferIsReleased() {
+    List<List<Object>> rows = generateRows(ColumnType.STRING);
+    List<Long> firstRows = new ArrayList<>();
+    RowSource source =
+        new RowSource() {
+          @Override
+          public RecordReader openRows(long firstRow, long rowCount) {
+            firstRows.add(firstRow);
+            return new ListReader(rows.subList((int) firstRow, (int) (firstRow + rowCount)));
+          }
+
+          @Override
+          public boolean tryReleaseBuffer() {
+            return true;
+          }
+        };
+
+    byte[] bytes =
+        writeRows(
+            (columns, output) ->
+                ResultFormat.PARQUET.openWriter(columns, output, Long.MAX_VALUE, source),
+            ColumnType.STRING,
+            rows,
+            50);
+
+    assertThat(firstRows).isNotEmpty().doesNotContain(0L);
+    assertThat(
+            Arrays.mismatch(writeRows(ResultFormat.PARQUET, ColumnType.STRING, rows, 1000), bytes))
+        .isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, true", "1000, false"})
+  void retainsOnlyASourceBatchOfShortNames(int nameBytes, boolean expectedReuse) {
+    List<List<Object>> rows =
+        Collections.nCopies(64, List.of("a".repeat(nameBytes), "b".repeat(nameBytes), 1.0));
+    List<RecordBatch> filledBatches = new ArrayList<>();
+    RowSource source =
+        (_, _) ->
+            new ListReader(rows) {
+              @Override
+              public boolean readBatch(RecordBatch batch) {
+                return super.readBatch(batch) && filledBatches.add(batch);
+              }
+            };
+
+    byte[] bytes =
+        writeRows(
+            (columns, output) -> ResultFormat.PARQUET.openWriter(columns, output, 0, source),
+            ColumnType.STRING,
+            rows,
+            50);
+
+    assertThat(filledBatches.stream().distinct()).hasSize(expectedReuse ? 1 : filledBatches.size());
+    assertThat(bytes).isEqualTo(writeRows(ResultFormat.PARQUET, ColumnType.STRING, rows, 50));
   }
 
   private static List<String> formatLines(List<List<Object>> rows) {

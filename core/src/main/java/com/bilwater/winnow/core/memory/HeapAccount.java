@@ -1,8 +1,11 @@
 package com.bilwater.winnow.core.memory;
 
 import com.bilwater.winnow.runtime.NodeLocal;
+import com.bilwater.winnow.runtime.NodeRuntime;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -27,11 +30,15 @@ public final class HeapAccount {
 
   private static final int HEAP_BYTES_PER_CACHE_BYTE = 16;
 
+  /** Exceeds the interval at which a driver repeats a refused attempt. */
+  private static final Duration DOWNLOAD_SUSPENSION = Duration.ofSeconds(2);
+
   private final long heapBytes;
   private final long[] ceilingBytesByLevel = new long[HeapLevel.values().length];
   private final long[] reservedBytesByLevel = new long[HeapLevel.values().length];
   private final long[] reservedBytesByUse = new long[HeapUse.values().length];
   private final Map<HeapUse, Queue<Waiter>> waitersByUse = new EnumMap<>(HeapUse.class);
+  private long downloadResumeNanos = Long.MIN_VALUE;
 
   private record Waiter(long byteCount, CompletableFuture<Reservation> grant) {}
 
@@ -134,6 +141,43 @@ public final class HeapAccount {
       }
     }
     return reservedBytesByUse[use.ordinal()] + chargedBytes > getMaxBytes(use) ? -1 : chargedBytes;
+  }
+
+  /**
+   * Returns whether {@code byteCount} bytes cannot be granted before a download ends, even if all
+   * other holders of the same and later levels end. Clients decide when that is, so such a wait
+   * needs a timeout of its own.
+   */
+  public synchronized boolean isBlockedByDownloads(HeapUse use, long byteCount) {
+    if (use.level.compareTo(HeapLevel.REQUESTS) > 0) {
+      return false;
+    }
+    long earlierBytes = Arrays.stream(reservedBytesByLevel, 0, use.level.ordinal()).sum();
+    long chargedBytes =
+        Math.min(Math.min(byteCount, getMaxBytes(use)), getCeilingBytes(use.level) - earlierBytes);
+    long downloadBytes =
+        getReservedBytes(HeapUse.DOWNLOADS) + getReservedBytes(HeapUse.DOWNLOAD_BUFFERS);
+    return earlierBytes + chargedBytes + downloadBytes > getCeilingBytes(HeapLevel.REQUESTS);
+  }
+
+  /** Suspends downloads briefly, for a request that is repeated instead of queued. */
+  public synchronized void suspendDownloads() {
+    downloadResumeNanos = NodeRuntime.getCurrent().getTimeNanos() + DOWNLOAD_SUSPENSION.toNanos();
+  }
+
+  /** Returns whether downloads must reserve no more, because a job waits for their heap. */
+  public synchronized boolean areDownloadsSuspended() {
+    return NodeRuntime.getCurrent().getTimeNanos() < downloadResumeNanos
+        || waitersByUse.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey() != HeapUse.DOWNLOADS
+                        && isBlockedByDownloads(
+                            entry.getKey(), entry.getValue().element().byteCount()));
+  }
+
+  public synchronized boolean hasWaiters(HeapUse use) {
+    return waitersByUse.containsKey(use);
   }
 
   /**

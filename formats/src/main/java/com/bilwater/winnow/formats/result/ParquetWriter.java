@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.result;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.StringColumn;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeader;
@@ -37,15 +39,19 @@ final class ParquetWriter implements ResultWriter {
   private static final int ROW_GROUP_BYTES = 1024 * 1024;
   private static final int STRUCTURE_BYTES = 1024;
 
+  /** After a read from the source, a larger page or column of strings is not kept for reuse. */
+  private static final int MAX_RETAINED_BYTES = 8 << 10;
+
   private final List<Column> columns;
   private final OutputStream output;
-  private final long maxBufferedRowCount;
   private final @Nullable RowSource source;
   private final ByteBuffer[] pages;
   private final CRC32[] pageChecksums;
   private final int[] pageSizes;
+  private final int[] stringColumns;
   private final List<ParquetLayout.Group> rowGroups = new ArrayList<>();
   private @Nullable RecordBatch sourceBatch;
+  private long maxBufferedRowCount;
   private long fileOffset;
   private long writtenRowCount;
   private int groupRowCount;
@@ -71,6 +77,10 @@ final class ParquetWriter implements ResultWriter {
     pageChecksums = new CRC32[columns.size()];
     Arrays.setAll(pageChecksums, _ -> new CRC32());
     pageSizes = new int[columns.size()];
+    stringColumns =
+        IntStream.range(0, columns.size())
+            .filter(column -> columns.get(column).type() == ColumnType.STRING)
+            .toArray();
     if (startsFile) {
       writeBytes(ParquetLayout.MAGIC, ParquetLayout.MAGIC.length);
     }
@@ -106,18 +116,34 @@ final class ParquetWriter implements ResultWriter {
   }
 
   private void copyValuesFromSource(int column) {
-    if (sourceBatch == null) {
-      sourceBatch = RecordBatch.createSmallBatch(Column.getTypes(columns));
-    }
-    RecordBatch batch = sourceBatch;
     try (RecordReader reader =
         Objects.requireNonNull(source).openRows(writtenRowCount, groupRowCount)) {
-      while (reader.readBatch(batch)) {
-        for (int row = 0; row < batch.getRowCount(); row++) {
-          appendValue(batch, column, row);
-        }
+      while (appendNextBatch(reader, column)) {
         writeValues(column);
       }
+    }
+    discardLargePage(column);
+  }
+
+  /** A write can block for long, so its frame must not refer to a batch of long strings. */
+  private boolean appendNextBatch(RecordReader reader, int column) {
+    RecordBatch batch =
+        sourceBatch == null ? RecordBatch.createSmallBatch(Column.getTypes(columns)) : sourceBatch;
+    boolean hasBatch = reader.readBatch(batch);
+    for (int row = 0; hasBatch && row < batch.getRowCount(); row++) {
+      appendValue(batch, column, row);
+    }
+    boolean large = false;
+    for (int stringColumn : stringColumns) {
+      large |= batch.getStrings(stringColumn).getBytes().length > MAX_RETAINED_BYTES;
+    }
+    sourceBatch = large ? null : batch;
+    return hasBatch;
+  }
+
+  private void discardLargePage(int column) {
+    if (pages[column].capacity() > MAX_RETAINED_BYTES) {
+      pages[column] = allocateBuffer(Long.BYTES);
     }
   }
 
@@ -183,6 +209,10 @@ final class ParquetWriter implements ResultWriter {
     writtenRowCount += groupRowCount;
     groupRowCount = 0;
     groupBytes = 0;
+    if (maxBufferedRowCount > 0 && source != null && source.tryReleaseBuffer()) {
+      maxBufferedRowCount = 0;
+      Arrays.setAll(pages, _ -> allocateBuffer(Long.BYTES));
+    }
   }
 
   /** Writes the last row group but no footer, and returns what a footer has to describe. */

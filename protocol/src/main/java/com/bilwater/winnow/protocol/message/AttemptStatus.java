@@ -34,6 +34,11 @@ public record AttemptStatus(
   public static final Reason WORKER_BUSY =
       new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "The worker has no heap for the attempt's columns");
 
+  /** Like {@link #WORKER_BUSY}, but the heap is not free before a download ends. */
+  public static final Reason BLOCKED_BY_DOWNLOADS =
+      new Reason(
+          ErrorCode.CLUSTER_UNAVAILABLE, "Downloads hold the heap for the attempt's columns");
+
   /** The failure of an attempt whose memory another one needed. The task does not count it. */
   public static final Reason EVICTED =
       new Reason(ErrorCode.CANCELLED, "The worker evicted the attempt for one that lacked memory");

@@ -84,7 +84,7 @@ final class SimulatedAttempt {
     return state == AttemptStatus.State.RUNNING ? worker.loop.getTimeMillis() - startMillis : -1;
   }
 
-  /** Returns false if the attempt was already started or cancelled. */
+  /** Returns false if the attempt was already started or cancelled, or is refused. */
   boolean acceptWork(TaskMessage.RunStage request, Attempt started) {
     if (state != AttemptStatus.State.UNKNOWN) {
       return false;
@@ -92,6 +92,10 @@ final class SimulatedAttempt {
     attempt = started;
     owner = new AttemptOwner(request.lease(), request.driverAddress(), started);
     state = AttemptStatus.State.QUEUED;
+    if (worker.executor.refusal != null) {
+      finishAttempt(null, worker.executor.refusal);
+      return false;
+    }
     return true;
   }
 

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.simulation;
 
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.message.AdoptionMessage;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
@@ -36,6 +37,9 @@ final class SimulatedExecutor implements StageReporter.Environment {
 
   /** Whether short attempts start without a free slot, as on a real worker. */
   boolean shortLaneEnabled;
+
+  /** The failure of every new attempt, or null. */
+  Reason refusal;
 
   private final SimulatedWorker worker;
   private final Map<JobLease, Map<Long, SimulatedAttempt>> attemptsByLease = new LinkedHashMap<>();

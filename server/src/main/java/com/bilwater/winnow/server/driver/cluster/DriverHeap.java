@@ -13,6 +13,10 @@ import java.util.concurrent.CompletableFuture;
  * reservation until it stops. Thread-safe.
  */
 public final class DriverHeap {
+  /** What a job waits for while downloads hold heap that it needs, with the worker's id. */
+  public static final String DOWNLOAD_WAIT_FORMAT =
+      "the downloads from %s to end, or a worker with more --memory";
+
   /** A driver below this share of the limit needs no reservation, so a small job never waits. */
   private static final int UNRESERVED_DIVISOR = 64;
 
@@ -35,9 +39,18 @@ public final class DriverHeap {
    * joins the queue, so its driver must discard the state that it had reserved for.
    */
   public boolean tryReserve(JobLease lease, long byteCount, boolean accepted) {
-    HeapUse use = accepted ? HeapUse.RECOVERED_DRIVERS : HeapUse.LOADING_DRIVERS;
+    HeapUse use = selectUse(accepted);
     return byteCount <= heap.getMaxBytes(use) / UNRESERVED_DIVISOR
         || tryReserve(new Key(lease, use), byteCount);
+  }
+
+  /** Returns whether a driver cannot get {@code byteCount} bytes before a download ends. */
+  public boolean isBlockedByDownloads(long byteCount, boolean accepted) {
+    return heap.isBlockedByDownloads(selectUse(accepted), byteCount);
+  }
+
+  private static HeapUse selectUse(boolean accepted) {
+    return accepted ? HeapUse.RECOVERED_DRIVERS : HeapUse.LOADING_DRIVERS;
   }
 
   /**

@@ -100,6 +100,12 @@ final class HeapQueuePhase implements Phase {
     }
     boolean moving = getMinHostTaskMemoryBytes() > 0;
     boolean exceeded = exceedsHost(job, demand);
+    if (!moving && !exceeded && isBlockedByDownloads()) {
+      job.context.reportWait(
+          ErrorCode.MEMORY_LIMIT_EXCEEDED,
+          DriverHeap.DOWNLOAD_WAIT_FORMAT.formatted(job.context.environment.getHost().id()));
+      return this;
+    }
     if (moving || !exceeded) {
       // The jobs ahead have their own timeouts.
       job.context.recordProgress();
@@ -111,6 +117,12 @@ final class HeapQueuePhase implements Phase {
                 .formatted(job.context.environment.getHost().id())
             : "other jobs with many columns, files or tasks to finish");
     return this;
+  }
+
+  private boolean isBlockedByDownloads() {
+    DriverHeap heap = job.context.environment.getDriverHeap();
+    return heap.isBlockedByDownloads(
+        demand.getReservedBytes(job.workers.getRing().size()), isAccepted(job));
   }
 
   @Override

@@ -49,6 +49,7 @@ public final class TaskScheduler {
   private final WorkStealing stealing;
   private final ShuffleReplication shuffleReplication;
   private final WaitingReaders readers;
+  private final HeapWait heapWait;
   private final LostOutputMonitor lostOutputs;
   private final StageMessenger messenger;
   private final WorkerMap<WorkerLoad> loads = new WorkerMap<>(WorkerLoad::new);
@@ -82,6 +83,7 @@ public final class TaskScheduler {
     adoption = new Adoption(context, storage, this, attempts.inherited);
     lostOutputs = new LostOutputMonitor(workers, this::rerunTask);
     readers = new WaitingReaders(context, workers, blocks, loads);
+    heapWait = new HeapWait(context, readers);
     messenger =
         new StageMessenger(context, workers, storage, adoption, loads, readers, this::applyStatus);
   }
@@ -299,6 +301,7 @@ public final class TaskScheduler {
                 && startedTasks.add(task));
     Optional.ofNullable(readers.findObstacle(recoveryBlocked, startedTasks))
         .ifPresent(attempts::cancelAttempt);
+    heapWait.reportWait(startedTasks);
     messenger.sendUpdates();
   }
 
@@ -441,6 +444,7 @@ public final class TaskScheduler {
     }
     attempts.endAttempt(attempt, status);
     stealing.recordEnd(attempt, status);
+    boolean refused = heapWait.applyStatus(attempt.worker, status);
     List<WorkerState> unreachableSources =
         blocks.applyReplicaFailures(status.replicaFailures(), attempt.id);
     if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
@@ -452,11 +456,9 @@ public final class TaskScheduler {
       }
       return;
     }
-    if (AttemptStatus.WORKER_BUSY.equals(status.failure())) {
+    if (refused) {
       loads.getValue(attempt.worker).busyUntilMillis = context.getTimeMillis() + BUSY_WORKER_MILLIS;
       attempt.task.launched = attempt.task.output != null;
-      // The attempts ahead have their own timeouts.
-      context.recordProgress();
     } else if (AttemptStatus.EVICTED.equals(status.failure())) {
       loads.getValue(attempt.worker).busyUntilMillis = context.getTimeMillis() + BUSY_WORKER_MILLIS;
       attempt.task.evicted |= status.runMillis() >= Attempt.MAX_REPEATED_EVICTION_MILLIS;

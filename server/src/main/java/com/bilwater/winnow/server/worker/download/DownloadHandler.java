@@ -45,6 +45,9 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   /** Further Parquet downloads read each row group again for each column. */
   private static final int MAX_BUFFERED_ROW_GROUPS = 2;
 
+  /** A row group has 1 MiB, in pages that grow by doubling. */
+  private static final int ROW_GROUP_BUFFER_BYTES = 2 << 20;
+
   private static final int MAX_RANGE_BUFFER_BYTES = 5 << 20;
 
   /** The buffers take at most an eighth of the heap, so a worker of 256 MiB has none. */
@@ -176,8 +179,8 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
             && limits.maxDownloadCount()
                 >= slots.getSlotCount() + MAX_BUFFERED_ROW_GROUPS + MAX_BUFFERED_RANGES
             && rangePermits.tryAcquire();
-    try {
-      byte[] buffer = new byte[buffered ? (int) bufferBytes : 0];
+    try (var bufferHeap = buffered ? heap.tryReserveOptionalBuffer(bufferBytes) : null) {
+      byte[] buffer = new byte[bufferHeap == null ? 0 : (int) bufferBytes];
       if (asPages) {
         response.sendPages(firstRow, rowCount, buffer);
       } else {
@@ -195,8 +198,11 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
     boolean buffered =
         limits.maxDownloadCount() >= slots.getSlotCount() + MAX_BUFFERED_ROW_GROUPS
             && rowGroupPermits.tryAcquire();
-    try {
-      response.sendParquet(buffered ? 2 * limits.bufferRecords() : 0, hasTrailer);
+    try (var bufferHeap = buffered ? heap.tryReserveOptionalBuffer(ROW_GROUP_BUFFER_BYTES) : null) {
+      response.sendParquet(
+          bufferHeap == null ? 0 : 2 * limits.bufferRecords(),
+          () -> bufferHeap != null && heap.tryReleaseOptionalBuffer(bufferHeap),
+          hasTrailer);
     } finally {
       rowGroupPermits.release(buffered ? 1 : 0);
     }

@@ -11,14 +11,14 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that downloads take for the columns, blocks and row groups of their results. A
- * download that does not fit waits without its manifest. Thread-safe.
+ * download that does not fit waits without its manifest. While a job waits for the heap of
+ * downloads, only those start that need no reservation. Thread-safe.
  */
 final class DownloadHeap {
   /** Each download may take this much without a reservation, so a small one never waits. */
@@ -33,6 +33,8 @@ final class DownloadHeap {
   /** These downloads need no reservation for their buffers, so they are never refused. */
   private static final int UNRESERVED_BUFFER_COUNT = 4;
 
+  private static final Duration SUSPENSION_POLL_INTERVAL = Duration.ofMillis(100);
+
   private static final int MANIFEST_COLUMN_BYTES = 64;
   private static final int CSV_COLUMN_BYTES = 128;
   private static final int PARQUET_COLUMN_BYTES = 576;
@@ -41,31 +43,29 @@ final class DownloadHeap {
   private static final int ROW_GROUP_BYTES = 80;
 
   private final HeapAccount heap;
-  private final AtomicInteger downloadCount = new AtomicInteger();
+  private final Semaphore unreservedBuffers = new Semaphore(UNRESERVED_BUFFER_COUNT);
   private final Semaphore lookupPermits;
   private final Duration timeout;
 
   /** A result, and the heap that has been reserved for its download. */
-  final class Reservation implements AutoCloseable {
+  static final class Reservation implements AutoCloseable {
     final CatalogMessage.PublishedResult result;
     private final HeapAccount.Reservation tableHeap;
-    private final HeapAccount.Reservation bufferHeap;
+    private final Runnable bufferRelease;
 
     private Reservation(
         CatalogMessage.PublishedResult result,
         HeapAccount.Reservation tableHeap,
-        HeapAccount.Reservation bufferHeap) {
+        Runnable bufferRelease) {
       this.result = result;
       this.tableHeap = tableHeap;
-      this.bufferHeap = bufferHeap;
-      downloadCount.incrementAndGet();
+      this.bufferRelease = bufferRelease;
     }
 
     @Override
     public void close() {
-      downloadCount.decrementAndGet();
       tableHeap.close();
-      bufferHeap.close();
+      bufferRelease.run();
     }
   }
 
@@ -133,6 +133,12 @@ final class DownloadHeap {
           return reservation;
         }
         heap.withdrawRequest(request);
+        while (heap.areDownloadsSuspended()) {
+          if (runtime.getTimeNanos() >= deadlineNanos) {
+            return null;
+          }
+          runtime.sleep(SUSPENSION_POLL_INTERVAL);
+        }
         request = heap.requestBytes(HeapUse.DOWNLOADS, outcome.requiredBytes());
       }
     } catch (ExecutionException | TimeoutException _) {
@@ -144,6 +150,24 @@ final class DownloadHeap {
     }
   }
 
+  /** Returns heap for a buffer that only makes a download faster, or null. */
+  HeapAccount.@Nullable Reservation tryReserveOptionalBuffer(long byteCount) {
+    return isContended() ? null : heap.tryReserve(HeapUse.DOWNLOADS, byteCount);
+  }
+
+  /** Closes {@code buffer} if a job or a download waits for heap, and returns whether. */
+  boolean tryReleaseOptionalBuffer(HeapAccount.Reservation buffer) {
+    boolean contended = isContended();
+    if (contended) {
+      buffer.close();
+    }
+    return contended;
+  }
+
+  private boolean isContended() {
+    return heap.areDownloadsSuspended() || heap.hasWaiters(HeapUse.DOWNLOADS);
+  }
+
   /** A waiting thread's frame would retain the manifest, so it is a local of this method alone. */
   private Lookup tryReserve(
       Supplier<CatalogMessage.PublishedResult> lookup,
@@ -151,14 +175,16 @@ final class DownloadHeap {
       HeapAccount.Reservation tableHeap) {
     CatalogMessage.PublishedResult result = lookup.get();
     long requiredBytes = byteEstimator.applyAsLong(result) - UNRESERVED_BYTES;
-    if (!tableHeap.tryGrowTo(requiredBytes)) {
+    boolean suspended = heap.areDownloadsSuspended();
+    if ((suspended && requiredBytes > 0) || !tableHeap.tryGrowTo(requiredBytes)) {
       return new Lookup(null, requiredBytes);
     }
+    if (unreservedBuffers.tryAcquire()) {
+      return new Lookup(new Reservation(result, tableHeap, unreservedBuffers::release), 0);
+    }
     HeapAccount.Reservation bufferHeap =
-        heap.tryReserve(
-            HeapUse.DOWNLOAD_BUFFERS,
-            downloadCount.get() < UNRESERVED_BUFFER_COUNT ? 0 : BUFFER_BYTES);
+        suspended ? null : heap.tryReserve(HeapUse.DOWNLOAD_BUFFERS, BUFFER_BYTES);
     return new Lookup(
-        bufferHeap == null ? null : new Reservation(result, tableHeap, bufferHeap), 0);
+        bufferHeap == null ? null : new Reservation(result, tableHeap, bufferHeap::close), 0);
   }
 }

@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.core.result.ResultWriter;
 import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.formats.result.RowSource;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.ByteArrayOutputStream;
@@ -21,12 +22,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Formats rows of a published table as the response to one download. */
 final class TableResponse {
   /** A preempted download keeps one formatted batch, and text takes 4 times the bytes of pages. */
   private static final int TEXT_BATCH_DIVISOR = 4;
+
+  /** Long names make a batch of text shorter, so that it has about this size. */
+  private static final int TEXT_BATCH_BYTES = 48 << 10;
 
   /**
    * A range of up to this size is formatted twice, to learn its length. The JDK sends a body of
@@ -48,7 +53,11 @@ final class TableResponse {
     this.session = session;
     int capacity = RecordBatch.getMaxCapacity(table.columns().size());
     types = Column.getTypes(table.columns());
-    batchCapacity = sendsPages ? capacity : Math.ceilDiv(capacity, TEXT_BATCH_DIVISOR);
+    long textRowCount = (long) (TEXT_BATCH_BYTES / estimateCsvBytes(1));
+    batchCapacity =
+        sendsPages
+            ? capacity
+            : Math.clamp(textRowCount, 1, Math.ceilDiv(capacity, TEXT_BATCH_DIVISOR));
   }
 
   /**
@@ -121,8 +130,10 @@ final class TableResponse {
    * goes into a trailer for the client to check, or is checked here before the footer is sent.
    *
    * @param maxBufferedRowCount the rows of a row group that may be buffered instead of read again
+   * @param bufferRelease implements {@link RowSource#tryReleaseBuffer}
    */
-  void sendParquet(long maxBufferedRowCount, boolean hasTrailer) throws IOException {
+  void sendParquet(long maxBufferedRowCount, BooleanSupplier bufferRelease, boolean hasTrailer)
+      throws IOException {
     RecordReader reader = session.openRows(0, table.recordCount(), 0, 2);
     RecordBatch batch = RecordBatch.createSmallBatch(types);
     // Reading before the first write gives an unavailable result an error status.
@@ -136,7 +147,17 @@ final class TableResponse {
             table.columns(),
             hasTrailer ? fileDigest.observeStream(body) : body,
             maxBufferedRowCount,
-            (firstRow, rowCount) -> session.openRows(firstRow, rowCount, 1, 2));
+            new RowSource() {
+              @Override
+              public RecordReader openRows(long firstRow, long rowCount) {
+                return session.openRows(firstRow, rowCount, 1, 2);
+              }
+
+              @Override
+              public boolean tryReleaseBuffer() {
+                return bufferRelease.getAsBoolean();
+              }
+            });
     for (; batch.getRowCount() > 0 && !call.isHeadRequest(); reader.readBatch(batch)) {
       session.formatBatch(batch, () -> new CsvWriter(table.columns(), csvDigest));
       writer.writeBatch(batch);

@@ -304,9 +304,15 @@ public final class TaskService implements AutoCloseable {
         return;
       }
       Attempt attempt = newContext.getAttempt();
-      workHeap = heap.tryReserve(HeapUse.ATTEMPTS, ColumnHeap.estimateBytes(attempt.work()));
+      long heapBytes = ColumnHeap.estimateBytes(attempt.work());
+      workHeap = heap.tryReserve(HeapUse.ATTEMPTS, heapBytes);
       if (workHeap == null) {
-        finalStatus = createStatus(AttemptStatus.State.FAILED, null, AttemptStatus.WORKER_BUSY);
+        Reason refusal = AttemptStatus.WORKER_BUSY;
+        if (heap.isBlockedByDownloads(HeapUse.ATTEMPTS, heapBytes)) {
+          heap.suspendDownloads();
+          refusal = AttemptStatus.BLOCKED_BY_DOWNLOADS;
+        }
+        finalStatus = createStatus(AttemptStatus.State.FAILED, null, refusal);
         state = AttemptStatus.State.FAILED;
         return;
       }

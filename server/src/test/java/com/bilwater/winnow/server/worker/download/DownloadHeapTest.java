@@ -7,6 +7,8 @@ import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +61,54 @@ class DownloadHeapTest {
     }
 
     assertThat(account.tryReserve(HeapUse.LOADING_DRIVERS, Long.MAX_VALUE)).isNotNull();
+  }
+
+  @Test
+  void admitsOnlyUnreservedDownloadsWhileADriverWaitsForTheirHeap() throws Exception {
+    HeapAccount account = new HeapAccount(35 << 20);
+    DownloadHeap heap = new DownloadHeap(account, Duration.ofMillis(10));
+    List<DownloadHeap.Reservation> downloads = new ArrayList<>();
+    for (int index = 0; index < 36; index++) {
+      downloads.add(heap.reserveDownload(() -> RESULT, _ -> 0));
+    }
+    var driver = account.requestBytes(HeapUse.LOADING_DRIVERS, Long.MAX_VALUE);
+
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> 0)).isNull();
+    assertThat(heap.tryReserveOptionalBuffer(1)).isNull();
+    downloads.removeFirst().close();
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES)).isNull();
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> 0)).isNotNull();
+
+    downloads.forEach(DownloadHeap.Reservation::close);
+    assertThat(driver).isCompleted();
+    assertThat(heap.reserveDownload(() -> RESULT, _ -> CAPACITY_BYTES)).isNotNull();
+  }
+
+  @Test
+  void admitsDownloadsWhileADriverWaitsForAnotherDriver() throws Exception {
+    HeapAccount account = new HeapAccount(35 << 20);
+    DownloadHeap heap = new DownloadHeap(account, Duration.ofSeconds(30));
+    var _ = account.tryReserve(HeapUse.LOADING_DRIVERS, Long.MAX_VALUE);
+    assertThat(account.requestBytes(HeapUse.LOADING_DRIVERS, Long.MAX_VALUE)).isNotDone();
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(heap.reserveDownload(() -> RESULT, _ -> 0)).as("download %d", index).isNotNull();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A wide driver and its attempt need their whole level",
+      withExceptions = AssertionError.class)
+  void admitsAWideAttemptBesideItsDriverAndFiveDownloads() throws Exception {
+    HeapAccount account = new HeapAccount(35 << 20);
+    DownloadHeap heap = new DownloadHeap(account, Duration.ofSeconds(30));
+    for (int index = 0; index < 5; index++) {
+      var _ = heap.reserveDownload(() -> RESULT, _ -> 0);
+    }
+    var _ = account.tryReserve(HeapUse.LOADING_DRIVERS, Long.MAX_VALUE);
+
+    assertThat(account.tryReserve(HeapUse.ATTEMPTS, Long.MAX_VALUE)).isNotNull();
   }
 
   @Test

@@ -44,6 +44,7 @@ class TaskServiceTest {
   private final BlockingQueue<Long> startedIds = new LinkedBlockingQueue<>();
   private final BlockingQueue<AttemptStatus> notifications = new LinkedBlockingQueue<>();
   private final Semaphore finishPermits = new Semaphore(0);
+  private final HeapAccount heap = new HeapAccount(1 << 20);
   private final HungChannel channel = new HungChannel();
 
   private final CompletableFuture<AttemptContext> firstContext = new CompletableFuture<>();
@@ -56,7 +57,7 @@ class TaskServiceTest {
     service =
         new TaskService(
             new MemoryBudget(1, 0, MEMORY_BYTES, 4096, false),
-            new HeapAccount(1 << 20),
+            heap,
             new BlockingExecutor(),
             _ -> {},
             (changedLease, attemptId) ->
@@ -102,10 +103,7 @@ class TaskServiceTest {
 
   @Test
   void rejectsAWideAttemptUntilAnotherHasReleasedTheHeap() throws InterruptedException {
-    InputSchema schema = new InputSchema(List.of(), false, false, 0);
-    TaskWork wideWork =
-        new TaskWork.CountRecords(
-            new TaskWork.Inspection(schema, List.of(), new byte[1 << 20], 0, 0), List.of(), 1);
+    TaskWork wideWork = createWideWork();
     assertThat(startAttempt(1, 64, wideWork).failure()).isNull();
 
     assertThat(startAttempt(2, 64, wideWork).failure()).isEqualTo(AttemptStatus.WORKER_BUSY);
@@ -116,6 +114,23 @@ class TaskServiceTest {
       Thread.sleep(5);
     }
     assertThat(startAttempt(4, 64, wideWork).failure()).isNull();
+  }
+
+  @Test
+  void namesDownloadsAsTheCauseOfARefusalUntilTheyEnd() {
+    var _ = heap.tryReserve(HeapUse.LOADING_DRIVERS, Long.MAX_VALUE);
+    try (var _ = heap.tryReserve(HeapUse.DOWNLOAD_BUFFERS, 1)) {
+      assertThat(startAttempt(1, 64, createWideWork()).failure())
+          .isEqualTo(AttemptStatus.BLOCKED_BY_DOWNLOADS);
+    }
+
+    assertThat(startAttempt(2, 64, createWideWork()).failure()).isNull();
+  }
+
+  private static TaskWork createWideWork() {
+    InputSchema schema = new InputSchema(List.of(), false, false, 0);
+    return new TaskWork.CountRecords(
+        new TaskWork.Inspection(schema, List.of(), new byte[1 << 20], 0, 0), List.of(), 1);
   }
 
   @Test
