@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
@@ -68,6 +69,8 @@ public final class JobDriver {
   private long nextTickMillis;
   private long lastEventMillis;
 
+  private volatile boolean loadingOnLargeCluster;
+
   /** Whether a tick, and not an event, has requested the next pass. */
   private boolean ticking;
 
@@ -87,7 +90,7 @@ public final class JobDriver {
     reclaimer = new CapacityReclaimer(job);
   }
 
-  /** Starts the job. Like every other method, it must be called on the driver's thread. */
+  /** Starts the job. Unless stated otherwise, all methods must be called on the driver's thread. */
   public void start() {
     job.context.runAction(this::runTick);
   }
@@ -213,6 +216,18 @@ public final class JobDriver {
     }
     boolean replicaTargetsKnown = next.hasReplicaTargets();
     job.context.runAction(() -> sendRequests(replicaTargetsKnown));
+    loadingOnLargeCluster =
+        next instanceof LoadPhase
+            && job.workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT;
+  }
+
+  /**
+   * Returns whether the host should neither send nor receive the copies that can wait. On a large
+   * cluster they would delay the start of the first round by a second. May be called from any
+   * thread. See journal/slow-machines.md.
+   */
+  public boolean defersHostCopies() {
+    return loadingOnLargeCluster;
   }
 
   /**

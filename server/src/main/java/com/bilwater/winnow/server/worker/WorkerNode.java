@@ -391,7 +391,7 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private JobActivity getActivity(JobLease lease) {
-    return tasks.getActivity(lease);
+    return drivers.defersCopies(lease) ? JobActivity.READING_INPUT : tasks.getActivity(lease);
   }
 
   private ControlRouter createControlRouter(RelayLimits limits) {

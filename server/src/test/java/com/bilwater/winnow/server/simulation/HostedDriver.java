@@ -31,7 +31,7 @@ final class HostedDriver implements DriverEnvironment {
   private final Map<Long, Consumer<Message>> callbacks = new HashMap<>();
   private long lastCallbackId;
   private DriverProgress progress;
-  private @Nullable JobDriver driver;
+  @Nullable JobDriver driver;
   private boolean stopped;
 
   HostedDriver(SimulatedWorker host, JobAssignment assignment) {

@@ -117,7 +117,10 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
 
   @Override
   public JobActivity getActivity(JobLease lease) {
-    return executor.getActivity(lease);
+    HostedDriver hosted = drivers.get(lease);
+    return hosted != null && hosted.driver != null && hosted.driver.defersHostCopies()
+        ? JobActivity.READING_INPUT
+        : executor.getActivity(lease);
   }
 
   @Override

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
 import java.util.TreeSet;
@@ -37,6 +38,33 @@ class SlowWriterTest extends ScriptedScenario {
 
     assertThat(getStartedAttempts(_ -> true)).hasSize(MACHINE_COUNT);
     assertThat(findWorkers(TaskWork.Compute.class)).doesNotHaveDuplicates();
+    assertJobSucceeds();
+  }
+
+  @Test
+  void driversHostExchangesNoCopiesUntilTheFirstRoundStarts() {
+    int machineCount = 36;
+    startCluster(new SimulatedCluster.Topology(machineCount, 1, 0, 1, LARGE_DISK_BYTES));
+    cluster.attemptDelayMillis = attempt -> attempt.label().equals("loading task=0") ? 20_000 : 0;
+    SimulatedInput input =
+        new SimulatedInput(
+            cluster, SimulatedInput.Location.SHARED, machineCount * 40_000_000L, machineCount, 16);
+    job = cluster.submitJob(new JobShape(1, machineCount, 1, 1, false, 8), input, 1, 0);
+    waitUntil("the scans start", () -> !getStartedAttempts(_ -> true).isEmpty());
+
+    String host = getDriverHost().address;
+    assertThat(sentMessages)
+        .filteredOn(
+            sent ->
+                sent.message() instanceof TaskMessage.StoreOutput
+                    && !sent.source().equals(sent.target()))
+        .extracting(SentMessage::source)
+        .hasSizeGreaterThan(machineCount)
+        .doesNotContain(host);
+    assertThat(job.blocks.values())
+        .filteredOn(block -> getHolders(block).size() > 1)
+        .isNotEmpty()
+        .noneMatch(block -> getHolders(block).contains(getDriverHost()));
     assertJobSucceeds();
   }
 

@@ -126,6 +126,13 @@ public final class DriverHost implements AutoCloseable {
     }
   }
 
+  /** See {@link JobDriver#defersHostCopies}. Returns false unless that driver runs here. */
+  public boolean defersCopies(JobLease lease) {
+    HostedDriver hosted = drivers.get(lease);
+    JobDriver driver = hosted == null ? null : hosted.driver;
+    return driver != null && driver.defersHostCopies();
+  }
+
   /** Tells the drivers that the connection to {@code address} has broken. */
   public void postDisconnect(String address) {
     for (HostedDriver hosted : drivers.values()) {
@@ -208,7 +215,7 @@ public final class DriverHost implements AutoCloseable {
     private final long catalogId;
     private final Map<Object, Future<?>> timers = new HashMap<>();
     private volatile DriverProgress progress;
-    private @Nullable JobDriver driver;
+    private volatile @Nullable JobDriver driver;
     private boolean stopped;
 
     HostedDriver(JobAssignment assignment, long catalogId) {
