@@ -2,8 +2,11 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -13,7 +16,7 @@ class SlowWriterTest extends ScriptedScenario {
   private static final int MACHINE_COUNT = 32;
 
   @Test
-  void slowWriterScansTheBlocksThatHaveNoSecondReplicaYet() {
+  void slowWriterAloneScansTheBlocksThatHaveNoSecondReplicaYet() {
     startCluster(new SimulatedCluster.Topology(MACHINE_COUNT, 1, 0, 1, LARGE_DISK_BYTES));
     SimulatedInput input =
         new SimulatedInput(
@@ -33,12 +36,43 @@ class SlowWriterTest extends ScriptedScenario {
                     && load.splits().getFirst().source().remoteCopies() != null
                 ? 60_000
                 : 0;
-    job = cluster.submitJob(new JobShape(1, MACHINE_COUNT, 1, 1, false, 8), input, 1, 0);
-    waitUntil("the scans start", () -> getStartedAttempts(_ -> true).size() >= MACHINE_COUNT);
+    cluster.network.delayRule =
+        (source, target, message) ->
+            message instanceof TaskMessage.StoreOutput
+                    && source.equals(writer.address)
+                    && !target.equals(source)
+                ? 1500
+                : 0;
+    JobShape shape = new JobShape(1, MACHINE_COUNT, 1, 1, false, 8);
+    job = cluster.submitJob(shape, input, 1, 0);
+    waitUntil(
+        "the reducer starts", () -> !getStartedAttempts(SyntheticTask::isReduceTask).isEmpty());
 
-    assertThat(getStartedAttempts(_ -> true)).hasSize(MACHINE_COUNT);
-    assertThat(findWorkers(TaskWork.Compute.class)).doesNotHaveDuplicates();
+    assertThat(listScanWorkers(writer)).containsExactly(writer.address);
     assertJobSucceeds();
+  }
+
+  /** Returns the worker of each scan attempt for whose input {@code holder} is the main source. */
+  private List<String> listScanWorkers(SimulatedWorker holder) {
+    List<String> addresses = new ArrayList<>();
+    for (SentMessage sent : sentMessages) {
+      if (sent.message() instanceof TaskMessage.RunStage stage) {
+        for (Attempt attempt : stage.started()) {
+          if (attempt.work() instanceof TaskWork.Compute compute) {
+            List<BlockSlice> slices =
+                compute.inputs().stream().flatMap(run -> run.slices().stream()).toList();
+            long heldCount =
+                slices.stream()
+                    .filter(slice -> slice.addresses().equals(List.of(holder.address)))
+                    .count();
+            if (2 * heldCount > slices.size()) {
+              addresses.add(sent.target());
+            }
+          }
+        }
+      }
+    }
+    return addresses;
   }
 
   @Test

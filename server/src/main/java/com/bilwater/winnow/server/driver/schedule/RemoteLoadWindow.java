@@ -17,6 +17,11 @@ final class RemoteLoadWindow {
     return runningCount < maxCount;
   }
 
+  /** Returns whether the holder has proven to send slowly. */
+  boolean isClosed() {
+    return maxCount == 0;
+  }
+
   /** Returns whether a load is alone in the window, and already too slow to widen it. */
   boolean isProbeFailing(double slowdown) {
     return maxCount == 1 && slowdown > MAX_PROBE_SLOWDOWN;

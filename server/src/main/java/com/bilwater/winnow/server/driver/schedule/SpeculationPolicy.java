@@ -183,7 +183,8 @@ final class SpeculationPolicy {
         && (suspect
             || ((task.critical || workers.isChurning()) && !shuffleReplication.isCopying())
             || isColdScan(attempt)
-            || getTimes(task.stage).isStraggler(attempt, now))
+            || (getTimes(task.stage).isStraggler(attempt, now)
+                && !selector.isInputAwaitingCopies(task)))
         && attempts.launchAttempt(
             task,
             suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {

@@ -560,6 +560,22 @@ final class WorkerSelector {
     return slotCounts.size() < holders.size() ? slotCounts : Map.of();
   }
 
+  /**
+   * Returns whether a remote attempt would read from a healthy worker that sends slowly, and has
+   * yet to send the copies of that input. The job waits for those, which need the same link.
+   */
+  boolean isInputAwaitingCopies(Task task) {
+    return task.getWorkBytes() >= WorkStealing.MIN_TASK_BYTES
+        && task.getRequiredWorkers().isEmpty()
+        && getLocalBytes(task).keySet().stream()
+            .anyMatch(
+                holder ->
+                    holder.isHealthy()
+                        && loads.getValue(holder).remoteLoads.isClosed()
+                        && grants.countCopyingGrants(holder) > 0
+                        && isOnlyHolder(task, holder));
+  }
+
   /** Returns whether an attempt that uses an external store is slow or failed in the same rack. */
   private static boolean mayNotReachStore(Task task, WorkerState worker) {
     return task.launched
