@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.driver;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobExplanation.Activity;
@@ -54,6 +53,9 @@ public final class JobDriver {
 
   /** Each core has another task queued then, and the driver's host needs its cores for its own. */
   private static final long LONG_LOAD_ADVANCE_DELAY_MILLIS = 25;
+
+  /** Among fewer, all peers of the host may run a long merge, and so decline its late copies. */
+  private static final int MIN_WORKERS_FOR_HOST_DEFERRAL = 64;
 
   private static final long MAX_TICK_MILLIS = 250;
 
@@ -217,8 +219,7 @@ public final class JobDriver {
     boolean replicaTargetsKnown = next.hasReplicaTargets();
     job.context.runAction(() -> sendRequests(replicaTargetsKnown));
     loadingOnLargeCluster =
-        next instanceof LoadPhase
-            && job.workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT;
+        next instanceof LoadPhase && job.workers.getRing().size() >= MIN_WORKERS_FOR_HOST_DEFERRAL;
   }
 
   /**

@@ -77,7 +77,7 @@ class SlowWriterTest extends ScriptedScenario {
 
   @Test
   void driversHostExchangesNoCopiesUntilTheFirstRoundStarts() {
-    int machineCount = 36;
+    int machineCount = 64;
     startCluster(new SimulatedCluster.Topology(machineCount, 1, 0, 1, LARGE_DISK_BYTES));
     cluster.attemptDelayMillis = attempt -> attempt.label().equals("loading task=0") ? 20_000 : 0;
     SimulatedInput input =
