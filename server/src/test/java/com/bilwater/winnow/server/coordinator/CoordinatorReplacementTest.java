@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,39 @@ class CoordinatorReplacementTest {
         cluster.nodes.remove(index).close();
         cluster.startNode(index, CoordinatorCluster.SETTINGS, null);
       }
+
+      assertThat(cluster.waitForLeader()).isBetween(0, 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOriginalReturnsAfterAReplacementThatNeverCaughtUp(boolean fullRestart) throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 3, false)) {
+      cluster.waitForLeader();
+      cluster.stopNodes();
+      cluster.saveDisk(2);
+      cluster.startNode(0, CoordinatorCluster.SETTINGS, null);
+      cluster.startNode(1, CoordinatorCluster.SETTINGS, null);
+      String oldAddress = cluster.raftAddresses.get(2);
+      try (var reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        cluster.raftAddresses.set(2, "127.0.0.1:" + reservation.getLocalPort());
+      }
+      cluster.startWithEmptyDisk(2);
+      long deadlineNanos = System.nanoTime() + CoordinatorCluster.TIMEOUT.toNanos();
+      while (Files.notExists(cluster.getDataDirectory(0).resolve("replaced-peers"))) {
+        assertThat(System.nanoTime()).isLessThan(deadlineNanos);
+        Thread.sleep(20);
+      }
+
+      cluster.nodes.remove(2).close();
+      cluster.raftAddresses.set(2, oldAddress);
+      if (fullRestart) {
+        cluster.stopNodes();
+        cluster.startNode(0, CoordinatorCluster.SETTINGS, null);
+        cluster.startNode(1, CoordinatorCluster.SETTINGS, null);
+      }
+      cluster.startWithSavedDisk(2);
 
       assertThat(cluster.waitForLeader()).isBetween(0, 2);
     }

@@ -241,6 +241,11 @@ final class SimulatedConsensus {
     }
 
     @Override
+    public boolean hasFloor() {
+      return true;
+    }
+
+    @Override
     public List<Long> listProcessIds() {
       return listReachableMembers().stream().map(Member::getProcessId).toList();
     }

@@ -4,6 +4,7 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,11 +28,18 @@ import org.slf4j.LoggerFactory;
  * <p>An adoption is stored, and travels with every Raft message. A coordinator that missed it, or
  * has an old disk, thus learns it from the peers that it needs for its restart. It overrides a
  * configured address only if that belongs to a replaced process.
+ *
+ * <p>It is provisional until the adopted process has caught up. Until then a restarted predecessor
+ * is adopted like an empty process, because it too cannot vote before a majority has answered it.
  */
 public final class PeerAddresses {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAddresses.class);
+  private static final Comparator<PeerMessage.Replacement> REPLACEMENT_ORDER =
+      Comparator.comparingLong(PeerMessage.Replacement::version)
+          .thenComparingInt(PeerMessage.Replacement::retiredCount);
 
-  private record Announcement(String address, long processId) {}
+  /** {@code version} is taken on receipt, so that a delayed adoption outranks no later one. */
+  private record Announcement(String address, long processId, boolean empty, long version) {}
 
   private final List<String> configuredAddresses;
   private final List<String> currentAddresses;
@@ -69,7 +78,9 @@ public final class PeerAddresses {
         && !senderAddress.equals(reportedAddresses.get(senderIndex))) {
       throw new IOException(
           ("Coordinator %d is expected at %s, not at %s. If this persists, stop the replaced"
-                  + " process, and list the same coordinators in the same order on every node")
+                  + " process, and list the same coordinators in the same order on every node. To"
+                  + " abandon a replacement that has not caught up, stop it and then restart its"
+                  + " predecessor")
               .formatted(senderIndex, getAddress(senderIndex), senderAddress));
     }
   }
@@ -77,7 +88,7 @@ public final class PeerAddresses {
   /** Records a replacement's own address, unless its list has another length or order. */
   public synchronized void recordAnnouncement(PeerMessage.DescribeNode request) {
     List<String> senderAddresses = request.raftAddresses();
-    if (request.replacement()
+    if (!request.hasFloor()
         && senderAddresses.size() == configuredAddresses.size()
         && senderAddresses.stream()
             .filter(configuredAddresses::contains)
@@ -85,9 +96,24 @@ public final class PeerAddresses {
                 address ->
                     senderAddresses.indexOf(address) == configuredAddresses.indexOf(address))) {
       int index = request.senderIndex();
-      announcementsByIndex.put(
-          index, new Announcement(senderAddresses.get(index), request.processId()));
+      long version =
+          Math.max(getReplacementVersion(index) + 1, NodeRuntime.getCurrent().getWallTimeMillis());
+      var announcement =
+          new Announcement(
+              senderAddresses.get(index), request.processId(), request.replacement(), version);
+      if (isAdoptable(index, announcement)) {
+        announcementsByIndex.put(index, announcement);
+      }
     }
+  }
+
+  private boolean isAdoptable(int index, Announcement announcement) {
+    PeerMessage.Replacement current = replacementsByIndex.get(index);
+    return announcement.version() > getReplacementVersion(index)
+        && (announcement.empty()
+            || (current != null
+                && current.isProvisional()
+                && !current.listRetiredAddresses().contains(announcement.address())));
   }
 
   /** Records that the process at {@code calledAddress} lists itself as {@code reportedAddress}. */
@@ -102,22 +128,50 @@ public final class PeerAddresses {
     }
   }
 
-  /** Replaces the address at {@code index}, which has not answered, with the last announced one. */
-  synchronized void recordFailure(int index) {
-    Announcement announcement = announcementsByIndex.remove(index);
-    if (announcement != null
+  /** Records that the process which lists itself as {@code reportedAddress} has caught up. */
+  synchronized void confirmReplacement(int index, String reportedAddress) {
+    PeerMessage.Replacement current = replacementsByIndex.get(index);
+    if (current != null && current.addresses().getLast().equals(reportedAddress)) {
+      mergeReplacements(
+          List.of(
+              new PeerMessage.Replacement(
+                  index, current.version(), current.addresses(), current.addresses().size() - 1)));
+    }
+  }
+
+  /**
+   * Replaces {@code calledAddress}, which has not answered, with the last announced address.
+   *
+   * @param isAwaitingAdmission calls that address, because the announcement can have any age
+   */
+  void recordFailure(int index, String calledAddress, Predicate<String> isAwaitingAdmission) {
+    Announcement announcement;
+    synchronized (this) {
+      announcement =
+          calledAddress.equals(getAddress(index)) ? announcementsByIndex.remove(index) : null;
+    }
+    if (announcement != null && isAwaitingAdmission.test(announcement.address())) {
+      adoptProcess(index, announcement);
+    }
+  }
+
+  private synchronized void adoptProcess(int index, Announcement announcement) {
+    if (isAdoptable(index, announcement)
         && ineligibleProcessIds.add(announcement.processId())
         && !announcement.address().equals(getAddress(index))) {
       Set<String> addresses = new LinkedHashSet<>();
       PeerMessage.Replacement previous = replacementsByIndex.get(index);
+      addresses.addAll(previous == null ? List.of() : previous.listRetiredAddresses());
+      addresses.remove(announcement.address());
+      int retiredCount = addresses.size();
       addresses.addAll(previous == null ? List.of() : previous.addresses());
       addresses.addAll(List.of(configuredAddresses.get(index), reportedAddresses.get(index)));
       addresses.remove(announcement.address());
       addresses.add(announcement.address());
-      long version =
-          Math.max(getReplacementVersion(index) + 1, NodeRuntime.getCurrent().getWallTimeMillis());
       mergeReplacements(
-          List.of(new PeerMessage.Replacement(index, version, List.copyOf(addresses))));
+          List.of(
+              new PeerMessage.Replacement(
+                  index, announcement.version(), List.copyOf(addresses), retiredCount)));
     }
   }
 
@@ -147,8 +201,9 @@ public final class PeerAddresses {
 
   private void applyReplacement(PeerMessage.Replacement replacement) {
     int index = replacement.index();
+    PeerMessage.Replacement current = replacementsByIndex.get(index);
     if (index < configuredAddresses.size()
-        && replacement.version() > getReplacementVersion(index)) {
+        && (current == null || REPLACEMENT_ORDER.compare(replacement, current) > 0)) {
       replacementsByIndex.put(index, replacement);
       updateAddress(index);
     }

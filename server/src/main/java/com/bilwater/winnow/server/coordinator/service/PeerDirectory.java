@@ -69,18 +69,11 @@ public final class PeerDirectory implements AutoCloseable {
     String address = addresses.getAddress(index);
     try {
       PeerMessage.NodeDescription description =
-          index == localIndex
-              ? localDescription.get()
-              : (PeerMessage.NodeDescription)
-                  client.call(
-                      address,
-                      new PeerMessage.DescribeNode(
-                          localIndex,
-                          addresses.getConfiguredAddresses(),
-                          log.getProcessId(),
-                          log.isUnadmittedReplacement()),
-                      REFRESH_INTERVAL);
+          index == localIndex ? localDescription.get() : requestDescription(address);
       addresses.recordReply(index, address, description.raftAddress());
+      if (description.admitted()) {
+        addresses.confirmReplacement(index, description.raftAddress());
+      }
       descriptions.put(index, description);
       answeringIndexes.add(index);
       if (index != localIndex) {
@@ -89,9 +82,28 @@ public final class PeerDirectory implements AutoCloseable {
       return true;
     } catch (TransportException _) {
       answeringIndexes.remove(index);
-      addresses.recordFailure(index);
+      addresses.recordFailure(index, address, this::isAwaitingAdmission);
       return false;
     }
+  }
+
+  private boolean isAwaitingAdmission(String address) {
+    try {
+      return !requestDescription(address).admitted();
+    } catch (TransportException _) {
+      return false;
+    }
+  }
+
+  private PeerMessage.NodeDescription requestDescription(String address) throws TransportException {
+    var request =
+        new PeerMessage.DescribeNode(
+            localIndex,
+            addresses.getConfiguredAddresses(),
+            log.getProcessId(),
+            log.isUnadmittedReplacement(),
+            log.hasFloor());
+    return (PeerMessage.NodeDescription) client.call(address, request, REFRESH_INTERVAL);
   }
 
   /** Returns the leader, if it is another member and reachable. */

@@ -19,19 +19,35 @@ public sealed interface PeerMessage {
   /**
    * The latest adoption of a process as coordinator {@code index}.
    *
-   * @param version the wall-clock time of the adoption, and above that of every known earlier one
+   * @param version the wall-clock time of the announcement, and above that of every known earlier
+   *     one
    * @param addresses those of the earlier processes, and last that of the adopted one
+   * @param retiredCount how many leading {@code addresses} have a successor that has caught up
    */
-  record Replacement(int index, long version, List<String> addresses) {}
+  record Replacement(int index, long version, List<String> addresses, int retiredCount) {
+    /** Returns whether the adopted process is not known to have caught up. */
+    boolean isProvisional() {
+      return retiredCount < addresses.size() - 1;
+    }
+
+    List<String> listRetiredAddresses() {
+      return addresses.subList(0, retiredCount);
+    }
+  }
 
   /**
    * Asks for the receiver's {@link NodeDescription}.
    *
    * @param raftAddresses the sender's list of coordinators, which has its own current address
    * @param replacement see {@code ReplicatedLog.isUnadmittedReplacement}
+   * @param hasFloor see {@code ReplicatedLog.hasFloor}
    */
   record DescribeNode(
-      int senderIndex, List<String> raftAddresses, long processId, boolean replacement)
+      int senderIndex,
+      List<String> raftAddresses,
+      long processId,
+      boolean replacement,
+      boolean hasFloor)
       implements PeerMessage {}
 
   /**

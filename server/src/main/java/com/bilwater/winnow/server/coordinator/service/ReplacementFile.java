@@ -43,6 +43,8 @@ final class ReplacementFile {
         + " "
         + replacement.version()
         + " "
+        + replacement.retiredCount()
+        + " "
         + String.join(" ", replacement.addresses())
         + "\n";
   }
@@ -52,6 +54,7 @@ final class ReplacementFile {
     return new PeerMessage.Replacement(
         Integer.parseInt(fields.get(0)),
         Long.parseLong(fields.get(1)),
-        fields.subList(2, fields.size()));
+        fields.subList(3, fields.size()),
+        Integer.parseInt(fields.get(2)));
   }
 }

@@ -25,8 +25,8 @@ class PeerAddressesTest {
     announceReplacement(1, "a:1", "b:1", "d:1");
     assertThat(addresses.getAddress(2)).isEqualTo("c:1");
 
-    addresses.recordFailure(2);
-    addresses.recordFailure(2);
+    failPoll();
+    failPoll();
 
     assertThat(addresses.getAddress(2)).isEqualTo("d:1");
   }
@@ -36,7 +36,7 @@ class PeerAddressesTest {
     announceReplacement(1, "a:1", "c:1", "b:1");
     announceReplacement(2, "a:1", "b:1", "d:1", "e:1", "f:1");
 
-    addresses.recordFailure(2);
+    failPoll();
 
     assertThat(addresses.getAddress(2)).isEqualTo("c:1");
   }
@@ -44,9 +44,9 @@ class PeerAddressesTest {
   @Test
   void ignoresAProcessThatMayHaveVoted() {
     addresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(2, List.of("a:1", "b:1", "d:1"), 1, false));
+        new PeerMessage.DescribeNode(2, List.of("a:1", "b:1", "d:1"), 1, false, true));
 
-    addresses.recordFailure(2);
+    failPoll();
 
     assertThat(addresses.getAddress(2)).isEqualTo("c:1");
   }
@@ -57,7 +57,7 @@ class PeerAddressesTest {
     addresses.recordReply(2, "c:1", "c:1");
     announceReplacement(1, "a:1", "b:1", "d:1");
 
-    addresses.recordFailure(2);
+    failPoll();
 
     assertThat(addresses.getAddress(2)).isEqualTo("c:1");
   }
@@ -65,12 +65,12 @@ class PeerAddressesTest {
   @Test
   void adoptsAProcessAtMostOnce() {
     announceReplacement(1, "a:1", "b:1", "d:1");
-    addresses.recordFailure(2);
+    failPoll();
     announceReplacement(2, "a:1", "b:1", "c:1");
-    addresses.recordFailure(2);
+    failPoll();
 
     announceReplacement(1, "a:1", "b:1", "d:1");
-    addresses.recordFailure(2);
+    failPoll();
 
     assertThat(addresses.getAddress(2)).isEqualTo("c:1");
   }
@@ -81,7 +81,7 @@ class PeerAddressesTest {
     addresses.requireCurrentSender(2, "c:1");
     assertThatIOException().isThrownBy(() -> addresses.requireCurrentSender(2, "d:1"));
 
-    addresses.recordFailure(2);
+    failPoll();
     addresses.recordReply(2, "c:1", "c:1");
 
     addresses.requireCurrentSender(2, "d:1");
@@ -92,14 +92,14 @@ class PeerAddressesTest {
   void rejectsAReplacedProcessAfterARestartWithAnOutdatedList() throws IOException {
     List<String> updatedAddresses = List.of("a:1", "b:1", "d:1");
     announceReplacement(1, "a:1", "b:1", "d:1");
-    addresses.recordFailure(2);
+    failPoll();
 
     PeerAddresses restartedAddresses =
         new PeerAddresses(addresses.getConfiguredAddresses(), directory);
     restartedAddresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(1, updatedAddresses, 2, false));
+        new PeerMessage.DescribeNode(1, updatedAddresses, 2, false, true));
     restartedAddresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(2, updatedAddresses, 1, false));
+        new PeerMessage.DescribeNode(2, updatedAddresses, 1, false, true));
 
     assertThatIOException().isThrownBy(() -> restartedAddresses.requireCurrentSender(2, "c:1"));
     restartedAddresses.requireCurrentSender(2, "d:1");
@@ -108,9 +108,9 @@ class PeerAddressesTest {
   @Test
   void overridesOnlyTheConfiguredAddressesOfReplacedProcesses() throws IOException {
     announceReplacement(1, "a:1", "b:1", "d:1");
-    addresses.recordFailure(2);
+    failPoll();
     announceReplacement(2, "a:1", "b:1", "e:1");
-    addresses.recordFailure(2);
+    failPoll();
 
     assertThat(new PeerAddresses(List.of("a:1", "b:1", "d:1"), directory).getAddress(2))
         .isEqualTo("e:1");
@@ -121,8 +121,9 @@ class PeerAddressesTest {
   @Test
   void storesOnlyTheLatestReplacementThatPeersReport() throws IOException {
     addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, 8, List.of("c:1", "d:1", "e:1"))));
-    addresses.mergeReplacements(List.of(new PeerMessage.Replacement(2, 7, List.of("c:1", "d:1"))));
+        List.of(new PeerMessage.Replacement(2, 8, List.of("c:1", "d:1", "e:1"), 2)));
+    addresses.mergeReplacements(
+        List.of(new PeerMessage.Replacement(2, 7, List.of("c:1", "d:1"), 1)));
 
     assertThat(addresses.getAddress(2)).isEqualTo("e:1");
     assertThat(new PeerAddresses(addresses.getConfiguredAddresses(), directory).getAddress(2))
@@ -132,7 +133,7 @@ class PeerAddressesTest {
   @Test
   void rejectsACorruptFile() throws IOException {
     announceReplacement(1, "a:1", "b:1", "d:1");
-    addresses.recordFailure(2);
+    failPoll();
     Path file = directory.resolve("replaced-peers");
     Files.writeString(file, Files.readString(file).replace("d:1", "d:3"));
 
@@ -146,8 +147,75 @@ class PeerAddressesTest {
     addresses.requireCurrentSender(2, "c.example:1");
   }
 
+  @Test
+  void adoptsARestartedPredecessorOfAProvisionalReplacement() throws IOException {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    failPoll();
+    createAddresses();
+
+    announcePredecessor("c:1", true);
+    failPoll();
+    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
+
+    announcePredecessor("c:1", false);
+    failPoll();
+    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+    assertThatIOException().isThrownBy(() -> addresses.requireCurrentSender(2, "d:1"));
+  }
+
+  @Test
+  void neverAdoptsAPredecessorOfAReplacementThatHasCaughtUp() throws IOException {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    failPoll();
+    announcePredecessor("c:1", false);
+    addresses.confirmReplacement(2, "d:1");
+    failPoll();
+    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
+
+    createAddresses();
+    announceReplacement(2, "a:1", "b:1", "e:1");
+    failPoll();
+    announcePredecessor("c:1", false);
+    failPoll();
+    assertThat(addresses.getAddress(2)).isEqualTo("e:1");
+
+    announcePredecessor("d:1", false);
+    failPoll();
+    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
+  }
+
+  @Test
+  void ignoresTheAnnouncementOfAProcessThatHasStopped() {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+
+    addresses.recordFailure(2, "c:1", _ -> false);
+
+    assertThat(addresses.listReplacements()).isEmpty();
+  }
+
+  @Test
+  void ignoresAnAnnouncementThatPrecedesTheLatestReplacement() {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    long version = System.currentTimeMillis() + 1;
+    addresses.mergeReplacements(
+        List.of(new PeerMessage.Replacement(2, version, List.of("c:1", "d:1", "e:1"), 2)));
+
+    failPoll();
+
+    assertThat(addresses.getAddress(2)).isEqualTo("e:1");
+  }
+
+  private void failPoll() {
+    addresses.recordFailure(2, addresses.getAddress(2), _ -> true);
+  }
+
+  private void announcePredecessor(String address, boolean hasFloor) {
+    addresses.recordAnnouncement(
+        new PeerMessage.DescribeNode(2, List.of("a:1", "b:1", address), 9, false, hasFloor));
+  }
+
   private void announceReplacement(long processId, String... raftAddresses) {
     addresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(2, List.of(raftAddresses), processId, true));
+        new PeerMessage.DescribeNode(2, List.of(raftAddresses), processId, true, false));
   }
 }
