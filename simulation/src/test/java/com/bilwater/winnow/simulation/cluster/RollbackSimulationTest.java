@@ -14,15 +14,20 @@ import com.bilwater.winnow.simulation.Seeds;
 import com.bilwater.winnow.simulation.SimulatedNode;
 import com.bilwater.winnow.simulation.SimulatedProcess;
 import com.bilwater.winnow.simulation.Simulation;
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All coordinators restart from old disks, which lack a job that the workers have run. */
 class RollbackSimulationTest {
@@ -34,6 +39,7 @@ class RollbackSimulationTest {
   private static final int MAX_RESTART_DELAY_MILLIS = 2000;
   private static final int REJECTED_SUBMISSION_COUNT = 50;
   private static final int GROWN_WORKER_COUNT = 40;
+  private static final int LARGE_WORKER_COUNT = 20;
 
   @Test
   void acceptsNoJobUntilAnOperatorAcceptsTheLoss() {
@@ -111,6 +117,138 @@ class RollbackSimulationTest {
           changeMode(cluster, "remove", lostWorkers);
           submitJob(cluster, "witnessed").parseBody(JobStatus.class);
         });
+  }
+
+  @Test
+  void countsAWorkerWithARemovedIdOnlyAfterATransition() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = cluster.getWorkers();
+          workers.subList(0, 3).forEach(worker -> worker.getMachine().losePower());
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          changeMode(cluster, "remove", workers.subList(0, 1));
+          workers.getFirst().startProcess();
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+
+          assertThat(submitJob(cluster, "unwitnessed").getText()).contains("but 2 are down");
+
+          workers.get(1).startProcess();
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+          submitJob(cluster, "witnessed").parseBody(JobStatus.class);
+          workers.subList(2, 4).forEach(worker -> worker.getMachine().losePower());
+          submitJob(cluster, "rejoined").parseBody(JobStatus.class);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("A catalog from before a removal counts the removed workers")
+  void removedWorkersDoNotHideALoss() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> removedWorkers = cluster.getWorkers().subList(0, 3);
+          removedWorkers.forEach(worker -> worker.getMachine().losePower());
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          int entryCount = cluster.getConsensus().countEntries();
+          changeMode(cluster, "remove", removedWorkers);
+          submitJob(cluster, "lost").parseBody(JobStatus.class);
+
+          restartCluster(cluster, entryCount, cluster.getWorkers().subList(3, 4));
+
+          assertThat(submitJob(cluster, "new").isSuccessful()).isFalse();
+        });
+  }
+
+  @Test
+  @ExpectedToFail("An empty worker counts toward the majority of a restart")
+  void emptiedWorkersDoNotHideALoss() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = cluster.getWorkers();
+          workers.subList(0, 2).forEach(worker -> worker.getMachine().losePower());
+          int entryCount = cluster.getConsensus().countEntries();
+          submitJob(cluster, "lost").parseBody(JobStatus.class);
+          workers.get(2).getMachine().losePower();
+          workers.get(2).getMachine().getDisk().deleteFiles(SimulatedCluster.DATA_DIRECTORY);
+
+          restartCluster(cluster, entryCount, workers.subList(3, 4));
+
+          assertThat(submitJob(cluster, "new").isSuccessful()).isFalse();
+        });
+  }
+
+  /** After the rollback, the workers that have stored no later version start first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsALossWhenTheWitnessesAreASubset(boolean joinWithoutMostWitnesses) {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = new SimulatedCluster(simulation, LARGE_WORKER_COUNT, INPUTS);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(65));
+          List<WorkerHost> witnesses =
+              listStoringWorkers(cluster, () -> cluster.runJob("kept", SPEC));
+          assertThat(witnesses).hasSize(5);
+          if (joinWithoutMostWitnesses) {
+            witnesses.subList(0, 3).forEach(worker -> worker.getMachine().losePower());
+          }
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(65));
+          int entryCount = cluster.getConsensus().countEntries();
+          List<WorkerHost> storingWorkers =
+              listStoringWorkers(
+                  cluster,
+                  () -> {
+                    if (joinWithoutMostWitnesses) {
+                      for (int count = 0; count < 3; count++) {
+                        cluster.addWorker(INPUTS);
+                      }
+                      NodeRuntime.getCurrent().sleep(Duration.ofSeconds(2));
+                    }
+                    return submitJob(cluster, "lost").parseBody(JobStatus.class);
+                  });
+
+          restartCluster(cluster, entryCount, storingWorkers);
+          assertThat(submitJob(cluster, "new").getText()).contains("must register");
+
+          storingWorkers.forEach(WorkerHost::startProcess);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+          assertThat(submitJob(cluster, "new").getText()).contains("have lost data");
+        });
+  }
+
+  /** Returns the workers whose stored catalog version changes during {@code submission}. */
+  private static List<WorkerHost> listStoringWorkers(
+      SimulatedCluster cluster, Callable<JobStatus> submission) throws Exception {
+    Map<String, byte[]> positionsById = new HashMap<>();
+    for (WorkerHost worker : cluster.getWorkers()) {
+      positionsById.put(worker.getId(), readCatalogPosition(worker));
+    }
+    submission.call();
+    List<WorkerHost> storingWorkers = new ArrayList<>();
+    for (WorkerHost worker : cluster.getWorkers()) {
+      if (!Arrays.equals(positionsById.get(worker.getId()), readCatalogPosition(worker))) {
+        storingWorkers.add(worker);
+      }
+    }
+    return storingWorkers;
+  }
+
+  private static byte[] readCatalogPosition(WorkerHost worker) throws IOException {
+    return worker
+        .getMachine()
+        .getDisk()
+        .readFiles(SimulatedCluster.DATA_DIRECTORY)
+        .entrySet()
+        .stream()
+        .filter(file -> file.getKey().endsWith("catalog-id"))
+        .findFirst()
+        .orElseThrow()
+        .getValue();
   }
 
   @Test

@@ -292,6 +292,8 @@ public final class Catalog {
         if (previous == null || previous.mode() == WorkerEntry.Mode.REMOVED) {
           // A catalog that lacks this worker would omit its parts from a job's input.
           versions = versions.countChange();
+          // A catalog from after the removal does not wait for this id, so it needs a transition.
+          witnessTransition = witnessTransition.withoutWorker(registration.worker().id());
         }
         addedIds.add(registration.worker().id());
       }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,18 @@ public record WitnessGroups(
    */
   public record Transition(WitnessGroups previous, WitnessGroups current, long version) {
     static final Transition INITIAL = new Transition(NONE, NONE, 0);
+
+    Transition withoutWorker(String workerId) {
+      return new Transition(
+          previous.withoutWorker(workerId), current.withoutWorker(workerId), version);
+    }
+  }
+
+  private WitnessGroups withoutWorker(String workerId) {
+    UnaryOperator<List<String>> filter =
+        ids -> ids.stream().filter(id -> !id.equals(workerId)).toList();
+    return new WitnessGroups(
+        filter.apply(witnessIds), filter.apply(memberIds), filter.apply(inactiveIds));
   }
 
   /** Returns the witnesses, the members and the active members, without removed or empty ones. */

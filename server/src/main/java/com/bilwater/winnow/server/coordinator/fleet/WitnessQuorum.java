@@ -29,6 +29,9 @@ public final class WitnessQuorum {
   public static final long SLOW_CALL_MILLIS = 2_000;
 
   public static final long CALL_TIMEOUT_MILLIS = 15_000;
+  public static final String REMOVAL_ADVICE =
+      "run 'winnow cluster remove WORKER' for those that are gone. A removed worker can hide a"
+          + " rollback, so start it again only while submissions are confirmed";
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final int MAX_NAMED_WORKER_COUNT = 10;
 
@@ -166,13 +169,13 @@ public final class WitnessQuorum {
         ErrorCode.CLUSTER_UNAVAILABLE,
         ("A submission is confirmed once half of the %d workers, or of their witnesses, have stored"
                 + " its catalog version, but %d %s, among them %s. Workers that have joined since"
-                + " do not count. Start them and check their disks and ports, or run 'winnow"
-                + " cluster remove WORKER' for those that are gone")
+                + " do not count. Start them and check their disks and ports, or %s")
             .formatted(
                 members.size(),
                 ids.size(),
                 state,
-                ids.stream().limit(MAX_NAMED_WORKER_COUNT).toList()));
+                ids.stream().limit(MAX_NAMED_WORKER_COUNT).toList(),
+                REMOVAL_ADVICE));
   }
 
   /**

@@ -13,6 +13,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogLineage;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog.Cause;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogVersions;
+import com.bilwater.winnow.server.coordinator.fleet.WitnessQuorum;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.policy.Timeouts;
 import java.time.Duration;
@@ -319,11 +320,12 @@ final class ContinuityGuard {
           ("After a restart, most of the %d listed workers must register, and most of their"
                   + " witnesses and of the active ones, because only they can"
                   + " show that the coordinators lack data. %d have not, among them %s."
-                  + " Start them, or run 'winnow cluster remove WORKER' for those that are gone")
+                  + " Start them, or %s")
               .formatted(
                   quorum.getListedCount(),
                   missingIds.size(),
-                  missingIds.stream().sorted().limit(MAX_NAMED_WORKER_COUNT).toList()));
+                  missingIds.stream().sorted().limit(MAX_NAMED_WORKER_COUNT).toList(),
+                  WitnessQuorum.REMOVAL_ADVICE));
     }
   }
 
