@@ -74,12 +74,22 @@ The owner's own part is derived from its entry when it is needed. Releases up to
 | A table by request id that outlives the id's last job | Not built. It needs its own expiry, and `winnow delete` is the documented way to free an id |
 | Refuse a request id whose history is full | Not built. It would stop a scheduler that reuses one id with dated locations. The oldest entries stay instead, because the original command is the likeliest retry |
 | One entry per output location | Built first. The model test refuted it at seed 144: the owner's result, which the client compares, hid an earlier one, which it does not |
-| Clients send checksums of the result and of each side file | Not built. It is exact for local files, but every replacement would download the result in both formats, and a result that appears during the load would still need the present rule |
+| Guess from paths and times whether a local file is a result | Built first, and deleted after bugs 822 and 824. A result can be downloaded to any path at any time |
+| The status lists the digests of the history's results, and clients compare | Chosen. A CSV file needs no download, so deleted results are covered. Parquet needs one download per result |
 
 Three inferences are gone: that a common part name relates two directories, that a job which named another side input has overwritten the first, and that equal part names at another location end the search. The last one accepted a partial input after a job with a narrower glob.
 
 `ReplacementModelTest` runs 2,000 seeded histories of 60 steps against a model that knows each file's content. It fails on a wrong acceptance, and on a refusal that the model does not find ambiguous.
-Its clients write only local files that a job of the id has read, because the catalog cannot know any other.
+Its clients download any result to any file, its machines have two workers, and some of its jobs use another `--worker-parts`.
+
+These pairs of situations cannot be told apart:
+
+| Situations | Decision |
+|---|---|
+| A directory on a returned disk was emptied on purpose, or by the loss | Gone, so the submission attaches |
+| A part was absent during a replacement's listing because of a new export, or on purpose | Later jobs do not require it |
+| A Parquet file is, or is not, a result that can no longer be downloaded | Refused, with a CSV copy as the remedy |
+| A file was edited from a result, or no client can read it, and it is or is not the user's own | Accepted |
 
 ## Related findings
 

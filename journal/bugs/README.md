@@ -184,7 +184,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [664, 665 and 668](input-detection/bug-664-valid-tables-refused.md): The fixes for tables and range indexes refuse valid inputs
 - [707](input-detection/bug-707-weight-column-ignored.md): A weight column is silently ignored
 
-## batches (38)
+## batches (43)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -223,9 +223,14 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [725](batches/bug-725-corrected-vertex-table-refused.md): a corrected vertex table is refused as overwritten
 - [741 and 743](batches/bug-741-other-location-hides-lost-part.md): another location hides a lost part
 - [742](batches/bug-742-size-misjudges-distinct-part.md): the size misjudges whether a distinct part is lost
-- [744](batches/bug-744-predecessor-check-misjudges-previous.md): the check of the predecessors misjudges a previous result (partly open)
+- [744](batches/bug-744-predecessor-check-misjudges-previous.md): the check of the predecessors misjudges a previous result
 - [752 and 756](batches/bug-752-deleted-predecessor-hides-lost-part.md): a deleted predecessor hides a lost part
 - [757](batches/bug-757-deleted-part-beside-lost-disk.md): a deleted part beside a lost disk counts as gone (partly open)
+- [821](batches/bug-821-returned-disk-hides-deleted-part.md): a returned disk hides a deleted part
+- [822 and 824](batches/bug-822-path-misjudges-downloaded-result.md): paths and times misjudge a downloaded result
+- [823](batches/bug-823-other-mode-erases-lost-part.md): a job in another mode erases the evidence of a lost part
+- [825](batches/bug-825-removed-sibling-refuses-complete-input.md): removing one worker of a machine refuses a complete input
+- [826](batches/bug-826-http-reference-bypasses-replacement-checks.md): the HTTP reference bypasses the checks of a replacement
 
 ## listings (34)
 

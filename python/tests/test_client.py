@@ -448,6 +448,29 @@ class ClientTest(unittest.TestCase):
             client.submit_job("msf", self.directory / "export", request_id="own", retry_failed=True)
         self.assertEqual([request.get("replaced_job_id") for request in submissions[2:]], [None, "7"])
 
+    def test_retry_names_the_earlier_result_that_a_side_input_contains(self) -> None:
+        table = {"record_count": 1, "digest": hashlib.sha256(RESULT).hexdigest(), "byte_count": len(RESULT), "segment_byte_counts": []}
+        result = {"job_id": "6", "table": dict(table, location=None, immutable_location=None)}
+        owner = encode_job("CANCELLED", reason={"code": "CANCELLED", "message": ""}, earlier_results=[result])
+        submissions = []
+
+        def answer_request(method: str, path: str, document: Any = None) -> object:
+            if method == "GET":
+                return {"jobs": [json.loads(owner)]}
+            submissions.append(document)
+            raise WinnowError("INPUT_CHANGED", "injected")
+
+        client = Client("http://127.0.0.1:1", self.directory)
+        for name, content in (("copy.csv", RESULT), ("other.csv", RESULT[::-1]), ("other.parquet", b"")):
+            (self.directory / name).write_bytes(content)
+            with (
+                mock.patch.object(Transport, "request_json", side_effect=answer_request),
+                mock.patch.object(Transport, "call_coordinator", side_effect=WinnowError("JOB_NOT_FOUND", "deleted")),
+                self.assertRaisesRegex(WinnowError, "injected"),
+            ):
+                client.submit_job("msf", "s3://bucket/edges", request_id="own", retry_failed=True, previous=self.directory / name)
+        self.assertEqual([request.get("side_input_result_job_id") for request in submissions], ["6", None, "6"])
+
     def test_merges_both_forms_of_parameters(self) -> None:
         client = Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory)
         client.submit_job("msf", "worker:///a", parameters={"max_weight": 2}, parameter={"list_components": "true"})

@@ -19,9 +19,9 @@ from typing import Any, NamedTuple, cast
 from urllib.parse import quote, urlencode
 
 from .batch import POLL_SECONDS, BatchPoll, BatchRequest, is_upload_required
-from .download import download_table
+from .download import download_table, matches_table
 from .listing import list_parts
-from .model import EARLIER_RESULT_KEYS, SIDE_INPUT_KEYS, Job, WinnowError
+from .model import EARLIER_RESULT_KEYS, SIDE_INPUT_KEYS, Job, Table, WinnowError
 from .tables import replace_tables, require_outside_inputs
 from .transport import RetrySchedule, TransientError, Transport
 from .upload import LocalInput, Upload, describe_failure, resolve_location
@@ -265,20 +265,38 @@ class Client:
 
     def _describe_overwritten_inputs(self, job: Job, local_input: LocalInput, max_file_count: float = math.inf) -> dict[str, object]:
         """Names the side inputs of at most max_file_count files of which one has the bytes of the result of job."""
-        files = {name: _list_readable_files(location) for name, location in local_input.side_locations.items() if name in EARLIER_RESULT_KEYS}
-        names = [name for name, paths in files.items() if job.state == "SUCCEEDED" and len(paths) <= max_file_count and self._contains_result(job, paths)]
-        return {"side_input_result_job_id": job.id, "overwritten_side_inputs": names} if names else {}
+        if job.state != "SUCCEEDED":
+            return {}
+        files = _list_side_files(local_input)
+        names = [name for name, paths in files.items() if len(paths) <= max_file_count and self._contains_table(job.id, job.tables["result"], paths)]
+        return _describe_evidence(job.id, names)
 
-    def _contains_result(self, job: Job, side_files: list[Path]) -> bool:
+    def _describe_discarded_result(self, job: Job, local_input: LocalInput) -> dict[str, object]:
+        """Names the side inputs that contain the result of job, or that of an earlier job of its request id."""
+        files = _list_side_files(local_input)
+        for result in job.document.get("earlier_results", []):
+            try:
+                names = [name for name, paths in files.items() if self._contains_table(result["job_id"], Table.from_json(result["table"]), paths)]
+            except WinnowError as error:
+                if error.code not in ("JOB_NOT_FOUND", "RESULT_LOST"):
+                    raise
+                # A Parquet file may be the result that can no longer be downloaded.
+                names = list(files)
+            if names:
+                return _describe_evidence(result["job_id"], names)
+        return self._describe_overwritten_inputs(job, local_input)
+
+    def _contains_table(self, job_id: str, table: Table, side_files: list[Path]) -> bool:
+        """The digest of table is that of its CSV form, so only Parquet needs a download."""
+        parquet_files = [file for file in side_files if file.resolve().name.lower().endswith(".parquet")]
+        if any(matches_table(file, table) for file in side_files if file not in parquet_files):
+            return True
+        if not parquet_files:
+            return False
         with tempfile.TemporaryDirectory() as directory:
-            for side_file in side_files:
-                # The name selects the format.
-                result_file = Path(directory, "result.parquet" if side_file.resolve().name.lower().endswith(".parquet") else "result.csv")
-                if not result_file.exists():
-                    self._download_table(job, result_file, "result")
-                if filecmp.cmp(result_file, side_file, shallow=False):
-                    return True
-        return False
+            result_file = Path(directory, "result.parquet")
+            download_table(self._transport, _get_job_path(job_id), "result", table, result_file)
+            return any(filecmp.cmp(result_file, file, shallow=False) for file in parquet_files)
 
     def _create_request(
         self, members: dict[str, object], request_id: str | None, local_input: LocalInput, replaced_job: Job | None
@@ -301,7 +319,7 @@ class Client:
         )
         if replaced_job:
             # After the listing, so that the cluster detects any later change of a side file.
-            request.update(self._describe_overwritten_inputs(replaced_job, local_input), replaced_job_id=replaced_job.id)
+            request.update(self._describe_discarded_result(replaced_job, local_input), replaced_job_id=replaced_job.id)
         return dict(request, upload=offer), upload
 
     def _finish_submission(self, job: Job, request: dict[str, object], upload: Upload | None, local_input: LocalInput, poll: BatchPoll | None) -> Job:
@@ -418,6 +436,15 @@ def _describe_absent_inputs(request: Mapping[str, Any], local_input: LocalInput)
                 # The failure still refuses a new job, in case the earlier one is deleted meanwhile.
                 evidence["upload"] = dict(side_files.offer, failure=failure)
     return evidence
+
+
+def _describe_evidence(job_id: str, overwritten_names: list[str]) -> dict[str, object]:
+    return {"side_input_result_job_id": job_id, "overwritten_side_inputs": overwritten_names} if overwritten_names else {}
+
+
+def _list_side_files(local_input: LocalInput) -> dict[str, list[Path]]:
+    """Returns the local files of each side input that is the result of a job."""
+    return {name: _list_readable_files(location) for name, location in local_input.side_locations.items() if name in EARLIER_RESULT_KEYS}
 
 
 def _list_readable_files(location: str) -> list[Path]:

@@ -113,6 +113,16 @@ class _TableHash:
         return hashlib.sha256("".join(segment.hexdigest() + "\n" for segment in self._segments).encode()).hexdigest()
 
 
+def matches_table(csv_file: Path, table: Table) -> bool:
+    if csv_file.stat().st_size != table.byte_count:
+        return False
+    file_digest = _TableHash(table.segment_byte_counts)
+    with csv_file.open("rb") as file:
+        while data := file.read(BUFFER_BYTES):
+            file_digest.update(data)
+    return file_digest.hexdigest() == table.digest
+
+
 def _copy_chunks(chunks: Iterable[bytes], file: BinaryIO, table: Table, is_parquet: bool) -> bool:
     """Replaces the contents of file, and returns whether they match the digest of table.
 

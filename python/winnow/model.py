@@ -48,6 +48,17 @@ class Table:
     segment_byte_counts: tuple[int, ...] = ()
     immutable_location: str | None = None
 
+    @classmethod
+    def from_json(cls, document: dict[str, Any]) -> Table:
+        return cls(
+            document["record_count"],
+            document["digest"],
+            document["byte_count"],
+            document["location"],
+            tuple(document["segment_byte_counts"]),
+            document["immutable_location"],
+        )
+
 
 @dataclass(frozen=True)
 class Job:
@@ -74,17 +85,7 @@ class Job:
             name=document["name"],
             state=document["state"],
             reason=Reason(reason["code"], reason["message"]) if reason else None,
-            tables={
-                table["name"]: Table(
-                    table["record_count"],
-                    table["digest"],
-                    table["byte_count"],
-                    table["location"],
-                    tuple(table["segment_byte_counts"]),
-                    table["immutable_location"],
-                )
-                for table in tables
-            },
+            tables={table["name"]: Table.from_json(table) for table in tables},
             document=document,
         )
 

@@ -10,4 +10,4 @@
 
 **Tests.** `ReplacementModelTest`, and in `JobReplacementTest`, `rejectsTheOverwrittenSideInputAfterTheDeletionOfAnIntermediateJob` and `rejectsTheOutputOfAnEarlierJobThatHasNotReadIt`. On real processes, the original command succeeded from the discarded result after a deleted and after a cancelled intermediate job, and is now refused in both cases.
 
-**Still open.** The catalog does not know where a client writes. So the corrected local file is still refused, now as one that "may have" been overwritten. A local file that no job of the id has read is compared only with the result of the job that has the id.
+**Later.** The catalog does not know where a client writes, so it still misjudged local files. The fix of [bug 822](bug-822-path-misjudges-downloaded-result.md) compares their content.

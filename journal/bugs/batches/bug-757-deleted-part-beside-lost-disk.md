@@ -12,4 +12,4 @@
 
 **Cost.** One name and count per subdirectory and holder in the catalog, for inputs of up to 8,192 parts.
 
-**Still open.** The deletion goes unnoticed behind symbolic links, above 8,192 parts, and in a directory that also contains the lost mount. The workers would have to count their parts by mount.
+**Still open.** [Bug 821](bug-821-returned-disk-hides-deleted-part.md) replaced the counts. The deletion still goes unnoticed behind symbolic links and above 8,192 parts. The workers would have to count their parts by mount.

@@ -56,13 +56,8 @@ final class JobSubmission {
     request =
         replacedJob == null || !replacedJob.requestId().equals(requestId)
             ? plainRequest
-            : plainRequest
-                .withReplacedJob(replacedJob.id())
-                .withEvidence(
-                    replacedJob.id(),
-                    SubmissionEvidence.listOverwrittenSideInputs(
-                        client, replacedJob, spec, Integer.MAX_VALUE),
-                    List.of());
+            : SubmissionEvidence.addDiscardedResult(
+                client, replacedJob, plainRequest.withReplacedJob(replacedJob.id()));
   }
 
   SubmitRequest getRequest() {
@@ -101,7 +96,7 @@ final class JobSubmission {
     }
     // The cluster does not compare such a side input, so it must have no other file.
     List<String> overwrittenNames =
-        SubmissionEvidence.listOverwrittenSideInputs(client, job, request.job(), 1);
+        SubmissionEvidence.listOverwrittenSideInputs(client, job, request.job());
     List<String> absentNames = SubmissionEvidence.listAbsentInputs(request);
     if (overwrittenNames.isEmpty() && absentNames.isEmpty()) {
       throw refusal;

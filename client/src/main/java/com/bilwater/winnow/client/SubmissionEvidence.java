@@ -5,7 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -17,11 +17,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What only the client can tell a coordinator that compares a submission with an earlier one. */
@@ -84,26 +82,76 @@ final class SubmissionEvidence {
     }
   }
 
+  /** Returns the side inputs of {@code spec} whose only file is the result of {@code job}. */
+  static List<String> listOverwrittenSideInputs(WinnowClient client, JobStatus job, JobSpec spec)
+      throws InterruptedException {
+    Map<String, List<InputFile>> filesByName = listSideFiles(spec);
+    filesByName.values().removeIf(files -> files.size() > 1);
+    return listInputsWithOwnResult(client, job, filesByName);
+  }
+
   /**
-   * Returns the names of the side inputs of {@code spec} that have a file with the bytes of the
-   * result of {@code job}.
-   *
-   * @param maxFileCount excludes a side input with more files
+   * Adds to {@code request} which side inputs contain the result of {@code job}, or that of an
+   * earlier job of its request id.
    */
-  static List<String> listOverwrittenSideInputs(
-      WinnowClient client, JobStatus job, JobSpec spec, int maxFileCount)
+  static SubmitRequest addDiscardedResult(WinnowClient client, JobStatus job, SubmitRequest request)
+      throws InterruptedException {
+    Map<String, List<InputFile>> filesByName = listSideFiles(request.job());
+    for (JobStatus.EarlierResult result : job.earlierResults()) {
+      List<String> names;
+      try {
+        names = listInputsWithTable(client, result.jobId(), result.table(), filesByName);
+      } catch (WinnowException failure) {
+        if (failure.getCode() != ErrorCode.JOB_NOT_FOUND
+            && failure.getCode() != ErrorCode.RESULT_LOST) {
+          throw failure;
+        }
+        // A Parquet file may be the result that can no longer be downloaded.
+        names = List.copyOf(filesByName.keySet());
+      }
+      if (!names.isEmpty()) {
+        return request.withEvidence(result.jobId(), names, List.of());
+      }
+    }
+    return request.withEvidence(
+        job.id(), listInputsWithOwnResult(client, job, filesByName), List.of());
+  }
+
+  /** Returns the local files of each side input that is the result of a job. */
+  private static Map<String, List<InputFile>> listSideFiles(JobSpec spec) {
+    Map<String, List<InputFile>> filesByName = new LinkedHashMap<>();
+    spec.getSideInputs()
+        .forEach(
+            (name, location) -> {
+              if (JobSpec.isEarlierResult(name) && !location.contains("://")) {
+                filesByName.put(name, listReadableFiles(location));
+              }
+            });
+    return filesByName;
+  }
+
+  private static List<String> listInputsWithOwnResult(
+      WinnowClient client, JobStatus job, Map<String, List<InputFile>> filesByName)
+      throws InterruptedException {
+    return job.state() == JobState.SUCCEEDED && job.result() != null
+        ? listInputsWithTable(client, job.id(), job.result().tables().getFirst(), filesByName)
+        : List.of();
+  }
+
+  private static List<String> listInputsWithTable(
+      WinnowClient client,
+      String jobId,
+      JobStatus.Table table,
+      Map<String, List<InputFile>> filesByName)
       throws InterruptedException {
     List<String> names = new ArrayList<>();
-    for (Map.Entry<String, String> side : spec.getSideInputs().entrySet()) {
-      String name = side.getKey();
-      String location = side.getValue();
-      if (JobSpec.isEarlierResult(name)
-          && job.state() == JobState.SUCCEEDED
-          && !location.contains("://")) {
-        List<InputFile> files = listReadableFiles(location);
-        if (files.size() <= maxFileCount && containsResult(client, job, files)) {
-          names.add(name);
+    for (Map.Entry<String, List<InputFile>> side : filesByName.entrySet()) {
+      try {
+        if (containsTable(client, jobId, table, side.getValue())) {
+          names.add(side.getKey());
         }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
     return names;
@@ -120,33 +168,39 @@ final class SubmissionEvidence {
     }
   }
 
-  private static boolean containsResult(WinnowClient client, JobStatus job, List<InputFile> files)
-      throws InterruptedException {
-    try {
-      Path directory = Files.createTempDirectory("winnow-");
-      Set<Path> resultFiles = new HashSet<>();
-      try {
-        for (InputFile file : files) {
-          Path path = Path.of(file.location()).toRealPath();
-          // The name selects the format.
-          Path resultFile =
-              directory.resolve("result." + ResultFormat.fromLocation(path.toString()));
-          if (resultFiles.add(resultFile)) {
-            client.stageTable(job, ResultTable.PRIMARY_NAME, resultFile);
-          }
-          if (Files.mismatch(resultFile, path) < 0) {
-            return true;
-          }
+  /** The digest of {@code table} is that of its CSV form, so only Parquet needs a download. */
+  private static boolean containsTable(
+      WinnowClient client, String jobId, JobStatus.Table table, List<InputFile> files)
+      throws IOException, InterruptedException {
+    List<Path> parquetFiles = new ArrayList<>();
+    for (InputFile file : files) {
+      Path path = Path.of(file.location()).toRealPath();
+      if (ResultFormat.fromLocation(path.toString()) == ResultFormat.PARQUET) {
+        parquetFiles.add(path);
+      } else if (file.sizeBytes() == table.byteCount()) {
+        TableDigestSink sink = new TableDigestSink(table.segmentByteCounts());
+        Files.copy(path, sink);
+        if (sink.finishDigest().equals(table.digest())) {
+          return true;
         }
-        return false;
-      } finally {
-        for (Path resultFile : resultFiles) {
-          Files.deleteIfExists(resultFile);
-        }
-        Files.delete(directory);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    }
+    if (parquetFiles.isEmpty()) {
+      return false;
+    }
+    Path directory = Files.createTempDirectory("winnow-");
+    Path resultFile = directory.resolve("result.parquet");
+    try {
+      client.getDownloader().downloadTable(jobId, table, resultFile);
+      for (Path path : parquetFiles) {
+        if (Files.mismatch(resultFile, path) < 0) {
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      Files.deleteIfExists(resultFile);
+      Files.delete(directory);
     }
   }
 }

@@ -436,6 +436,10 @@ public final class WinnowClient {
     downloader.downloadTable(job.id(), table, outputFile);
   }
 
+  TableDownloader getDownloader() {
+    return downloader;
+  }
+
   /** Returns the status that follows {@code previous}, once {@code condition} holds or shortly. */
   JobStatus pollJob(JobStatus previous, String condition) throws InterruptedException {
     return pollJob(previous.id(), new JobIdentity(previous), condition, POLL_MILLIS);

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param late whether it takes or took much longer than its previous run
  * @param inputWaitSeconds the part of {@code loadSeconds} in which it waited for its input
  * @param sideInputLocations all side inputs by name
+ * @param earlierResults the results of the jobs that had the request id before this one
  */
 public record JobStatus(
     String id,
@@ -52,7 +54,13 @@ public record JobStatus(
     double inputWaitSeconds,
     String inputLocation,
     @Nullable String sideInputLocation,
-    Map<String, String> sideInputLocations) {
+    Map<String, String> sideInputLocations,
+    List<EarlierResult> earlierResults) {
+  public JobStatus {
+    // Absent from the JSON of a release before 5.0.0.
+    earlierResults = Objects.requireNonNullElse(earlierResults, List.of());
+  }
+
   /** Returns whether the job succeeded, but a block of its result has no replica left. */
   public boolean isResultLost() {
     return state == JobState.SUCCEEDED && reason != null && reason.code() == ErrorCode.RESULT_LOST;
@@ -133,6 +141,9 @@ public record JobStatus(
           metrics);
     }
   }
+
+  /** The primary table of a job that may since have been deleted. */
+  public record EarlierResult(String jobId, Table table) {}
 
   /**
    * A downloadable table.

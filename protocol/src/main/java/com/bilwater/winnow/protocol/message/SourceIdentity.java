@@ -1,9 +1,13 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that a job has listed at one location. A repeated submission is compared with them.
@@ -38,23 +42,41 @@ public record SourceIdentity(
    * @param paths the input's directory and the targets of its links; empty before release 5.0.0
    * @param partNameHashes of the parts whose first holder is this worker, two per distinct part;
    *     empty if the input has over {@link #MAX_HASHED_PART_COUNT} parts, and before release 5.0.0
-   * @param partCountsBySubdirectory by the name of each directory in the first of {@code paths};
-   *     empty above {@link #MAX_HASHED_PART_COUNT} parts
+   * @param nameSumsByDirectory see {@link #sumNamesByDirectory}; empty if the input has over {@link
+   *     #MAX_HASHED_PART_COUNT} parts, and before release 5.0.0
+   * @param machineId the worker's machine; null before release 5.0.0
    */
   public record Listing(
       String workerId,
       FileSetDigest digest,
       List<String> paths,
       List<Integer> partNameHashes,
-      Map<String, Integer> partCountsBySubdirectory) {
+      Map<String, Long> nameSumsByDirectory,
+      @Nullable String machineId) {
     public Listing(
         String workerId, FileSetDigest digest, List<String> paths, List<Integer> partNameHashes) {
-      this(workerId, digest, paths, partNameHashes, Map.of());
+      this(workerId, digest, paths, partNameHashes, Map.of(), null);
     }
 
     public Listing(String workerId, FileSetDigest digest) {
       this(workerId, digest, List.of(), List.of());
     }
+  }
+
+  /**
+   * Sums the name hashes of one worker's {@code files} by the path of their parent, which ends with
+   * a slash.
+   */
+  public static Map<String, Long> sumNamesByDirectory(List<InputFile> files) {
+    Map<String, Long> sums = new TreeMap<>();
+    if (files.size() <= MAX_HASHED_PART_COUNT) {
+      for (InputFile file : files) {
+        String path = file.location();
+        sums.merge(
+            path.substring(0, path.lastIndexOf('/') + 1), MarkerIdentity.hashText(path), Long::sum);
+      }
+    }
+    return sums;
   }
 
   /** Returns the identity of an input that is not on the workers' own disks. */

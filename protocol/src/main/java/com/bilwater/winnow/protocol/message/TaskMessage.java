@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.FileSelection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -116,9 +117,20 @@ public sealed interface TaskMessage extends Message {
    * @param ageMillis the time since the last change of a file, if part keys were required. Unlike a
    *     time of day, it does not depend on the worker's clock being right
    * @param schemaDigest see {@link SourceIdentity#schemaDigest}
+   * @param nameSumsByDirectory see {@link SourceIdentity#sumNamesByDirectory}; empty unless part
+   *     keys were required
    */
-  record InputDigest(FileSetDigest digest, long[] partKeys, long ageMillis, long schemaDigest)
-      implements TaskMessage {}
+  record InputDigest(
+      FileSetDigest digest,
+      long[] partKeys,
+      long ageMillis,
+      long schemaDigest,
+      Map<String, Long> nameSumsByDirectory)
+      implements TaskMessage {
+    public InputDigest(FileSetDigest digest, long[] partKeys, long ageMillis, long schemaDigest) {
+      this(digest, partKeys, ageMillis, schemaDigest, Map.of());
+    }
+  }
 
   /**
    * Fails with {@code OUTPUT_CHANGED} unless the reusable keys of {@code export} have its tables.

@@ -253,6 +253,37 @@ class ResubmissionIT {
   }
 
   @ParameterizedTest
+  @CsvSource({"csv, false", "csv, true", "parquet, false", "parquet, true"})
+  void retryRecognizesAnEarlierResultByItsContent(String format, boolean deleted) throws Exception {
+    String run = "run msf --input %s --output %1$s-%%s.%s".formatted(name, format);
+    String retry = run + " --request-id %s --retry-failed --previous %1$s-%%s".formatted(name);
+    writePart(0, "1,3,5");
+    runJob(run.formatted("original"));
+    Files.copy(
+        directory.resolve(name + "-original." + format),
+        directory.resolve(name + "-restored." + format));
+    writePart(0, "1,2,5");
+    String firstId = runJob(retry.formatted("first", "original." + format));
+    writePart(0, "1,4,5");
+    runJob(retry.formatted("second", "original." + format));
+    if (deleted) {
+      client.deleteJob(firstId);
+    }
+    writePart(0, "1,5,5");
+
+    assertThat(runOnCluster(1, retry.formatted("third", "first." + format)).readStdout())
+        .contains("Job " + firstId + " has overwritten its side input");
+    String correctFile = "restored." + format;
+    if (deleted && format.equals("parquet")) {
+      assertThat(runOnCluster(1, retry.formatted("third", correctFile)).readStdout())
+          .contains("the copy must be CSV");
+      correctFile = "copy.csv";
+      Files.writeString(directory.resolve(name + "-copy.csv"), HEADER + "1,3,5\n");
+    }
+    runJob(retry.formatted("third", correctFile));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "/*t.csv"})
   void retryRecognizesItsResultInADirectoryAndAfterAReplacement(String glob) throws Exception {
     writePart(0, "1,2,5");

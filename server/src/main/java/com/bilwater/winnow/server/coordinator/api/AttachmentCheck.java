@@ -429,8 +429,10 @@ final class AttachmentCheck {
         worker -> {
           Message reply = digestInput(worker, request);
           SourceIdentity.Listing lostListing = lostListingsByWorkerId.get(worker.getId());
-          int remainingCount =
-              reply instanceof TaskMessage.InputDigest current ? current.digest().fileCount() : 0;
+          Map<String, Long> currentSums =
+              reply instanceof TaskMessage.InputDigest current
+                  ? current.nameSumsByDirectory()
+                  : Map.of();
           return new WorkerReply(
               worker.getId(),
               worker.getInfo().machineId(),
@@ -441,7 +443,7 @@ final class AttachmentCheck {
                           leader
                               .getCatalog()
                               .getPartLosses()
-                              .explainsPartCount(lostListing, startMillis, remainingCount)),
+                              .explainsMissingParts(lostListing, startMillis, currentSums)),
               reply instanceof TaskMessage.InputDigest digest
                   && runtime.getWallTimeMillis() - digest.ageMillis() > listingMillis,
               reply);

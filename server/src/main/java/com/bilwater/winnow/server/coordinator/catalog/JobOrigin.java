@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replacedJobId the job that had the request id when this one was submitted in its place
  * @param replacementPending whether that job keeps the request id until this one is accepted
- * @param offeredSideDigests the side files that a pending replacement offered at its submission
+ * @param offeredSideDigests the side files that a replacement offered at its submission
  * @param history that of the job's predecessors, while the job has the request id
  */
 public record JobOrigin(

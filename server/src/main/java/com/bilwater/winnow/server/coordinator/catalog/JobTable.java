@@ -81,16 +81,12 @@ final class JobTable {
         cancelReplacedJob(pending.id(), job.id(), time);
       }
       JobOrigin origin = job.submission().origin();
-      if (ReplacementChecks.isRetainedUntilAcceptance(replaced)) {
-        job =
-            job.withOrigin(
-                origin.withReplacedJob(
-                    request.replacedJobId(), ReplacementChecks.digestSideOffers(request)));
-      } else {
-        job =
-            moveRequestId(
-                replaced,
-                job.withOrigin(origin.withReplacedJob(request.replacedJobId(), Map.of())));
+      job =
+          job.withOrigin(
+              origin.withReplacedJob(
+                  request.replacedJobId(), ReplacementChecks.digestSideOffers(request)));
+      if (!ReplacementChecks.isRetainedUntilAcceptance(replaced)) {
+        job = moveRequestId(replaced, job);
         retireReplacedJob(replaced, job.id(), time);
       }
     }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,33 +30,65 @@ public final class PartLossTable {
    * startMillis}.
    */
   public boolean hasLostParts(SourceIdentity.Listing listing, long startMillis) {
-    return isAffected(listing.workerId(), listing.paths(), startMillis);
+    List<String> paths = listing.paths();
+    return hasChange(
+        listing.workerId(),
+        startMillis,
+        change -> paths.isEmpty() || paths.stream().map(Path::of).anyMatch(change::affectsPath));
   }
 
   /**
-   * Returns whether losses can have left only {@code remainingCount} of the parts of {@code
-   * listing}. Behind links, any part may have been on a lost disk.
+   * Returns whether losses can have reduced the parts of {@code listing} to those of {@code
+   * currentSums}, its worker's {@link SourceIdentity#sumNamesByDirectory}. A loss takes all parts
+   * of a directory, unless they are links, which may lead to any disk.
    */
-  public boolean explainsPartCount(
-      SourceIdentity.Listing listing, long startMillis, int remainingCount) {
-    int intactCount = 0;
-    if (listing.paths().size() == 1) {
-      for (Map.Entry<String, Integer> entry : listing.partCountsBySubdirectory().entrySet()) {
-        List<String> paths = List.of(listing.paths().getFirst() + "/" + entry.getKey());
-        intactCount += isAffected(listing.workerId(), paths, startMillis) ? 0 : entry.getValue();
-      }
-    }
-    return remainingCount >= intactCount && hasLostParts(listing, startMillis);
+  public boolean explainsMissingParts(
+      SourceIdentity.Listing listing, long startMillis, Map<String, Long> currentSums) {
+    return hasLostParts(listing, startMillis)
+        && (!hasKnownDirectories(listing)
+            || streamChangedDirectories(listing, currentSums)
+                .allMatch(
+                    directory ->
+                        !currentSums.containsKey(directory)
+                            && isLost(listing.workerId(), startMillis, directory)));
   }
 
-  private boolean isAffected(String workerId, List<String> paths, long startMillis) {
+  /** As {@link #hasLostParts}, unless the worker again has the names of each lost directory. */
+  boolean lacksLostParts(
+      SourceIdentity.Listing listing, long startMillis, Map<String, Long> currentSums) {
+    return hasLostParts(listing, startMillis)
+        && (!hasKnownDirectories(listing)
+            || streamChangedDirectories(listing, currentSums)
+                .anyMatch(directory -> isLost(listing.workerId(), startMillis, directory)));
+  }
+
+  /** Any further path is the target of a link. */
+  private static boolean hasKnownDirectories(SourceIdentity.Listing listing) {
+    return listing.paths().size() == 1 && !listing.nameSumsByDirectory().isEmpty();
+  }
+
+  private static Stream<String> streamChangedDirectories(
+      SourceIdentity.Listing listing, Map<String, Long> currentSums) {
+    return listing.nameSumsByDirectory().entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(currentSums.get(entry.getKey())))
+        .map(Map.Entry::getKey);
+  }
+
+  /** A mount below {@code directory} has none of that directory's own files. */
+  private boolean isLost(String workerId, long startMillis, String directory) {
+    Path path = Path.of(directory).normalize();
+    return hasChange(
+        workerId,
+        startMillis,
+        change -> path.startsWith(change.path()) && change.affectsPath(path));
+  }
+
+  private boolean hasChange(String workerId, long startMillis, Predicate<DiskChange> isRelevant) {
     WorkerEntry worker = workers.findWorker(workerId);
     return worker == null
         || listChanges(worker, Long.MAX_VALUE).stream()
             .filter(change -> change.timeMillis() >= startMillis)
-            .anyMatch(
-                change ->
-                    paths.isEmpty() || paths.stream().map(Path::of).anyMatch(change::affectsPath));
+            .anyMatch(isRelevant);
   }
 
   void retainLoss(WorkerEntry worker, LogTime time) {

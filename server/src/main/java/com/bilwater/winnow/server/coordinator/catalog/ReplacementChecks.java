@@ -12,7 +12,9 @@ import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.server.coordinator.catalog.RequestHistory.Input;
 import com.bilwater.winnow.server.coordinator.catalog.RequestHistory.Output;
 import com.bilwater.winnow.stores.listing.InputSelection;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -58,12 +60,8 @@ final class ReplacementChecks {
       for (Output output : history.outputs()) {
         if ((output.succeeded() && isExportedTo(output, location))
             || request.hasOverwritten(output.jobId(), name)) {
-          return describeOverwrite(output, "has", owner, name, location);
+          return describeOverwrite(output, owner, name, location);
         }
-      }
-      Reason refusal = offer == null ? null : findDownload(history, name, location, owner);
-      if (refusal != null) {
-        return refusal;
       }
     }
     return null;
@@ -118,7 +116,7 @@ final class ReplacementChecks {
     }
     for (Output output : history.outputs()) {
       if (isExportedTo(output, input.location())) {
-        return describeOverwrite(output, "has", owner, input.name(), input.location());
+        return describeOverwrite(output, owner, input.name(), input.location());
       } else if (offer != null && JobSpec.isEarlierResult(input.name())) {
         return new Reason(
             ErrorCode.INPUT_CHANGED,
@@ -127,7 +125,7 @@ final class ReplacementChecks {
                 .formatted(input.location(), output.jobId()));
       }
     }
-    return findDownload(history, input.name(), input.location(), owner);
+    return null;
   }
 
   /** The side files of an accepted job have passed these checks, so they are no such result. */
@@ -141,39 +139,23 @@ final class ReplacementChecks {
     return output.location() != null && InputSelection.canSelect(location, output.location());
   }
 
-  /**
-   * The catalog does not know where clients write, and they compare a side input only with the
-   * result of {@code owner}. Any other result may be in a file that was last read before it.
-   */
-  private static @Nullable Reason findDownload(
-      RequestHistory history, String name, String location, JobEntry owner) {
-    if (!JobSpec.isEarlierResult(name) || location.contains("://")) {
-      return null;
-    }
-    long readMillis =
-        history.inputs().stream()
-            .filter(input -> input.name().equals(name))
-            .filter(input -> InputSelection.canSelect(location, input.location()))
-            .mapToLong(input -> input.startTime().clusterMillis())
-            .max()
-            .orElse(Long.MAX_VALUE);
-    return history.outputs().reversed().stream()
-        .filter(output -> output.jobId() != owner.id())
-        .filter(output -> output.time().clusterMillis() >= readMillis)
-        .findFirst()
-        .map(output -> describeOverwrite(output, "may have", owner, name, location))
-        .orElse(null);
-  }
-
   private static Reason describeOverwrite(
-      Output output, String verb, JobEntry owner, String name, String location) {
+      Output output, JobEntry owner, String name, String location) {
     return new Reason(
         ErrorCode.INPUT_CHANGED,
-        ("Job %d %s overwritten its side input '%s', so a replacement would start from the result"
+        ("Job %d has overwritten its side input '%s', so a replacement would start from the result"
                 + " that it discards. 'winnow result %1$d' downloads that result. To compute"
-                + " another, set '%3$s' to a copy of the correct file under a new name, or put that"
-                + " file at %4$s and run 'winnow delete %5$d'. Then repeat the command")
-            .formatted(output.jobId(), verb, name, location, owner.id()));
+                + " another, set '%2$s' to a copy of the correct file under a new name, or put that"
+                + " file at %3$s and run 'winnow delete %4$d'. Then repeat the command%5$s")
+            .formatted(
+                output.jobId(),
+                name,
+                location,
+                owner.id(),
+                output.jobId() == owner.id() || location.contains("://")
+                    ? ""
+                    : ". If that result is deleted or lost, any Parquet file counts as equal to it,"
+                        + " so the copy must be CSV"));
   }
 
   /** The latest job at the same location has already been compared with the jobs before it. */
@@ -191,10 +173,7 @@ final class ReplacementChecks {
   }
 
   private static @Nullable Reason compareParts(Input earlier, Input current, PartLossTable losses) {
-    List<SourceIdentity.Listing> lostListings =
-        earlier.source().listings().stream()
-            .filter(listing -> losses.hasLostParts(listing, earlier.startTime().wallMillis()))
-            .toList();
+    List<SourceIdentity.Listing> lostListings = listLostListings(earlier, current, losses);
     // A separate directory needs no lost worker. In the same tree, a new export cannot be
     // distinguished from the remaining parts under new names.
     if (lostListings.size() < earlier.source().minCopyCount()
@@ -206,19 +185,27 @@ final class ReplacementChecks {
     Map<Integer, Long> currentCounts = countPartHashes(current);
     boolean namesKnown = !earlierCounts.isEmpty() && !currentCounts.isEmpty();
     Map<String, Set<Integer>> hashesByWorkerId = new HashMap<>();
+    Map<String, Set<Integer>> hashesByMachineId = new HashMap<>();
     for (SourceIdentity.Listing listing : current.source().listings()) {
       hashesByWorkerId.put(listing.workerId(), Set.copyOf(listing.partNameHashes()));
+      if (listing.machineId() != null) {
+        hashesByMachineId
+            .computeIfAbsent(listing.machineId(), _ -> new HashSet<>())
+            .addAll(listing.partNameHashes());
+      }
     }
     int hashesPerPart = earlier.distinct() ? 2 : 1;
     for (SourceIdentity.Listing listing : lostListings) {
       List<Integer> hashes = listing.partNameHashes();
       Set<Integer> ownHashes = hashesByWorkerId.getOrDefault(listing.workerId(), Set.of());
+      Set<Integer> machineHashes = hashesByMachineId.getOrDefault(listing.machineId(), Set.of());
       boolean complete = namesKnown;
       for (int index = 0; complete && index < hashes.size(); index += hashesPerPart) {
-        // The name of a distinct part identifies it only on its own worker.
+        // The name of a distinct part identifies it only on its own worker or machine.
         int hash = hashes.get(index + hashesPerPart - 1);
         complete =
             ownHashes.contains(hashes.get(index))
+                || machineHashes.contains(hashes.get(index))
                 || currentCounts.getOrDefault(hash, 0L) >= earlierCounts.getOrDefault(hash, 0L);
       }
       if (!complete) {
@@ -236,6 +223,29 @@ final class ReplacementChecks {
       }
     }
     return null;
+  }
+
+  /** Omits a worker whose files were also listed by one of its machine that has lost none. */
+  private static List<SourceIdentity.Listing> listLostListings(
+      Input earlier, Input current, PartLossTable losses) {
+    record MachineFiles(@Nullable String machineId, FileSetDigest digest) {}
+    List<SourceIdentity.Listing> lostListings = new ArrayList<>();
+    Set<MachineFiles> intactFiles = new HashSet<>();
+    Map<String, Map<String, Long>> sumsByWorkerId = new HashMap<>();
+    for (SourceIdentity.Listing listing : current.source().listings()) {
+      sumsByWorkerId.put(listing.workerId(), listing.nameSumsByDirectory());
+    }
+    for (SourceIdentity.Listing listing : earlier.source().listings()) {
+      Map<String, Long> currentSums = sumsByWorkerId.getOrDefault(listing.workerId(), Map.of());
+      if (losses.lacksLostParts(listing, earlier.startTime().wallMillis(), currentSums)) {
+        lostListings.add(listing);
+      } else if (listing.machineId() != null) {
+        intactFiles.add(new MachineFiles(listing.machineId(), listing.digest()));
+      }
+    }
+    lostListings.removeIf(
+        listing -> intactFiles.contains(new MachineFiles(listing.machineId(), listing.digest())));
+    return lostListings;
   }
 
   /** Returns whether a directory of {@code inner} is at or below one of {@code outer}. */

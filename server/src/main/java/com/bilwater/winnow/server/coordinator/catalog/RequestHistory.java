@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import java.util.ArrayDeque;
@@ -57,10 +58,11 @@ public record RequestHistory(List<Input> inputs, List<Output> outputs) {
           .collect(Collectors.toSet());
     }
 
-    /** A location whose links have other targets counts as another one. */
+    /** A location with other link targets, or in another mode, has other parts. */
     boolean hasSameLocation(Input other) {
       return name.equals(other.name)
           && location.equals(other.location)
+          && distinct == other.distinct
           && listPaths().equals(other.listPaths());
     }
   }
@@ -68,11 +70,12 @@ public record RequestHistory(List<Input> inputs, List<Output> outputs) {
   /**
    * A published result, which a client may have downloaded to any file.
    *
+   * @param table the primary table, by whose digest clients recognize such a file
    * @param location the job's S3 output, or null
-   * @param time the job's end, or its start if it had not ended when it lost the request id
    * @param succeeded false if the export may not have written {@code location}
    */
-  public record Output(long jobId, LogTime time, @Nullable String location, boolean succeeded) {}
+  public record Output(
+      long jobId, JobStatus.Table table, @Nullable String location, boolean succeeded) {}
 
   /** Returns the history of the request id that {@code owner} has, including that job. */
   static RequestHistory ofOwner(JobEntry owner) {
@@ -83,16 +86,24 @@ public record RequestHistory(List<Input> inputs, List<Output> outputs) {
       addEntry(inputs, input, other -> other.name.equals(input.name), MAX_LOCATION_COUNT);
     }
     List<Output> outputs = new ArrayList<>(earlier.outputs);
-    if (hasChangedResult(owner)) {
+    StoredResult result = owner.getPublishedResult();
+    if (result != null && hasChanges(result)) {
       Output output =
           new Output(
               owner.id(),
-              owner.outcome() == null ? owner.submission().getStartTime() : owner.outcome().time(),
+              result.summary().tables().getFirst(),
               owner.submission().spec().output(),
               owner.getState() == JobState.SUCCEEDED);
       addEntry(outputs, output, _ -> true, MAX_OUTPUT_COUNT);
     }
     return new RequestHistory(List.copyOf(inputs), List.copyOf(outputs));
+  }
+
+  /** Returns what a client compares with the local side inputs of a replacement. */
+  public List<JobStatus.EarlierResult> listResults() {
+    return outputs.stream()
+        .map(output -> new JobStatus.EarlierResult(Long.toString(output.jobId), output.table))
+        .toList();
   }
 
   /** A full group keeps its oldest and its latest half. */
@@ -105,12 +116,9 @@ public record RequestHistory(List<Input> inputs, List<Output> outputs) {
   }
 
   /** A result without changes is as good a start as the previous result that its job has read. */
-  private static boolean hasChangedResult(JobEntry job) {
-    StoredResult result = job.getPublishedResult();
-    return result != null
-        && result.summary().tables().stream()
-            .noneMatch(
-                table -> table.name().equals(CHANGES_TABLE_NAME) && table.recordCount() == 0);
+  private static boolean hasChanges(StoredResult result) {
+    return result.summary().tables().stream()
+        .noneMatch(table -> table.name().equals(CHANGES_TABLE_NAME) && table.recordCount() == 0);
   }
 
   /** Returns the side inputs of an accepted job, and its main input if that is on the workers. */

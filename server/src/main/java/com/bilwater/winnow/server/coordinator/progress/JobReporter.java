@@ -92,7 +92,8 @@ public final class JobReporter {
         timeline.waitMillis() / 1e3,
         submission.spec().input(),
         submission.spec().sideInput(),
-        submission.spec().getSideInputs());
+        submission.spec().getSideInputs(),
+        submission.origin().history().listResults());
   }
 
   /** Returns the batches that have retained or unsubmitted jobs, oldest first. */

@@ -90,19 +90,6 @@ final class ListingEvidence {
         .toList();
   }
 
-  /** Returns the name of the directory in the base path that has {@code file}, or null. */
-  @Nullable String findSubdirectory(InputFile file) {
-    String prefix = basePath + "/";
-    String path = file.location();
-    int endIndex = path.indexOf('/', prefix.length());
-    // The segments "." and ".." name no subdirectory.
-    return path.startsWith(prefix)
-            && endIndex > prefix.length()
-            && path.charAt(prefix.length()) != '.'
-        ? path.substring(prefix.length(), endIndex)
-        : null;
-  }
-
   /**
    * Takes the markers of the lists so far. They are those of a new export, which a job that has
    * returned to its wait may read, only if none of them is in the earlier listing.

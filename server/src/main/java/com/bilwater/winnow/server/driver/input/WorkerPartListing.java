@@ -286,7 +286,8 @@ final class WorkerPartListing {
     Map<String, FileSetDigest> digestsByWorkerId = new TreeMap<>();
     int minCopyCount = Integer.MAX_VALUE;
     Map<String, List<Integer>> nameHashesByWorkerId = new HashMap<>();
-    Map<String, Map<String, Integer>> countsByWorkerId = new HashMap<>();
+    Map<String, List<InputFile>> filesByWorkerId = new HashMap<>();
+    Map<String, String> machineIdsByWorkerId = new HashMap<>();
     long partNameSum = 0;
     for (SourcePart part : parts) {
       for (long nameHash : hashPart(part.getFile(part.holders().getFirst()), mode)) {
@@ -297,15 +298,11 @@ final class WorkerPartListing {
               .add(Long.hashCode(nameHash));
         }
       }
-      String subdirectory =
-          parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT
-              ? evidence.findSubdirectory(part.file())
-              : null;
-      if (subdirectory != null) {
-        for (WorkerState holder : part.holders()) {
-          countsByWorkerId
-              .computeIfAbsent(holder.getInfo().id(), _ -> new TreeMap<>())
-              .merge(subdirectory, 1, Integer::sum);
+      for (WorkerState holder : part.holders()) {
+        WorkerInfo worker = holder.getInfo();
+        machineIdsByWorkerId.put(worker.id(), worker.machineId());
+        if (parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT) {
+          filesByWorkerId.computeIfAbsent(worker.id(), _ -> new ArrayList<>()).add(part.file());
         }
       }
       minCopyCount = Math.min(minCopyCount, part.holders().size());
@@ -332,7 +329,9 @@ final class WorkerPartListing {
                         entry.getValue(),
                         evidence.listPaths(entry.getKey()),
                         nameHashesByWorkerId.getOrDefault(entry.getKey(), List.of()),
-                        countsByWorkerId.getOrDefault(entry.getKey(), Map.of())))
+                        SourceIdentity.sumNamesByDirectory(
+                            filesByWorkerId.getOrDefault(entry.getKey(), List.of())),
+                        machineIdsByWorkerId.get(entry.getKey())))
             .toList(),
         false,
         minCopyCount,

@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.runtime.NodeRuntime;
@@ -23,6 +24,7 @@ import com.bilwater.winnow.stores.source.InputStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -94,7 +96,8 @@ final class InputLister {
                   ? files.stream().mapToLong(FileSetDigest::computePartKey).toArray()
                   : new long[0],
               NodeRuntime.getCurrent().getWallTimeMillis() - changeMillis,
-              TableSnapshot.computeSchemaDigest(tables.getSnapshot()));
+              TableSnapshot.computeSchemaDigest(tables.getSnapshot()),
+              request.partKeysRequired() ? SourceIdentity.sumNamesByDirectory(files) : Map.of());
         });
   }
 

@@ -2,22 +2,31 @@ package com.bilwater.winnow.server.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskChangesTest {
@@ -153,12 +162,97 @@ class DiskChangesTest {
                 new DiskIdentity.Mount("/data/disk1", 8, false),
                 "/data/disk2",
                 intact)));
+    Map<String, Long> recorded = Map.of("/data/", 1L, "/data/disk1/", 3L, "/data/disk2/", 2L);
+    List<String> paths = List.of("/data");
+
+    assertThat(explainsSums(paths, recorded, Map.of("/data/", 1L, "/data/disk2/", 2L))).isTrue();
+    assertThat(explainsSums(paths, recorded, Map.of("/data/", 1L, "/data/disk2/", 1L))).isFalse();
+    assertThat(explainsSums(paths, recorded, Map.of("/data/disk2/", 2L))).isFalse();
+    // The lost disk has returned.
+    assertThat(
+            explainsSums(
+                paths, recorded, Map.of("/data/", 1L, "/data/disk1/", 3L, "/data/disk2/", 1L)))
+        .isFalse();
+    assertThat(
+            explainsSums(
+                paths, recorded, Map.of("/data/", 1L, "/data/disk1/", 2L, "/data/disk2/", 2L)))
+        .isFalse();
+    // The input's only subdirectory contains both mounts.
+    assertThat(explainsSums(List.of("/"), recorded, Map.of("/data/", 1L, "/data/disk2/", 1L)))
+        .isFalse();
+  }
+
+  @Test
+  void explainsOnlyWholeDirectoriesOfAWorkerThatHasRejoined() {
+    registerWorker(1, 9, DISKS);
+    applyRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
+    registerWorker(2, 0, DISKS);
+    Map<String, Long> recorded = Map.of("/data/", 2L);
+
+    assertThat(explainsSums(List.of("/data"), recorded, Map.of())).isTrue();
+    assertThat(explainsSums(List.of("/data"), recorded, Map.of("/data/", 1L))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/data/b, ACCEPTED", "/data/a, REFUSED"})
+  void acceptsAReplacementWithoutAPartOnlyIfItsDiskWasNotLost(
+      String deletedPart, JobState expected) {
+    registerWorker(
+        1, 9, new DiskIdentity(5, Map.of("/data/a", new DiskIdentity.Mount("/data/a", 7, false))));
+    acceptParts("first", List.of("/data/a", "/data/b"));
+    registerWorker(
+        1, 9, new DiskIdentity(5, Map.of("/data/a", new DiskIdentity.Mount("/data/a", 8, false))));
+    applyRecord(new CatalogRecord.ConfirmWorkers());
+
+    JobEntry replacement =
+        acceptParts("second", List.of(deletedPart.equals("/data/a") ? "/data/b" : "/data/a"));
+
+    assertThat(replacement.getState()).isEqualTo(expected);
+  }
+
+  /** Replaces the latest job with one that lists one part in each of {@code directories}. */
+  private JobEntry acceptParts(String submissionId, List<String> directories) {
+    JobSpec spec = JobSpec.builder("test", "worker:///data").build();
+    SubmitRequest request =
+        new SubmitRequest("job", spec, null, null, submissionId, false)
+            .withReplacedJob(Long.toString(catalog.getLastJobId()));
+    applyRecord(new CatalogRecord.SubmitJob(request, 1, null, null));
+    JobLease lease = new JobLease(catalog.getLastJobId(), 1);
+    applyRecord(new CatalogRecord.AssignDriver(lease, new WorkerProcess("a", 1), "assigned"));
     var listing =
         new SourceIdentity.Listing(
-            "a", FileSetDigest.EMPTY, List.of("/data"), List.of(), Map.of("disk1", 3, "disk2", 2));
+            "a",
+            FileSetDigest.EMPTY,
+            List.of("/data"),
+            directories.stream().map(String::hashCode).toList(),
+            SourceIdentity.sumNamesByDirectory(
+                directories.stream()
+                    .map(directory -> new InputFile(directory + "/part", 1, ""))
+                    .toList()),
+            "machine");
+    var source =
+        new SourceIdentity(List.of(listing), false, 1, Set.of(), 0, directories.hashCode());
+    CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(lease);
+    applyRecord(
+        new CatalogRecord.ApplyDriverRequest(
+            new CatalogMessage.AcceptJob(
+                lease,
+                accept.manifest(),
+                accept.input(),
+                accept.plan(),
+                accept.taskMemoryBytes(),
+                accept.counters(),
+                new ListedSources(source, Map.of()),
+                List.of())));
+    return catalog.getJob(lease.jobId());
+  }
 
-    assertThat(catalog.getPartLosses().explainsPartCount(listing, 0, 2)).isTrue();
-    assertThat(catalog.getPartLosses().explainsPartCount(listing, 0, 1)).isFalse();
+  private boolean explainsSums(
+      List<String> paths, Map<String, Long> recordedSums, Map<String, Long> currentSums) {
+    var listing =
+        new SourceIdentity.Listing(
+            "a", FileSetDigest.EMPTY, paths, List.of(), recordedSums, "machine");
+    return catalog.getPartLosses().explainsMissingParts(listing, 0, currentSums);
   }
 
   @Test
@@ -169,11 +263,9 @@ class DiskChangesTest {
     registerWorker(1, 9, DISKS);
     registerWorker(1, 9, createDisks(5, "/data", 8));
     List<String> paths = List.of("/input", "/data/edges", "/intact/edges");
-    var listing =
-        new SourceIdentity.Listing(
-            "a", FileSetDigest.EMPTY, paths, List.of(), Map.of("disk1", 3, "disk2", 2));
+    Map<String, Long> recorded = Map.of("/input/disk1/", 3L, "/input/disk2/", 2L);
 
-    assertThat(catalog.getPartLosses().explainsPartCount(listing, 0, 1)).isFalse();
+    assertThat(explainsSums(paths, recorded, Map.of("/input/disk2/", 1L))).isFalse();
   }
 
   private boolean hasLostParts(String... paths) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -27,7 +29,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -36,7 +37,10 @@ import org.junit.jupiter.api.Test;
  */
 class ReplacementModelTest {
   private static final String REQUEST_ID = "night/job";
-  private static final List<String> WORKER_IDS = List.of("a", "b", "c", "d");
+
+  /** Each machine has a worker with its id, and a second one. */
+  private static final List<String> MACHINE_IDS = List.of("a", "b", "c", "d");
+
   private static final List<String> DIRECTORIES = List.of("/input", "/backup");
   private static final List<String> FILES =
       List.of("/job.csv", "/copy.csv", "s3://bucket/job.csv", "s3://bucket/copy.csv");
@@ -72,10 +76,9 @@ class ReplacementModelTest {
     private final Set<String> lostParts = new HashSet<>();
     private final Map<String, Integer> readVersionsByLocation = new HashMap<>();
     private final Map<Long, String> outputsByResultJobId = new HashMap<>();
-    private final Map<String, Set<Long>> laterResultIdsByLocation = new HashMap<>();
+    private final Map<Long, Set<String>> intactHolderIdsByCopiesJobId = new HashMap<>();
 
     private final Map<Long, String> outputsByJobId = new HashMap<>();
-    private final Map<Long, Integer> finishTimesByJobId = new HashMap<>();
     private int clock;
 
     Model(int seed, Map<String, Integer> countsByVerdict) {
@@ -83,23 +86,30 @@ class ReplacementModelTest {
       this.countsByVerdict = countsByVerdict;
       trace.add("seed " + seed);
       FILES.forEach(this::writeUserFile);
-      for (String workerId : WORKER_IDS) {
-        registerWorker(workerId);
-        DIRECTORIES.forEach(directory -> holderIdsByPart.put(directory + "/" + workerId, workerId));
+      for (String machineId : MACHINE_IDS) {
+        listWorkerIds(machineId).forEach(this::registerWorker);
+        DIRECTORIES.forEach(
+            directory -> holderIdsByPart.put(directory + "/" + machineId, machineId));
       }
+    }
+
+    private static List<String> listWorkerIds(String machineId) {
+      return List.of(machineId, machineId + "2");
     }
 
     void runStep() throws IOException {
       JobEntry owner = catalog.findJobByRequestId(REQUEST_ID);
       List<JobEntry> jobs = List.copyOf(catalog.getJobs());
-      switch (jobs.isEmpty() ? 0 : random.nextInt(16)) {
+      switch (jobs.isEmpty() ? 0 : random.nextInt(18)) {
         case 0, 1, 2, 3 -> submitJob(owner);
         case 4, 5, 6, 7, 8, 9 -> jobs.forEach(job -> advanceJob(job.id()));
         case 10 -> endJob(chooseElement(jobs));
         case 11 -> deleteJob(chooseElement(jobs));
         case 12 -> writeUserFile(chooseElement(FILES));
-        case 13 -> replaceWorker(chooseElement(WORKER_IDS));
+        case 13 -> replaceMachine(chooseElement(MACHINE_IDS));
         case 14 -> restoreOrDeletePart();
+        case 15 -> replaceWorker(chooseElement(MACHINE_IDS));
+        case 16 -> downloadResult(chooseElement(jobs), chooseElement(FILES));
         default -> {
           ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
           CatalogFormat.writeSnapshot(catalog, snapshot);
@@ -111,7 +121,7 @@ class ReplacementModelTest {
         lostParts.clear();
         readVersionsByLocation.clear();
         outputsByResultJobId.clear();
-        laterResultIdsByLocation.clear();
+        intactHolderIdsByCopiesJobId.clear();
       }
     }
 
@@ -136,22 +146,27 @@ class ReplacementModelTest {
     }
 
     private void replaceWorker(String workerId) {
-      trace.add("lose " + workerId);
+      trace.add("remove " + workerId);
       applyRecord(new CatalogRecord.SetWorkerMode(List.of(workerId), WorkerEntry.Mode.REMOVED));
       registerWorker(workerId);
-      holderIdsByPart.values().removeIf(workerId::equals);
+    }
+
+    private void replaceMachine(String machineId) {
+      listWorkerIds(machineId).forEach(this::replaceWorker);
+      intactHolderIdsByCopiesJobId.values().forEach(holderIds -> holderIds.remove(machineId));
+      holderIdsByPart.values().removeIf(machineId::equals);
       readHolderIdsByPart.forEach(
           (part, holderId) -> {
-            if (holderId.equals(workerId)) {
+            if (holderId.equals(machineId)) {
               lostParts.add(part);
             }
           });
     }
 
     private void restoreOrDeletePart() {
-      String part = chooseElement(DIRECTORIES) + "/" + chooseElement(WORKER_IDS);
+      String part = chooseElement(DIRECTORIES) + "/" + chooseElement(MACHINE_IDS);
       if (holderIdsByPart.remove(part) == null) {
-        holderIdsByPart.put(part, chooseElement(WORKER_IDS));
+        holderIdsByPart.put(part, chooseElement(MACHINE_IDS));
       }
       trace.add(part + " is on " + holderIdsByPart.get(part));
     }
@@ -159,6 +174,13 @@ class ReplacementModelTest {
     private void writeUserFile(String location) {
       trace.add("write " + location);
       contentsByLocation.put(location, new FileContent(++clock, 0));
+    }
+
+    private void downloadResult(JobEntry job, String location) {
+      if (isLocal(location) && job.getState() == JobState.SUCCEEDED) {
+        trace.add("download %d to %s".formatted(job.id(), location));
+        contentsByLocation.put(location, new FileContent(++clock, job.id()));
+      }
     }
 
     private void endJob(JobEntry job) {
@@ -176,18 +198,18 @@ class ReplacementModelTest {
       return new InputFile(location, 1, Integer.toString(contentsByLocation.get(location).version));
     }
 
-    /** A client writes only a local file that an earlier job, or this one, has read. */
+    /** A job in the mode "copies" takes the distinct parts for copies of one, and is sealed. */
     private void submitJob(JobEntry owner) {
       String previous = chooseElement(FILES);
       String output = random.nextBoolean() ? previous : chooseElement(FILES);
-      if (isLocal(output) && !readVersionsByLocation.containsKey(output)) {
-        output = previous;
-      }
+      boolean copies = random.nextInt(10) == 0;
       JobSpec spec =
           JobSpec.builder("test", "worker://" + chooseElement(DIRECTORIES))
               .name("job")
               .seed(clock)
-              .inputVersion(random.nextInt(10) == 0 ? "1" : null)
+              .inputVersion(copies || random.nextInt(10) == 0 ? "1" : null)
+              .inputOptions(
+                  InputOptions.builder().workerParts(copies ? "copies" : "distinct").build())
               .sideInput("previous", previous)
               .output(isLocal(output) ? null : output)
               .build();
@@ -196,12 +218,16 @@ class ReplacementModelTest {
       SubmitRequest request = new SubmitRequest(REQUEST_ID, spec, offer, null, "id" + clock, false);
       if (owner != null) {
         String ownerId = Long.toString(owner.id());
+        String resultId = Long.toString(contentsByLocation.get(previous).resultJobId);
         boolean overwritten =
-            isLocal(previous) && contentsByLocation.get(previous).resultJobId == owner.id();
+            isLocal(previous)
+                && (resultId.equals(ownerId)
+                    || owner.submission().origin().history().listResults().stream()
+                        .anyMatch(result -> result.jobId().equals(resultId)));
         request =
             request
                 .withReplacedJob(ownerId)
-                .withEvidence(ownerId, overwritten ? List.of("previous") : List.of(), List.of());
+                .withEvidence(resultId, overwritten ? List.of("previous") : List.of(), List.of());
       }
       Reason rejection =
           catalog.applyRecord(new CatalogRecord.SubmitJob(request, 1, null, null), advanceClock());
@@ -209,7 +235,7 @@ class ReplacementModelTest {
       if (rejection == null) {
         outputsByJobId.put(catalog.getLastJobId(), output);
       } else {
-        checkRefusal(spec, rejection, owner.id(), false);
+        checkRefusal(spec, rejection, false);
       }
     }
 
@@ -235,9 +261,7 @@ class ReplacementModelTest {
       }
       assertThat(catalog.getJob(jobId).getState()).isEqualTo(JobState.SUCCEEDED);
       contentsByLocation.put(output, new FileContent(++clock, jobId));
-      finishTimesByJobId.put(jobId, clock);
       outputsByResultJobId.put(jobId, output);
-      laterResultIdsByLocation.values().forEach(jobIds -> jobIds.add(jobId));
     }
 
     private JobLease assignDriver(JobEntry job) {
@@ -278,24 +302,24 @@ class ReplacementModelTest {
       Reason refusal = catalog.getJob(job.id()).getReason();
       if (refusal != null) {
         assertThat(catalog.findJobByRequestId(REQUEST_ID).id()).isEqualTo(ownerId);
-        checkRefusal(spec, refusal, ownerId, true);
+        checkRefusal(spec, refusal, true);
         return;
       }
       assertThat(lacksLostPart(spec) || startsFromResult(spec)).as(trace::toString).isFalse();
       assertThat(catalog.findJobByRequestId(REQUEST_ID).id()).isEqualTo(job.id());
       countsByVerdict.merge("accepted", 1, Integer::sum);
-      lostParts.removeIf(part -> isInInput(part, spec));
-      readHolderIdsByPart.keySet().removeIf(part -> isInInput(part, spec));
-      readHolderIdsByPart.putAll(parts);
       readVersionsByLocation.put(previous, contentsByLocation.get(previous).version);
-      // The download of a result that appeared during the load may have followed the listing.
-      laterResultIdsByLocation.put(
-          previous,
-          outputsByResultJobId.keySet().stream()
-              .filter(
-                  resultId ->
-                      finishTimesByJobId.get(resultId) > job.submission().time().wallMillis())
-              .collect(Collectors.toCollection(HashSet::new)));
+      if (isDistinct(spec)) {
+        lostParts.removeIf(part -> isInInput(part, spec));
+        readHolderIdsByPart.keySet().removeIf(part -> isInInput(part, spec));
+        readHolderIdsByPart.putAll(parts);
+      } else {
+        intactHolderIdsByCopiesJobId.put(job.id(), new HashSet<>(parts.values()));
+      }
+    }
+
+    private static boolean isDistinct(JobSpec spec) {
+      return WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.DISTINCT;
     }
 
     private static boolean isInInput(String part, JobSpec spec) {
@@ -304,24 +328,33 @@ class ReplacementModelTest {
 
     private static SourceIdentity identifyParts(Map<String, String> parts, JobSpec spec) {
       Map<String, List<Integer>> hashesByHolderId = new TreeMap<>();
-      parts.forEach(
-          (part, holderId) ->
-              hashesByHolderId
-                  .computeIfAbsent(holderId, _ -> new ArrayList<>())
-                  .add(part.hashCode()));
+      long partNameSum = 0;
+      for (Map.Entry<String, String> part : parts.entrySet()) {
+        int nameHash = part.getKey().hashCode();
+        List<Integer> hashes =
+            hashesByHolderId.computeIfAbsent(part.getValue(), _ -> new ArrayList<>());
+        if (isDistinct(spec)) {
+          hashes.addAll(List.of(nameHash, ~nameHash));
+          partNameSum += new Random(nameHash).nextLong();
+        }
+      }
       List<String> paths = List.of(spec.input().replace("worker://", ""));
+      List<SourceIdentity.Listing> listings = new ArrayList<>();
+      hashesByHolderId.forEach(
+          (machineId, hashes) -> {
+            for (String workerId : listWorkerIds(machineId)) {
+              listings.add(
+                  new SourceIdentity.Listing(
+                      workerId,
+                      FileSetDigest.EMPTY,
+                      paths,
+                      workerId.equals(machineId) ? hashes : List.of(),
+                      Map.of(),
+                      machineId));
+            }
+          });
       return new SourceIdentity(
-          hashesByHolderId.entrySet().stream()
-              .map(
-                  entry ->
-                      new SourceIdentity.Listing(
-                          entry.getKey(), FileSetDigest.EMPTY, paths, entry.getValue()))
-              .toList(),
-          false,
-          1,
-          Set.of(),
-          0,
-          parts.keySet().stream().mapToLong(part -> new Random(part.hashCode()).nextLong()).sum());
+          listings, false, isDistinct(spec) ? 2 : listings.size(), Set.of(), 0, partNameSum);
     }
 
     private boolean lacksLostPart(JobSpec spec) {
@@ -330,17 +363,25 @@ class ReplacementModelTest {
               .anyMatch(part -> isInInput(part, spec) && !holderIdsByPart.containsKey(part));
     }
 
+    private boolean namesLostCopies(Reason refusal) {
+      return intactHolderIdsByCopiesJobId.entrySet().stream()
+          .anyMatch(
+              entry ->
+                  entry.getValue().isEmpty()
+                      && refusal.message().contains("job " + entry.getKey() + " of"));
+    }
+
     private boolean startsFromResult(JobSpec spec) {
       return outputsByResultJobId.containsKey(
           contentsByLocation.get(spec.getSideInputs().get("previous")).resultJobId);
     }
 
-    /** The catalog cannot tell a user's file from a result that may be at the same location. */
-    private void checkRefusal(JobSpec spec, Reason refusal, long ownerId, boolean listed) {
+    /** No client compares an S3 object, or a file that changes after its submission. */
+    private void checkRefusal(JobSpec spec, Reason refusal, boolean listed) {
       String previous = spec.getSideInputs().get("previous");
       String verdict;
       if (refusal.code() == ErrorCode.INPUT_INCOMPLETE) {
-        verdict = lacksLostPart(spec) ? "lost part" : null;
+        verdict = lacksLostPart(spec) ? "lost part" : namesLostCopies(refusal) ? "ambiguous" : null;
       } else if (startsFromResult(spec)) {
         verdict = "discarded result";
       } else {
@@ -348,9 +389,8 @@ class ReplacementModelTest {
             isLocal(previous)
                 ? readVersionsByLocation.getOrDefault(previous, 0)
                         != contentsByLocation.get(previous).version
-                    && ((listed && refusal.message().contains("changed since the submission"))
-                        || laterResultIdsByLocation.getOrDefault(previous, Set.of()).stream()
-                            .anyMatch(resultId -> resultId != ownerId))
+                    && listed
+                    && refusal.message().contains("changed since the submission")
                 : outputsByResultJobId.containsValue(previous);
         verdict = ambiguous ? "ambiguous" : null;
       }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a request id moves from one job to its replacement. */
 class JobReplacementTest {
@@ -528,13 +528,17 @@ class JobReplacementTest {
     assertThat(harness.catalog.getJob(jobId).submission().origin().history().inputs()).hasSize(8);
   }
 
-  /** A distinct part is a worker id, a name hash and the hash of its size and modification time. */
+  /**
+   * A distinct part is a worker id, a name hash and the hash of its size and modification time.
+   * Workers b and d share a machine.
+   */
   @ParameterizedTest
   @CsvSource({
     "a01 c04, false",
     "a01 c02, true",
     "a03 c02, true",
     "a01 d04, true",
+    "a01 b04, true",
     "a01 d54, false"
   })
   void identifiesALostDistinctPartByItsWorkerOrByItsVersion(
@@ -565,7 +569,9 @@ class JobReplacementTest {
                         part.substring(0, 1),
                         digestFile(part),
                         List.of("/input"),
-                        List.of((int) part.charAt(1), (int) part.charAt(2))))
+                        List.of((int) part.charAt(1), (int) part.charAt(2)),
+                        Map.of(),
+                        part.substring(0, 1).replace('d', 'b')))
             .toList(),
         "1");
   }
@@ -585,31 +591,31 @@ class JobReplacementTest {
         .contains("Job " + firstId + " has overwritten", "winnow delete " + secondId);
   }
 
-  /** Job 1 may have been downloaded to any file, and the client compares only with job 2. */
-  private Reason findRejectionOfLocalFile(String firstPrevious) {
+  @ParameterizedTest
+  @ValueSource(strings = {"/job.csv", "/copy.csv"})
+  void rejectsALocalFileOnlyIfItIsAnEarlierResult(String firstPrevious) {
     spec = spec.toBuilder().sideInput("previous", firstPrevious).build();
     long firstId = acceptFirstJob();
     publishResult(firstId);
+    JobStatus.Table table = harness.getStatus(firstId).result().tables().getFirst();
     spec = spec.toBuilder().sideInput("previous", "/copy.csv").build();
     long secondId = submitJob("second", firstId);
     acceptJob(secondId, "a2", "1");
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(firstId)));
     spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
     UploadOffer offer =
         new UploadOffer(List.of(), List.of(new InputFile("/job.csv", 1, "2")), false);
-    return harness.catalog.findRejection(createRequest("third", secondId).withUpload(offer));
-  }
+    SubmitRequest request = createRequest("third", secondId).withUpload(offer);
+    String resultId = Long.toString(firstId);
 
-  @Test
-  void rejectsALocalFileThatHasChangedSinceAnEarlierResult() {
-    assertThat(findRejectionOfLocalFile("/job.csv")).asString().contains("may have overwritten");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The catalog does not know where a client writes",
-      withExceptions = AssertionError.class)
-  void rejectsAnEarlierResultInALocalFileThatNoJobHasRead() {
-    assertThat(findRejectionOfLocalFile("/copy.csv")).isNotNull();
+    assertThat(harness.getStatus(secondId).earlierResults())
+        .containsExactly(new JobStatus.EarlierResult(resultId, table));
+    assertThat(harness.catalog.findRejection(request)).isNull();
+    assertThat(
+            harness.catalog.findRejection(
+                request.withEvidence(resultId, List.of("previous"), List.of())))
+        .asString()
+        .contains("Job " + firstId + " has overwritten");
   }
 
   /** Worker d is removed, and then joins again without its parts. */
