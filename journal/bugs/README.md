@@ -308,7 +308,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [693](health/bug-693-open-file-limit.md): a worker at its limit of open files reports "Mount point not found"
 - [W3](health/bug-w3-driver-exception-fails-job.md): An exception in a driver fails its job
 
-## coordinator-restart (32)
+## coordinator-restart (34)
 
 **Invariant.** No commit is lost while at most a minority of the coordinators has old disks.
 
@@ -342,10 +342,12 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [549](coordinator-restart/bug-549-replacement-at-new-address.md): a replacement at a new address stops three coordinators
 - [560](coordinator-restart/bug-560-restart-during-first-start.md): a new cluster that restarts early waits for an operator
 - [706](coordinator-restart/bug-706-replaced-coordinator-adopted-again.md): a replaced coordinator that resumes is adopted again
+- [842](coordinator-restart/bug-842-abandoned-replacement.md): a replacement that never caught up excludes the intact coordinator
+- [844](coordinator-restart/bug-844-stale-announcement.md): a paused coordinator adopts a dead replacement
 - [K36](coordinator-restart/bug-k36-cluster-up-waits-for-operator.md): `cluster up` waits five minutes for a resume
 - [K39](coordinator-restart/bug-k39-restart-during-second-resume.md): a restart during a second resume strands a coordinator
 
-## catalog-identity (29)
+## catalog-identity (31)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
 
@@ -377,6 +379,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [536](catalog-identity/bug-536-submission-without-witnesses.md): confirmed jobs vanish after all coordinators roll back
 - [648](catalog-identity/bug-648-earlier-release-opens-directory.md): Release 4.0.0 opens the data directories of the next release
 - [711](catalog-identity/bug-711-full-disks-block-submissions.md): full or drained workers block every submission
+- [841](catalog-identity/bug-841-removed-worker-id.md): a worker with a removed worker's id counts without a transition
+- [843](catalog-identity/bug-843-removed-workers-hide-rollback.md): removed workers hide a later rollback
 - [K23](catalog-identity/bug-k23-foreign-input-manifest.md): Another catalog's manifest of equal size passes as a job's
 
 ## algorithms (29)
