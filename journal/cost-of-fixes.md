@@ -64,3 +64,18 @@ The reference checkers did not run.
 | A log entry per job for its markers | The coordinators' `JobTable` takes 0.1 CPU-seconds more, and their Raft messages did not rise |
 | The demotion of narrow stages | The sampler's thread is not among the differences above 0.1 CPU-seconds |
 | Smaller pages of capped jobs | Not tested, because 4 workers have no cap |
+
+### Against release 4.0.0
+
+Commit 59f6c201's `bench/night --checkout CHECKOUT --parts 200 --runs 2 --costs --seed 8127 --input DIRECTORY` alternated between both versions, on one input and 16 cores of an idle EPYC.
+Every digest was verified. An untimed pair came first, with first nights of 14.08 and 10.85 s. The CPU time is that of the workers, the coordinators and the client.
+
+| Commit | First night, s | Second night, s | Median CPU-s: first; second | Highest `VmHWM`, MiB |
+|---|---|---|---|---|
+| e5b07db2 | 11.92, 10.98, 11.21, 10.60, 11.45 | 11.43, 9.95, 10.49, 10.22, 10.78 | 170; 160 | 220.5 |
+| 59f6c201 | 10.72, 10.29, 10.15, 10.37, 9.64 | 10.00, 10.43, 9.29, 9.90, 9.27 | 152; 149 | 219.0 |
+
+**With all fixes, the night is no slower than in the release.** The medians are 0.92 and 0.94 of the release's. The new version won every first night and four of the second ones, but both pairs of ranges overlap.
+Its workers sent 5.5 to 6.1 GB in 66,000 to 69,000 messages, against 7.2 to 8.2 GB in 78,000 to 85,000.
+
+The client still takes 6.0 to 6.9 instead of 5.0 to 6.2 CPU-seconds. The profile at scale 0.3 did not reproduce that difference, so its cause is unknown.

@@ -47,15 +47,17 @@ Each cell has the workers' CPU-seconds with the default options, and then with t
 | The same | Warm, with TLS | 47.5, 43.9 | 38.7, 38.1 |
 | Deferred profiling, that threshold, `LoopMaxUnroll=4`, and no `OptoRegScheduling` or `UseProfiledLoopPredicate` | 6 cold | 93.4, 97.1 | 80.9, 90.9 |
 
-I was about to keep the variant with 60 calls. **But both variants slow the mixed load of [bug 46](bugs/memory/bug-46-resident-memory.md),** which has Parquet, compressed input and string ids. Two workers with TLS ran it beside two with the default options:
+I was about to keep the variant with 60 calls. **But these variants slow the mixed load of [bug 46](bugs/memory/bug-46-resident-memory.md),** which has Parquet, compressed input and string ids. Two workers with TLS ran it beside two with the default options:
 
 | Variant | Seconds | Finished jobs: default, variant | Highest `VmHWM`, KiB: default, variant |
 |---|---|---|---|
 | With 60 calls and `SweeperThreshold=40` | 420 | 799, 741 | 245,220, 248,708 |
 | Deferred profiling, with `Tier3DelayOff=0` | 360 | 777, 671 | 244,468, 244,596 |
 | The same, started in the other order | 300 | 574, 490 | 243,132, 242,944 |
+| Only C1 after 60 calls | 300 | 550, 510 | 243,216, 247,416 |
 
-Presumably C2 compiles some kernels before their callees have a profile; that was not confirmed. A night alone cannot judge a compiler option.
+Presumably C2 compiles some kernels before their callees have a profile, and a fuller code cache raises C1's thresholds: after two nights it held 13.4 instead of 12.4 MiB.
+Neither cause was confirmed, and two equal clusters were not compared under that load. A night alone cannot judge a compiler option.
 
 ## Without a gain
 
@@ -66,6 +68,5 @@ Presumably C2 compiles some kernels before their callees have a profile; that wa
 
 ## Left
 
-- C1 after 60 calls, without deferred profiling, may gain about 5% on cold workers. It was not measured alone, and needs the hour of mixed load, because the code cache held 13.4 instead of 12.4 MiB.
 - Half of the garbage collector's time goes to full collections that the growth of the code cache starts.
 - The coordinators' probes of each other and their supervisor threads take about 0.15 of a core, and the ticks of waiting drivers an estimated 0.1.
