@@ -18,7 +18,7 @@ A task's parts had to be consecutive, and consecutive parts are on different mac
 | **A task reads any parts of one set of holders** | **Chosen** |
 
 [worker-parts](worker-parts.md) had rejected this, because row numbers would depend on which copies exist. A load task now reports the rows of each part, and the driver gives each part of a set of points its true range (`RowNumbering`).
-The manifest keeps those ranges, and the extent keeps the parts' indexes for a reload. No result depends on the numbers of edges, so those stay one run per task. String ids and graphs with side inputs use the numbers, and keep consecutive parts.
+The manifest keeps those ranges, and the extent keeps the hashes of the parts' keys for a reload ([indexes failed](bugs/listings/bug-861-reload-of-shifted-parts.md)). No result depends on the numbers of edges, so those stay one run per task. String ids and graphs with side inputs use the numbers, and keep consecutive parts.
 
 One behavior changes: if several parts are malformed, the refusal names the first error of the first failed task, which need not be the input's first.
 

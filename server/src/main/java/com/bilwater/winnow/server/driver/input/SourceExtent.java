@@ -14,10 +14,11 @@ import java.util.Map;
  * @param firstPartHash the hash of the first part's key
  * @param start the byte offset in the first part
  * @param end the byte offset in the last part
- * @param partOffsets the index of each part relative to the first; empty if they are consecutive
+ * @param partHashes the hash of each part's key; empty if the parts are consecutive. Indexes would
+ *     depend on the parts between them, which a later listing lacks while their holders are down
  */
 record SourceExtent(
-    long firstPartHash, int partCount, long start, long end, List<Integer> partOffsets) {
+    long firstPartHash, int partCount, long start, long end, List<Long> partHashes) {
   /**
    * Describes {@code ranges} of {@code sources}, whose {@link #indexParts} is {@code partIndexes}.
    */
@@ -26,22 +27,17 @@ record SourceExtent(
     List<Long> hashes =
         ranges.stream().map(range -> hashPart(sources, range.part())).distinct().toList();
     int firstIndex = requireNonNull(partIndexes.get(hashes.getFirst()));
-    List<Integer> offsets =
-        hashes.stream().map(hash -> requireNonNull(partIndexes.get(hash)) - firstIndex).toList();
+    int lastIndex = requireNonNull(partIndexes.get(hashes.getLast()));
     return new SourceExtent(
         hashes.getFirst(),
         hashes.size(),
         ranges.getFirst().start(),
         ranges.getLast().end(),
-        offsets.getLast() == offsets.size() - 1 ? List.of() : offsets);
+        lastIndex - firstIndex == hashes.size() - 1 ? List.of() : hashes);
   }
 
   boolean isConsecutive() {
-    return partOffsets.isEmpty();
-  }
-
-  private int getPartOffset(int index) {
-    return isConsecutive() ? index : partOffsets.get(index);
+    return partHashes.isEmpty();
   }
 
   /** Returns the index of each part of {@code sources} by the hash of its key. */
@@ -60,12 +56,19 @@ record SourceExtent(
   /** Returns the same ranges in a later listing, or none if it cannot have them. */
   List<SourceSet.FileRange> findRanges(SourceSet sources, Map<Long, Integer> partIndexes) {
     Integer firstIndex = partIndexes.get(firstPartHash);
-    if (firstIndex == null || firstIndex + getPartOffset(partCount - 1) >= sources.parts().size()) {
+    if (firstIndex == null) {
       return List.of();
     }
     List<SourceSet.FileRange> ranges = new ArrayList<>();
     for (int index = 0; index < partCount; index++) {
-      SourcePart part = sources.parts().get(firstIndex + getPartOffset(index));
+      int partIndex =
+          isConsecutive()
+              ? firstIndex + index
+              : partIndexes.getOrDefault(partHashes.get(index), Integer.MAX_VALUE);
+      if (partIndex >= sources.parts().size()) {
+        return List.of();
+      }
+      SourcePart part = sources.parts().get(partIndex);
       long rangeStart = index == 0 ? start : 0;
       long rangeEnd = index == partCount - 1 ? end : part.file().sizeBytes();
       if (rangeStart > rangeEnd || rangeEnd > part.file().sizeBytes()) {

@@ -85,13 +85,7 @@ class SourceSetTest {
 
   @Test
   void splitFilesByHoldersGivesEvenGroupsThatTheirExtentsRestore() {
-    SourceSet alternating =
-        new SourceSet(
-            IntStream.range(0, 12)
-                .mapToObj(index -> createPart(index, index % 2 == 0 ? first : second))
-                .toList(),
-            false,
-            null);
+    SourceSet alternating = createAlternatingParts(IntStream.range(0, 12).toArray());
     Map<Long, Integer> partIndexes = SourceExtent.indexParts(alternating);
 
     List<List<SourceSet.FileRange>> groups = alternating.splitFilesByHolders(50);
@@ -112,6 +106,33 @@ class SourceSetTest {
             SourceExtent.describeRanges(alternating, partIndexes, groups.getLast())
                 .findRanges(shortened, SourceExtent.indexParts(shortened)))
         .isEmpty();
+  }
+
+  @Test
+  void interleavedExtentFindsItsPartsWhicheverOtherPartsAreListed() {
+    SourceSet accepted = createAlternatingParts(0, 1, 2, 4, 5, 6);
+    List<SourceSet.FileRange> group = accepted.splitFilesByHolders(GROUP_BYTES).getFirst();
+    SourceExtent extent =
+        SourceExtent.describeRanges(accepted, SourceExtent.indexParts(accepted), group);
+
+    assertThat(group).hasSize(4);
+    assertThat(findRanges(extent, createAlternatingParts(0, 2, 4, 6))).isEqualTo(group);
+    assertThat(findRanges(extent, createAlternatingParts(0, 2, 4, 5, 6, 7))).isEqualTo(group);
+    assertThat(findRanges(extent, createAlternatingParts(0, 1, 2, 3, 4, 5, 6))).isEqualTo(group);
+    assertThat(findRanges(extent, createAlternatingParts(0, 1, 2, 3, 5, 6))).isEmpty();
+  }
+
+  private SourceSet createAlternatingParts(int... indexes) {
+    return new SourceSet(
+        IntStream.of(indexes)
+            .mapToObj(index -> createPart(index, index % 2 == 0 ? first : second))
+            .toList(),
+        false,
+        null);
+  }
+
+  private static List<SourceSet.FileRange> findRanges(SourceExtent extent, SourceSet listing) {
+    return extent.findRanges(listing, SourceExtent.indexParts(listing));
   }
 
   @Test
