@@ -12,6 +12,9 @@ final class SplitPolicy {
   /** A few tasks for small parts cost less than the round trips for reading them remotely. */
   private static final int MIN_SAVED_TASK_COUNT = 32;
 
+  /** Each interleaved part of points is a run, and one task's message may have to name all runs. */
+  private static final int MAX_INTERLEAVED_PART_COUNT = 4096;
+
   private static final long MIN_CAPPED_TASK_BYTES = 128 << 10;
 
   /** Leaves a margin for splits with shorter rows. */
@@ -69,7 +72,7 @@ final class SplitPolicy {
     }
     // The driver keeps an entry for each interleaved part, and numbers only whole ones.
     if (interleavable
-        && sources.parts().size() <= maxTaskCount
+        && sources.parts().size() <= Math.min(maxTaskCount, MAX_INTERLEAVED_PART_COUNT)
         && groups.stream().flatMap(List::stream).allMatch(range -> range.start() == 0)) {
       List<List<SourceSet.FileRange>> interleaved = sources.splitFilesByHolders(groupBytes);
       if (interleaved.size()

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceSetTest {
@@ -120,6 +121,17 @@ class SourceSetTest {
     assertThat(findRanges(extent, createAlternatingParts(0, 2, 4, 5, 6, 7))).isEqualTo(group);
     assertThat(findRanges(extent, createAlternatingParts(0, 1, 2, 3, 4, 5, 6))).isEqualTo(group);
     assertThat(findRanges(extent, createAlternatingParts(0, 1, 2, 3, 5, 6))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4096, false", "4097, true", "170000, true"})
+  void largeHeapDoesNotRaiseTheInterleavedPartCount(int partCount, boolean consecutive) {
+    SourceSet alternating = createAlternatingParts(IntStream.range(0, partCount).toArray());
+    Map<Long, Integer> partIndexes = SourceExtent.indexParts(alternating);
+
+    assertThat(SplitPolicy.splitSources(alternating, 1 << 20, 8, 1_000_000, true))
+        .map(group -> SourceExtent.describeRanges(alternating, partIndexes, group).isConsecutive())
+        .containsOnly(consecutive);
   }
 
   private SourceSet createAlternatingParts(int... indexes) {
