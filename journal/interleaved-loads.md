@@ -20,7 +20,7 @@ A task's parts had to be consecutive, and consecutive parts are on different mac
 [worker-parts](worker-parts.md) had rejected this, because row numbers would depend on which copies exist. A load task now reports the rows of each part, and the driver gives each part of a set of points its true range (`RowNumbering`).
 The manifest keeps those ranges, and the extent keeps the hashes of the parts' keys for a reload ([indexes failed](bugs/listings/bug-861-reload-of-shifted-parts.md)). No result depends on the numbers of edges, so those stay one run per task. String ids and graphs with side inputs use the numbers, and keep consecutive parts.
 
-One behavior changes: if several parts are malformed, the refusal names the first error of the first failed task, which need not be the input's first.
+At first, a refusal [did not name the first malformed part](bugs/listings/bug-862-refusal-names-later-row.md), and only the heap [limited the parts](bugs/listings/bug-863-run-per-part-exceeds-message.md).
 
 ## Measurements
 

@@ -232,7 +232,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [825](batches/bug-825-removed-sibling-refuses-complete-input.md): removing one worker of a machine refuses a complete input
 - [826](batches/bug-826-http-reference-bypasses-replacement-checks.md): the HTTP reference bypasses the checks of a replacement
 
-## listings (35)
+## listings (37)
 
 **Invariant.** A job reads each part of its input exactly once, and all parts are of one version.
 
@@ -271,6 +271,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [709](listings/bug-709-sharded-side-input.md): The refusal of a side input with one part per machine names no remedy
 - [note](listings/lost-part-advises-worker-path.md): The refusal for a lost `worker://` part advises `worker:///PATH`
 - [861](listings/bug-861-reload-of-shifted-parts.md): A reload read other parts while an unrelated holder was down
+- [862](listings/bug-862-refusal-names-later-row.md): A refusal named a later invalid row, depending on the parts' holders
+- [863](listings/bug-863-run-per-part-exceeds-message.md): k-means on very many alternating parts exceeded the message limit
 
 ## health (32)
 

@@ -1,12 +1,16 @@
 package com.bilwater.winnow.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -21,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consecutive parts are on different workers, and one task loads all parts of its holders. */
@@ -129,6 +134,21 @@ class InterleavedLoadSimulationTest {
     }
   }
 
+  /** The first task has parts 0, 6, 12 and so on, so it finds only the later invalid row. */
+  @ParameterizedTest
+  @CsvSource({"kmeans, 1, 42", "msf, 1, 42", "msf, 41, 42", "matching, 5, 6"})
+  void refusalNamesTheFirstMalformedPart(String type, int firstIndex, int laterIndex) {
+    Simulation.runSeed(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = startCluster(simulation, firstIndex, laterIndex);
+          Reason reason = requireNonNull(submitJob(cluster, type, WORKER_LOCATION).reason());
+
+          assertThat(reason.code()).isEqualTo(ErrorCode.INPUT_MALFORMED);
+          assertThat(reason.message()).contains("part-%03d.csv".formatted(firstIndex));
+        });
+  }
+
   private static void restartDriverHost(Simulation simulation, SimulatedCluster cluster) {
     WorkerHost host = cluster.findDriverHost(getRequestId(WORKER_LOCATION));
     if (host != null) {
@@ -144,13 +164,16 @@ class InterleavedLoadSimulationTest {
     }
   }
 
-  private static SimulatedCluster startCluster(Simulation simulation) throws Exception {
-    return startCluster(simulation, new SimulatedCluster.Layout(WORKER_COUNT, 0));
+  private static SimulatedCluster startCluster(
+      Simulation simulation, Integer... malformedPartIndexes) throws Exception {
+    return startCluster(
+        simulation, new SimulatedCluster.Layout(WORKER_COUNT, 0), malformedPartIndexes);
   }
 
   /** Each part has a copy on two neighboring workers, and one in the shared directory. */
   private static SimulatedCluster startCluster(
-      Simulation simulation, SimulatedCluster.Layout layout) throws Exception {
+      Simulation simulation, SimulatedCluster.Layout layout, Integer... malformedPartIndexes)
+      throws Exception {
     return new SimulatedCluster(
         simulation,
         layout,
@@ -161,6 +184,9 @@ class InterleavedLoadSimulationTest {
             List<String> lines = PARTS.get(index).lines().toList();
             int rowCount = index == EMPTY_PART_INDEX ? 0 : lines.size() - 1 - index % 11;
             String text = String.join("\n", lines.subList(0, 1 + rowCount)) + "\n";
+            if (List.of(malformedPartIndexes).contains(index)) {
+              text += "1\n";
+            }
             textsByName.put("shared" + name, text);
             if (Math.floorMod(index - workerIndex, WORKER_COUNT) < 2) {
               textsByName.put("own" + name, text);
@@ -176,12 +202,17 @@ class InterleavedLoadSimulationTest {
 
   private static List<String> runJob(SimulatedCluster cluster, String type, String location)
       throws InterruptedException {
+    return Workload.listDigests(submitJob(cluster, type, location));
+  }
+
+  private static JobStatus submitJob(SimulatedCluster cluster, String type, String location)
+      throws InterruptedException {
     JobSpecBuilder spec = JobSpec.builder(type, location);
     if (type.equals("kmeans")) {
       spec.parameters(Map.of("k", "20", "list_assignments", "true"))
           .inputOptions(InputOptions.builder().columns(List.of("source", "target")).build());
     }
-    return Workload.listDigests(cluster.runJob(getRequestId(location), spec.build()));
+    return cluster.runJob(getRequestId(location), spec.build());
   }
 
   private static long sumCounts(SimulatedCluster cluster, NodeCounter counter, String label)

@@ -8,16 +8,13 @@ import com.bilwater.winnow.core.input.InputObservations;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.StrictInput;
-import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.page.WeightSorter;
 import com.bilwater.winnow.core.round.OutputKind;
-import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.SketchOptions;
 import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.TaskKey;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
@@ -51,9 +48,8 @@ public final class SourceLoader {
    * Memory beside a name cache or a sorter, for an upload buffer and a part that is compressed
    * unlike the inspected ones.
    */
-  private static final long MIN_READER_BYTES = 12 << 20;
-
   private static final int MAX_TASKS_PER_SLOT = 8;
+
   private static final int HEAP_BYTES_PER_TASK = 3000;
   private static final long MIN_LONG_LOAD_BYTES_PER_SLOT = 512 << 20;
   private static final double MIN_COUNTED_SHARE = 0.8;
@@ -122,6 +118,7 @@ public final class SourceLoader {
 
   private int maxSlotCount;
   private boolean hasRecords;
+  private boolean consecutivePartsRequired;
   private InputObservations observations = InputObservations.NONE;
   private SealVerifier seal = new SealVerifier();
 
@@ -336,6 +333,27 @@ public final class SourceLoader {
     return true;
   }
 
+  /**
+   * Starts again with consecutive parts if {@code code} reports a malformed row of an interleaved
+   * task. Only then does the first failed task have the input's first error.
+   */
+  public boolean switchToConsecutiveParts(ErrorCode code) {
+    if (code != ErrorCode.INPUT_MALFORMED
+        || inspection == null
+        || !isInterleaved(describeExtents())) {
+      return false;
+    }
+    context.logEvent("reads " + locator.getLocation() + " in order, to find its first error");
+    withdrawTasks();
+    consecutivePartsRequired = true;
+    startCount(inspection);
+    return true;
+  }
+
+  private static boolean isInterleaved(List<SourceExtent> extents) {
+    return !extents.stream().allMatch(SourceExtent::isConsecutive);
+  }
+
   /** Returns whether the finished load tasks are proven to have read one version of the input. */
   public boolean confirmLoad() {
     seal.requireSealedContent();
@@ -442,7 +460,9 @@ public final class SourceLoader {
   private void restorePlan(TaskWork.Inspection found) {
     LoadPlan earlier =
         scheduler.adoption.findPlan(LoadPlan.Name.class, getPlanName(), LoadPlan.class);
-    if (earlier == null || !earlier.matchesInput(getSources(), found)) {
+    if (earlier == null
+        || !earlier.matchesInput(getSources(), found)
+        || (consecutivePartsRequired && isInterleaved(earlier.extents()))) {
       plan = null;
       scheduler.adoption.discardEarlierOutputs();
       return;
@@ -487,8 +507,12 @@ public final class SourceLoader {
             slotCount,
             getMaxTaskCount(),
             mainLoader == null
+                && !consecutivePartsRequired
                 && SplitPolicy.isInterleavable(context.assignment.spec(), shape, hasStringIds));
-    inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
+    inspection =
+        hasStringIds
+            ? found.withNameCache(WriterMemory.chooseNameCacheBytes(workers, found, groups))
+            : found;
   }
 
   /**
@@ -525,29 +549,6 @@ public final class SourceLoader {
     scheduler.submitStage(stage);
   }
 
-  /** Returns a size that a task's input could fill. */
-  private int chooseNameCacheBytes(TaskWork.Inspection found) {
-    long taskBytes = groups.stream().mapToLong(SourceSet::countBytes).max().orElse(0);
-    long byteCount = Math.min(4 * taskBytes, getMaxWriterBytes(found));
-    return Math.clamp(byteCount, VertexIdEncoder.MIN_CACHE_BYTES, VertexIdEncoder.MAX_CACHE_BYTES)
-        & -TaskMemory.ALIGNMENT_BYTES;
-  }
-
-  /** Returns the task memory beside a reader with which every core of every worker can load. */
-  private long getMaxWriterBytes(TaskWork.Inspection found) {
-    long byteCount = workers.getClusterLimits().slotMemoryBytes();
-    for (WorkerState worker : workers.getRing()) {
-      WorkerInfo info = worker.getInfo();
-      byteCount =
-          Math.min(
-              byteCount,
-              Math.min(
-                  info.taskMemoryBytes() / info.slotCount() - found.readerBytes(),
-                  info.taskMemoryBytes() - MIN_READER_BYTES));
-    }
-    return byteCount;
-  }
-
   /** Lets the load tasks sort their edges by weight, unless they already have a plan. */
   public void allowSortedRuns() {
     TaskWork.Inspection found = getInspection();
@@ -557,7 +558,7 @@ public final class SourceLoader {
           found.withSortedRuns(
               SortedRunSize.chooseRowCount(
                   getSources().countBytes() / Math.max(1, slotCount),
-                  getMaxWriterBytes(found),
+                  WriterMemory.getMaxBytes(workers, found),
                   context.assignment.maxInputFraction(),
                   countedRecords));
     }
@@ -574,8 +575,7 @@ public final class SourceLoader {
     discardComparison();
     var workKeys = publishPlan(sketch, loadStage.tasks.size());
     numbering =
-        shape == InputShape.POINTS
-                && !describeExtents().stream().allMatch(SourceExtent::isConsecutive)
+        shape == InputShape.POINTS && isInterleaved(describeExtents())
             ? new RowNumbering(getSources())
             : null;
     for (List<SourceSet.FileRange> group : groups) {

@@ -335,7 +335,9 @@ public final class LoadPhase implements Phase {
       return;
     }
     ErrorCode code = failure.getCode();
-    if (!activeLoader.switchToUpload(code) && !activeLoader.switchToComparison(code)) {
+    if (!activeLoader.switchToUpload(code)
+        && !activeLoader.switchToComparison(code)
+        && !activeLoader.switchToConsecutiveParts(code)) {
       // A copy of the sealed export may be overwriting an older part.
       throw code == ErrorCode.INPUT_CHANGED
               && activeLoader == mainLoader
