@@ -22,8 +22,10 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.DelegatingAlgorithm;
+import com.bilwater.winnow.core.round.DelegatingTaskContext;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.EnumSet;
 import java.util.List;
@@ -73,6 +75,25 @@ class MatchingPlanCoverageTest {
     }
   }
 
+  /** A record limit would make a union read its runs one at a time, although state is uncapped. */
+  private static final class UnionContext extends DelegatingTaskContext {
+    UnionContext(TaskContext delegate) {
+      super(delegate);
+    }
+
+    @Override
+    public TaskContext withMemory(TaskMemory memory) {
+      return new UnionContext(getDelegate().withMemory(memory));
+    }
+
+    @Override
+    public RecordReader openInputs(
+        int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords) {
+      assertEquals(Long.MAX_VALUE, maxBufferedRecords, "maxBufferedRecords of a vertex union");
+      return super.openInputs(fromIndex, toIndex, bufferBytes, maxBufferedRecords);
+    }
+  }
+
   /** Records the features of each task, and checks the distinct edges that it reads. */
   private final class ObservedAlgorithm extends DelegatingAlgorithm {
     private final ClusterLimits limits;
@@ -90,7 +111,9 @@ class MatchingPlanCoverageTest {
       if (task instanceof GreedyTask greedy) {
         observeMerge(greedy, context);
       }
-      byte[] summary = ALGORITHM.runTask(arguments, context);
+      byte[] summary =
+          ALGORITHM.runTask(
+              arguments, task instanceof VertexUnionTask ? new UnionContext(context) : context);
       if (task instanceof FilterTask filter) {
         observeScan(filter, context, summary);
       }
