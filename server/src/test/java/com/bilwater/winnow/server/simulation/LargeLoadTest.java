@@ -109,7 +109,10 @@ class LargeLoadTest extends ScriptedScenario {
 
   @Test
   void successorSpreadsTheDeferredCopiesOfEachWriter() {
-    submitEvenLoad(24);
+    startCluster(new SimulatedCluster.Topology(8, 1, 0, 3, LARGE_DISK_BYTES));
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 8 * 120_000_000L, 24, 26);
+    job = cluster.submitJob(new JobShape(1, 24, 1, 1, false, 8), input, 1, 0);
     waitUntil("the scans start", () -> !getStartedAttempts(_ -> true).isEmpty());
     getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
     waitForAcceptance();
@@ -123,15 +126,7 @@ class LargeLoadTest extends ScriptedScenario {
             .merge(sent.target(), 1L, Long::sum);
       }
     }
-    // The worker of the reduce task declines copies, which leaves its peers two targets.
-    String reducer = findWorkers(TaskWork.Compute.class).toList().getLast();
-    assertThat(getStartedAttempts(SyntheticTask::isReduceTask)).hasSize(1);
-    assertThat(copyCounts.entrySet())
-        .hasSize(8)
-        .allMatch(
-            entry ->
-                isBalanced(
-                    entry.getValue(), copyCounts.get(reducer).containsKey(entry.getKey()) ? 2 : 3));
+    assertThat(copyCounts.values()).hasSize(8).allMatch(counts -> isBalanced(counts, 3));
     assertJobSucceeds();
   }
 

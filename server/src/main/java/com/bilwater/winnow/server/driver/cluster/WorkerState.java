@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.protocol.message.DiskView;
-import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
@@ -21,8 +20,8 @@ public final class WorkerState {
   public final WorkerDisk disk;
   public final CopyProgress copyProgress = new CopyProgress();
 
-  /** The job's attempts that may still run on it, by the ordinal of their activity. */
-  private final int[] attemptCounts = new int[JobActivity.values().length];
+  /** The job's load attempts on it whose end the driver has not seen. */
+  private int loadAttemptCount;
 
   /** Changes when the worker restarts with another machine id. */
   private MachineLedger machine;
@@ -295,18 +294,12 @@ public final class WorkerState {
     cold = false;
   }
 
-  public void addAttempts(JobActivity activity, int attemptCount) {
-    attemptCounts[activity.ordinal()] += attemptCount;
+  public void addLoadAttempts(int attemptCount) {
+    loadAttemptCount += attemptCount;
   }
 
-  /** Returns what it is doing for the job, by the attempts whose end the driver has not seen. */
-  public JobActivity getActivity() {
-    if (attemptCounts[JobActivity.READING_INPUT.ordinal()] > 0) {
-      return JobActivity.READING_INPUT;
-    }
-    return attemptCounts[JobActivity.COMPUTING.ordinal()] > 0
-        ? JobActivity.COMPUTING
-        : JobActivity.IDLE;
+  public boolean isLoading() {
+    return loadAttemptCount > 0;
   }
 
   /** Records whether a call was answered. After a missed reply its blocks must be listed again. */

@@ -30,7 +30,7 @@ public final class Block {
   int failedCopyCount;
   long nextCopyMillis;
 
-  /** Until when {@link CopyDeferral} applies to the copies that the driver orders. */
+  /** Until when the driver orders no copy of it from or to a worker that runs a load task. */
   long deferredUntilMillis = Long.MIN_VALUE;
 
   /** Whether its writer orders its second replica. */
@@ -123,7 +123,7 @@ public final class Block {
     minReplicaCount = newMinReplicaCount;
   }
 
-  /** Records that a long load has written the block, whose copies wait for idle workers. */
+  /** Records that a long load has written the block, whose copies are deferred. */
   public void deferCopies(long nowMillis) {
     deferredUntilMillis = nowMillis + CopyDeferral.MAX_DELAY_MILLIS;
   }

@@ -16,7 +16,6 @@ import com.bilwater.winnow.server.policy.ClusterView;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
 import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.Topology;
-import com.bilwater.winnow.server.storage.replication.CopyDeferral;
 import com.bilwater.winnow.server.storage.replication.StoreLatency;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -350,13 +349,11 @@ public final class Replicator {
     Topology topology =
         priority == Priority.SECOND_ZONE ? workers.getTopology() : placement.getTopology(block);
     boolean deferred = priority == Priority.UNCOMMITTED && now < block.deferredUntilMillis;
-    if (deferred && !CopyDeferral.maySend(block.listCopySources().getFirst().getActivity())) {
+    if (deferred && block.listCopySources().getFirst().isLoading()) {
       return;
     }
     Predicate<WorkerState> isBusy =
-        target ->
-            isAtCopyLimit(target, block)
-                || (deferred && !CopyDeferral.mayReceive(target.getActivity(), 0, 0));
+        target -> isAtCopyLimit(target, block) || (deferred && target.isLoading());
     while (!ReplicaPlanner.isSpreadSufficient(topology, expectedHolders, requiredCount)
         && !areLinksFull(block)) {
       // A slow holder does not count for the spread, so that a hedge can replace it.

@@ -75,7 +75,7 @@ final class AttemptTable {
     WorkerLoad load = loads.getValue(attempt.worker);
     load.attempts.remove(attempt);
     load.usedSlotCount -= attempt.slotCount;
-    attempt.worker.addAttempts(attempt.activity, -1);
+    attempt.worker.addLoadAttempts(attempt.task.stage.durable ? -1 : 0);
     if (status.runMillis() > 0) {
       attempt.worker.markWarm();
     }
@@ -160,7 +160,7 @@ final class AttemptTable {
     WorkerLoad load = loads.getValue(attempt.worker);
     load.attempts.add(attempt);
     load.usedSlotCount += attempt.slotCount;
-    attempt.worker.addAttempts(attempt.activity, 1);
+    attempt.worker.addLoadAttempts(attempt.task.stage.durable ? 1 : 0);
     load.lastLaunchMillis = attempt.launchMillis;
     load.updateRequired = true;
     attempt.worker.addBufferedRecords(attempt.getBufferedRecords());

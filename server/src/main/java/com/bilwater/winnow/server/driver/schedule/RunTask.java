@@ -29,7 +29,6 @@ public sealed class RunTask extends Task permits DigestTask {
   private final Resources resources;
   private final WorkFactory workFactory;
   private final long workBytes;
-  private final boolean scansInput;
 
   /**
    * Creates a task.
@@ -53,7 +52,6 @@ public sealed class RunTask extends Task permits DigestTask {
     this.resources = resources;
     this.workFactory = workFactory;
     workBytes = lineage.estimateBytes(inputs);
-    scansInput = !inputs.isEmpty() && inputs.getFirst().stage() == 0;
     readsShuffle = inputs.stream().anyMatch(run -> run.kind().isShuffle());
     cappedInputRecords =
         inputs.stream().filter(run -> run.kind().isCapped()).mapToLong(Run::recordCount).sum();
@@ -78,11 +76,6 @@ public sealed class RunTask extends Task permits DigestTask {
   protected boolean prepareInputs() {
     boolean broadcastAvailable = lineage.ensureAvailable(broadcast);
     return lineage.ensureAvailable(inputs.unpackRuns()) && broadcastAvailable;
-  }
-
-  @Override
-  boolean readsInput() {
-    return scansInput;
   }
 
   @Override

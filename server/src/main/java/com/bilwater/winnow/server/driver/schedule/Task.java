@@ -176,11 +176,6 @@ public abstract class Task {
     return List.of();
   }
 
-  /** Returns whether it loads or scans the input. */
-  boolean readsInput() {
-    return stage.durable;
-  }
-
   /** Returns whether it reads blocks, most of which have a holder other than {@code worker}. */
   boolean hasMostBlocksElsewhere(WorkerState worker) {
     return false;

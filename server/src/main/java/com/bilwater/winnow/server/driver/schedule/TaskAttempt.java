@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.driver.schedule;
 
 import com.bilwater.winnow.protocol.message.AttemptStatus;
-import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.Provenance;
 import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -22,8 +21,6 @@ public final class TaskAttempt {
 
   /** The cores of its worker that it uses. */
   final int slotCount;
-
-  final JobActivity activity;
 
   public final AttemptOutput output;
 
@@ -93,7 +90,6 @@ public final class TaskAttempt {
             ? 0
             : Math.clamp(resources.maxThreadCount(), 1, worker.getInfo().slotCount());
     progressMillis = launchMillis;
-    activity = task.readsInput() ? JobActivity.READING_INPUT : JobActivity.COMPUTING;
     output = new AttemptOutput(worker, task.stage.durable);
   }
 

@@ -18,13 +18,12 @@ public final class CopyDeferral {
 
   private CopyDeferral() {}
 
-  public static boolean maySend(JobActivity writerActivity) {
+  static boolean maySend(JobActivity writerActivity) {
     return writerActivity != JobActivity.READING_INPUT;
   }
 
   /** A target that has more to send than the writer spends its cores on that. */
-  public static boolean mayReceive(
-      JobActivity targetActivity, int targetBacklog, int writerBacklog) {
+  static boolean mayReceive(JobActivity targetActivity, int targetBacklog, int writerBacklog) {
     return targetActivity == JobActivity.IDLE
         && targetBacklog <= writerBacklog + TOLERATED_BLOCK_COUNT;
   }
