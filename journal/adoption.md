@@ -82,4 +82,4 @@ A healthy job sends no further message, and adoption needed no change to the bou
 ## Not built
 
 - A successor repeats the listing, the comparison of copies and the hashing of a result's prefix. The counts above omit those. It [does not wait](fault-time.md) for the failed host's listing.
-- Only the records of the host's own machine are copied. If its rack fails with it, the other finished tasks of that rack run again, although their blocks have replicas elsewhere.
+- Only the records of the host's own machine are copied. If its rack fails with it, the other finished tasks of that rack run again, although their blocks have replicas elsewhere ([bug 941](bugs/waits/bug-941-restarted-rack-repeats-its-load.md)).

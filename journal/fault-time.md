@@ -50,12 +50,15 @@ I expected lost output records to make the host repeat its load. It repeated onl
 
 | Wait | Change | By itself |
 |---|---|---|
-| The copies that a driver orders ignored `CopyDeferral`. After a failover or a restart those are all the remaining ones | `Replicator` applies it, by the attempts that the driver has on each worker | In one later night on 33 machines the restarted host ran 15 tasks in 5.6 s, against 11 in 10.9 s above. That is no alternation; on loopback a copy costs too little for one |
+| The copies that a driver orders ignored `CopyDeferral`. After a failover or a restart those are all the remaining ones | `Replicator` defers those from and to a worker that runs a load task | In one later night on 33 machines, with the wider rule below, the restarted host ran 15 tasks in 5.6 s, against 11 in 10.9 s above. That is no alternation; on loopback a copy costs too little for one |
 | A rerun without a free worker cancelled waiting readers, even a load whose only holder was down. On 33 machines all 12 merge attempts ended that way, and started again at the rack's return | Only a rerun with an eligible worker does | 4 instead of 8 reduce attempts in `FaultTimeSimulationTest`. The gain is the merge's progress before the fault |
 | The leader noticed a killed host at its next probe: after 0.9 s on 160 workers, and 1.3 s on 1,000 | A broken connection starts the probe. The verdict still takes two refusals | From the kill to the successor's start: 0.19, 0.23, 0.23 s against 0.77, 0.70, 0.49 |
 | Every inventory of a restarted worker waited 500 ms for the verification of its files, which takes seconds | The 500 ms count from the start of the verification | From the registration to the first load task: 0.42, 0.35, 0.42 s against 0.55, 0.56, 0.62 |
 | A restarted worker's first scan is cold, and verifies whole blocks of which it reads a few pages | It gets a duplicate at once, if most of its blocks have another holder | Not timed by itself. With the previous row, the scans ended 0.97 and 0.90 s after the registration, against 2.15, 1.55 and 1.58. A third run needed no restarted worker |
 | Workers started without the JDK's class archive, for the sake of the smallest budget | Those of 512 MiB or more use it | Until the first heartbeat, on 3 cores: 1.22 against 1.34 s, and 1.17 against 1.47, as medians of 4 and 5. `VmHWM` grows by 1 to 3 MiB |
+
+The driver at first applied the writers' whole rule, which also defers copies for scans and reduce tasks. A reducer's peers then had two targets instead of three, which `LargeLoadTest.successorSpreadsTheDeferredCopiesOfEachWriter` rejects.
+The times after b6e0910d in this section are from that version. The narrower rule was not timed, and its copies can compete with scans.
 
 The local times are from 4 TLS workers of 2 GiB with a core each, and a forest of 150M edges in `worker://` parts. b6e0910d alternated three times with 890fb76f, which has unrelated changes too. All digests were equal.
 With the driver's host killed during the load, that job took 9.5, 9.8 and 10.7 s against 10.9, 9.6 and 11.4. Healthy, it took 5.1 to 8.5 s.
@@ -65,6 +68,7 @@ An intermediate version took 50.8 and 36.5 s, in the night whose merges were can
 
 What remains:
 
+- **A rack that restarts with the driver repeats its finished load tasks** ([bug 941](bugs/waits/bug-941-restarted-rack-repeats-its-load.md)).
 - **A failover interrupts the copies for the equivalent of 2.1 s,** which is more than the rack above lacked. One second is the successor's listing and plan, and the rest is the adoption of 3,840 records, during which its thread uses a whole core.
   Writers could keep their queues, but the successor would have to inherit each grant's copy targets, and a copy under the new lease could fence a target before its takeover.
 - **A restarted worker reads all of a block before it serves a page,** because the checksum is not in the trailer. With the only copies of 1.3 GB, its scans took 2.4 to 2.8 s wherever they ran. Reading only the page headers would still touch every 36 KiB of the file.
