@@ -11,6 +11,12 @@ public enum HeapUse {
   /** The state of a driver that has taken over an accepted job. */
   RECOVERED_DRIVERS(HeapLevel.RECOVERIES, 0.36),
 
+  /**
+   * The row groups and ranges that downloads buffer for speed. They fit beside the loading drivers,
+   * and precede the level that a wide attempt needs for itself.
+   */
+  OPTIONAL_DOWNLOAD_BUFFERS(HeapLevel.RECOVERIES, 1 / 12.0),
+
   /** A coordinator's jobs. The process reserves all of it, and the leader admits jobs within it. */
   CATALOG(HeapLevel.RECOVERIES, 3 / 7.0),
 

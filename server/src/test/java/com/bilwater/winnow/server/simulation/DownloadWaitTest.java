@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A job reports its wait for the heap of downloads, which ends after the wait timeout. */
+/** A job reports its wait for the heap of downloads, which times out only before acceptance. */
 class DownloadWaitTest extends ScriptedScenario {
   private static final long WAIT_TIMEOUT_MILLIS = HostedDriver.SETTINGS.waitTimeoutMillis();
 
@@ -51,6 +51,29 @@ class DownloadWaitTest extends ScriptedScenario {
     assertJobSucceeds();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsWithoutATimeoutAfterAcceptance(boolean driverBlocked) {
+    delayTasks(_ -> true, 1000);
+    submitWideJob();
+    waitForAcceptance();
+    if (driverBlocked) {
+      SimulatedWorker host = getDriverHost();
+      host.killProcess();
+      cluster.restartWorker(host);
+    }
+    blockJob(driverBlocked);
+    waitUntil("the wait is reported", () -> isWaitingFor("the downloads from"));
+
+    loop.advanceTime(2 * WAIT_TIMEOUT_MILLIS);
+
+    assertThat(getEntry().isFinished()).isFalse();
+    assertThat(isWaitingFor("the downloads from")).isTrue();
+    downloads.forEach(HeapAccount.Reservation::close);
+    setRefusal(null);
+    assertJobSucceeds();
+  }
+
   @Test
   void waitsForOtherAttemptsWithoutATimeout() {
     setRefusal(AttemptStatus.WORKER_BUSY);
@@ -64,6 +87,12 @@ class DownloadWaitTest extends ScriptedScenario {
   }
 
   private void submitBlockedJob(boolean driverBlocked) {
+    blockJob(driverBlocked);
+    submitWideJob();
+    waitUntil("the wait is reported", () -> isWaitingFor("the downloads from"));
+  }
+
+  private void blockJob(boolean driverBlocked) {
     if (driverBlocked) {
       for (SimulatedWorker worker : cluster.getWorkers()) {
         HeapAccount account = new HeapAccount(2 << 20);
@@ -73,8 +102,6 @@ class DownloadWaitTest extends ScriptedScenario {
     } else {
       setRefusal(AttemptStatus.BLOCKED_BY_DOWNLOADS);
     }
-    submitWideJob();
-    waitUntil("the wait is reported", () -> isWaitingFor("the downloads from"));
   }
 
   private void submitWideJob() {

@@ -84,7 +84,7 @@ public final class Placement {
     accepted = true;
   }
 
-  boolean isAccepted() {
+  public boolean isAccepted() {
     return accepted;
   }
 

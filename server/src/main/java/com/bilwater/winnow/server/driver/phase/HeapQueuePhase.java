@@ -101,6 +101,9 @@ final class HeapQueuePhase implements Phase {
     boolean moving = getMinHostTaskMemoryBytes() > 0;
     boolean exceeded = exceedsHost(job, demand);
     if (!moving && !exceeded && isBlockedByDownloads()) {
+      if (isAccepted(job)) {
+        job.context.restartWaitTimeout();
+      }
       job.context.reportWait(
           ErrorCode.MEMORY_LIMIT_EXCEEDED,
           DriverHeap.DOWNLOAD_WAIT_FORMAT.formatted(job.context.environment.getHost().id()));

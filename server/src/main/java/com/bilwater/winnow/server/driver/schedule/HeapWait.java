@@ -5,6 +5,7 @@ import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.DriverHeap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.output.Placement;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,14 @@ final class HeapWait {
   private static final long REFUSAL_LIFETIME_MILLIS = 5000;
 
   private final DriverContext context;
+  private final Placement placement;
   private final WaitingReaders readers;
   private @Nullable String subject;
   private long refusalMillis;
 
-  HeapWait(DriverContext context, WaitingReaders readers) {
+  HeapWait(DriverContext context, Placement placement, WaitingReaders readers) {
     this.context = context;
+    this.placement = placement;
     this.readers = readers;
   }
 
@@ -28,6 +31,10 @@ final class HeapWait {
     refusalMillis = context.getTimeMillis();
     if (AttemptStatus.BLOCKED_BY_DOWNLOADS.equals(status.failure())) {
       subject = DriverHeap.DOWNLOAD_WAIT_FORMAT.formatted(worker.getInfo().id());
+      if (placement.isAccepted()) {
+        // A download must not fail an accepted job. The worker admits no further reserved ones.
+        context.restartWaitTimeout();
+      }
     } else if (AttemptStatus.WORKER_BUSY.equals(status.failure())) {
       subject = "other tasks with many columns on %s to finish".formatted(worker.getInfo().id());
       // The attempts ahead have their own timeouts.

@@ -83,7 +83,7 @@ public final class TaskScheduler {
     adoption = new Adoption(context, storage, this, attempts.inherited);
     lostOutputs = new LostOutputMonitor(workers, this::rerunTask);
     readers = new WaitingReaders(context, workers, blocks, loads);
-    heapWait = new HeapWait(context, readers);
+    heapWait = new HeapWait(context, storage.placement, readers);
     messenger =
         new StageMessenger(context, workers, storage, adoption, loads, readers, this::applyStatus);
   }

@@ -152,7 +152,9 @@ final class DownloadHeap {
 
   /** Returns heap for a buffer that only makes a download faster, or null. */
   HeapAccount.@Nullable Reservation tryReserveOptionalBuffer(long byteCount) {
-    return isContended() ? null : heap.tryReserve(HeapUse.DOWNLOADS, byteCount);
+    return isContended() || byteCount > heap.getMaxBytes(HeapUse.OPTIONAL_DOWNLOAD_BUFFERS)
+        ? null
+        : heap.tryReserve(HeapUse.OPTIONAL_DOWNLOAD_BUFFERS, byteCount);
   }
 
   /** Closes {@code buffer} if a job or a download waits for heap, and returns whether. */
@@ -165,7 +167,10 @@ final class DownloadHeap {
   }
 
   private boolean isContended() {
-    return heap.areDownloadsSuspended() || heap.hasWaiters(HeapUse.DOWNLOADS);
+    return heap.areDownloadsSuspended()
+        || heap.hasWaiters(HeapUse.DOWNLOADS)
+        || heap.hasWaiters(HeapUse.LOADING_DRIVERS)
+        || heap.hasWaiters(HeapUse.RECOVERED_DRIVERS);
   }
 
   /** A waiting thread's frame would retain the manifest, so it is a local of this method alone. */

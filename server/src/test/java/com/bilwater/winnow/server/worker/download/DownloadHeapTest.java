@@ -85,6 +85,37 @@ class DownloadHeapTest {
   }
 
   @Test
+  void admitsAWideDriverAndItsAttemptBesideOptionalBuffers() {
+    HeapAccount account = new HeapAccount(35 << 20);
+    DownloadHeap heap = new DownloadHeap(account, Duration.ofSeconds(30));
+    assertThat(heap.tryReserveOptionalBuffer(2 << 20)).isNotNull();
+    var _ = heap.tryReserveOptionalBuffer(2 << 20);
+
+    assertThat(account.tryReserve(HeapUse.LOADING_DRIVERS, Long.MAX_VALUE)).isNotNull();
+    assertThat(account.tryReserve(HeapUse.ATTEMPTS, Long.MAX_VALUE)).isNotNull();
+  }
+
+  @Test
+  void refusesAnOptionalBufferThatCannotBeChargedInFull() {
+    DownloadHeap heap = new DownloadHeap(new HeapAccount(35 << 20), Duration.ofSeconds(30));
+
+    assertThat(heap.tryReserveOptionalBuffer(5 << 20)).isNull();
+  }
+
+  @Test
+  void releasesAnOptionalBufferForARecoveredDriver() {
+    HeapAccount account = new HeapAccount(35 << 20);
+    DownloadHeap heap = new DownloadHeap(account, Duration.ofSeconds(30));
+    var _ = account.tryReserve(HeapUse.LOADING_DRIVERS, Long.MAX_VALUE);
+    var buffer = heap.tryReserveOptionalBuffer(2 << 20);
+    assertThat(heap.tryReleaseOptionalBuffer(buffer)).isFalse();
+    var driver = account.requestBytes(HeapUse.RECOVERED_DRIVERS, Long.MAX_VALUE);
+
+    assertThat(heap.tryReleaseOptionalBuffer(buffer)).isTrue();
+    assertThat(driver).isCompleted();
+  }
+
+  @Test
   void admitsDownloadsWhileADriverWaitsForAnotherDriver() throws Exception {
     HeapAccount account = new HeapAccount(35 << 20);
     DownloadHeap heap = new DownloadHeap(account, Duration.ofSeconds(30));
