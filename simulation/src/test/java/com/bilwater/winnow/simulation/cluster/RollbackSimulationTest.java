@@ -221,6 +221,34 @@ class RollbackSimulationTest {
         });
   }
 
+  @Test
+  void countsJoinedWitnessesOfASubsetOnlyAfterATransition() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = new SimulatedCluster(simulation, LARGE_WORKER_COUNT, INPUTS);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(65));
+          List<WorkerHost> firstWorkers = List.copyOf(cluster.getWorkers());
+          firstWorkers.forEach(worker -> worker.getMachine().losePower());
+          while (cluster.getWorkers().size() < GROWN_WORKER_COUNT) {
+            cluster.addWorker(INPUTS);
+          }
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(65));
+
+          assertThat(submitJob(cluster, "unwitnessed").getText()).contains("but 20 are down");
+
+          firstWorkers.forEach(WorkerHost::startProcess);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(65));
+          // The joined workers are a majority of the new witnesses.
+          assertThat(
+                  listStoringWorkers(
+                      cluster, () -> submitJob(cluster, "witnessed").parseBody(JobStatus.class)))
+              .hasSize(5)
+              .filteredOn(firstWorkers::contains)
+              .hasSizeLessThan(3);
+        });
+  }
+
   /** Returns the workers whose stored catalog version changes during {@code submission}. */
   private static List<WorkerHost> listStoringWorkers(
       SimulatedCluster cluster, Callable<JobStatus> submission) throws Exception {
