@@ -6,7 +6,7 @@
 
 **Cause.** An adoption was stored and passed on at the announcement, and only an empty process could follow it.
 
-**Fix.** An adoption is provisional until a poll finds that the process has the log, which is when the status shows it `UP`. Only that retires the earlier addresses.
+**Fix.** An adoption is provisional until a poll finds that the process has the log, which is when the status shows it `UP`. Only that retires the earlier addresses. ([901](bug-901-unconfirmed-replacement.md) made that earlier.)
 Until then a process without floors at an address that is not retired is adopted by the same rule as an empty one: once, and only if the current address has not answered since its announcement.
 
 **Why that is safe.** The predecessor cannot vote before a majority has answered it, and that majority has stopped counting the replacement. If the replacement had stored entries before any poll noticed,

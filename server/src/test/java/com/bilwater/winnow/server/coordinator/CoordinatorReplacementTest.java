@@ -67,6 +67,45 @@ class CoordinatorReplacementTest {
     }
   }
 
+  @Test
+  void aRestartJustAfterAReplacementIsReadyRejectsTheOriginal() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 3, false)) {
+      cluster.waitForLeader();
+      cluster.stopNodes();
+      cluster.saveDisk(0);
+      cluster.saveDisk(2);
+      for (int index = 0; index < 3; index++) {
+        cluster.startNode(index, CoordinatorCluster.SETTINGS, null);
+      }
+      cluster.waitForLeader();
+      String oldAddress = cluster.raftAddresses.get(2);
+      try (var reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        cluster.raftAddresses.set(2, "127.0.0.1:" + reservation.getLocalPort());
+      }
+      cluster.nodes.remove(2).close();
+      cluster.startWithEmptyDisk(2);
+      cluster.waitForLeader();
+      cluster.stopNodes();
+      Path replacementDisk = Files.move(cluster.getDataDirectory(2), directory.resolve("new"));
+
+      String newAddress = cluster.raftAddresses.set(2, oldAddress);
+      cluster.startWithSavedDisk(0);
+      cluster.startNode(1, CoordinatorCluster.SETTINGS, null);
+      cluster.startWithSavedDisk(2);
+      for (int attempt = 0; attempt < 50; attempt++) {
+        assertThat(cluster.sendRequest(2, "GET", "/ready", "", null).statusCode()).isEqualTo(503);
+        Thread.sleep(100);
+      }
+
+      cluster.nodes.remove(2).close();
+      Files.move(cluster.getDataDirectory(2), directory.resolve("old"));
+      Files.move(replacementDisk, cluster.getDataDirectory(2));
+      cluster.raftAddresses.set(2, newAddress);
+      cluster.startNode(2, CoordinatorCluster.SETTINGS, null);
+      assertThat(cluster.waitForLeader()).isBetween(0, 2);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestartWithAnOutdatedListUsesTheReplacement(boolean emptyDisk) throws Exception {

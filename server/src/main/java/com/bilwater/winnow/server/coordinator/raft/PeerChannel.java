@@ -47,6 +47,10 @@ final class PeerChannel {
     return network.getReplacementVersion(memberIndex);
   }
 
+  boolean confirmLocalReplacement() {
+    return network.confirmLocalReplacement();
+  }
+
   byte[] handleMessage(byte[] message, PayloadHandler handler) throws IOException {
     RaftEnvelope request = RecordCodec.decode(RaftEnvelope.class, message);
     if (request.targetIndex() != configuration.memberIndex()

@@ -500,8 +500,14 @@ public final class RatisLog implements ReplicatedLog {
         LogPosition flushedEntry = getFlushedEntry();
         gate.applyTransition(
             view,
-            current ->
-                Optional.of(RestartProtocol.advanceState(current, flushedEntry, commitIndex)));
+            current -> {
+              GateState next = RestartProtocol.advanceState(current, flushedEntry, commitIndex);
+              // A confirmation invalidates the reports, so floors come from peers that stored it.
+              boolean firstFloor = next.hasFloor() && !current.local().gate().hasFloor();
+              return firstFloor && channel.confirmLocalReplacement()
+                  ? Optional.empty()
+                  : Optional.of(next);
+            });
         List<MemberReport> peers = monitor.getReports();
         lock.runIfUnlocked(() -> electionTrigger.startElectionIfNeeded(createReport(peers), peers));
         flushMonitor.observeLog(division.getRaftLog().getFlushIndex(), getLastEntry().index());

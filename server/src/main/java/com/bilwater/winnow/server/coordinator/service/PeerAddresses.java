@@ -29,14 +29,16 @@ import org.slf4j.LoggerFactory;
  * has an old disk, thus learns it from the peers that it needs for its restart. It overrides a
  * configured address only if that belongs to a replaced process.
  *
- * <p>It is provisional until the adopted process has caught up. Until then a restarted predecessor
- * is adopted like an empty process, because it too cannot vote before a majority has answered it.
+ * <p>It is provisional until the adopted process confirms it, just before it takes its floors.
+ * Until then a restarted predecessor is adopted like an empty process, because it too cannot vote
+ * before a majority has answered it. Only an empty process outranks a confirmation.
  */
 public final class PeerAddresses {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAddresses.class);
   private static final Comparator<PeerMessage.Replacement> REPLACEMENT_ORDER =
-      Comparator.comparingLong(PeerMessage.Replacement::version)
-          .thenComparingInt(PeerMessage.Replacement::retiredCount);
+      Comparator.comparingLong(PeerMessage.Replacement::emptyVersion)
+          .thenComparingInt(PeerMessage.Replacement::retiredCount)
+          .thenComparingLong(PeerMessage.Replacement::version);
 
   /** {@code version} is taken on receipt, so that a delayed adoption outranks no later one. */
   private record Announcement(String address, long processId, boolean empty, long version) {}
@@ -128,15 +130,23 @@ public final class PeerAddresses {
     }
   }
 
-  /** Records that the process which lists itself as {@code reportedAddress} has caught up. */
-  synchronized void confirmReplacement(int index, String reportedAddress) {
+  /** Retires the predecessors of {@code reportedAddress}, and returns whether that is a change. */
+  synchronized boolean confirmReplacement(int index, String reportedAddress) {
     PeerMessage.Replacement current = replacementsByIndex.get(index);
-    if (current != null && current.addresses().getLast().equals(reportedAddress)) {
-      mergeReplacements(
-          List.of(
-              new PeerMessage.Replacement(
-                  index, current.version(), current.addresses(), current.addresses().size() - 1)));
+    if (current == null
+        || !current.isProvisional()
+        || !current.addresses().getLast().equals(reportedAddress)) {
+      return false;
     }
+    mergeReplacements(
+        List.of(
+            new PeerMessage.Replacement(
+                index,
+                current.version(),
+                current.emptyVersion(),
+                current.addresses(),
+                current.addresses().size() - 1)));
+    return true;
   }
 
   /**
@@ -168,10 +178,18 @@ public final class PeerAddresses {
       addresses.addAll(List.of(configuredAddresses.get(index), reportedAddresses.get(index)));
       addresses.remove(announcement.address());
       addresses.add(announcement.address());
+      long emptyVersion =
+          previous == null || announcement.empty()
+              ? announcement.version()
+              : previous.emptyVersion();
       mergeReplacements(
           List.of(
               new PeerMessage.Replacement(
-                  index, announcement.version(), List.copyOf(addresses), retiredCount)));
+                  index,
+                  announcement.version(),
+                  emptyVersion,
+                  List.copyOf(addresses),
+                  retiredCount)));
     }
   }
 
@@ -183,6 +201,12 @@ public final class PeerAddresses {
   long getReplacementVersion(int index) {
     PeerMessage.Replacement replacement = replacementsByIndex.get(index);
     return replacement == null ? 0 : replacement.version();
+  }
+
+  /** Returns a value that changes with each adoption and confirmation at {@code index}. */
+  long getConfirmationVersion(int index) {
+    PeerMessage.Replacement replacement = replacementsByIndex.get(index);
+    return replacement == null ? 0 : replacement.version() + replacement.retiredCount();
   }
 
   /** Applies and stores those of {@code replacements} that are later than the known ones. */

@@ -21,11 +21,13 @@ public sealed interface PeerMessage {
    *
    * @param version the wall-clock time of the announcement, and above that of every known earlier
    *     one
+   * @param emptyVersion the {@code version} of the latest adoption of an empty process
    * @param addresses those of the earlier processes, and last that of the adopted one
-   * @param retiredCount how many leading {@code addresses} have a successor that has caught up
+   * @param retiredCount how many leading {@code addresses} have a successor that was confirmed
    */
-  record Replacement(int index, long version, List<String> addresses, int retiredCount) {
-    /** Returns whether the adopted process is not known to have caught up. */
+  record Replacement(
+      int index, long version, long emptyVersion, List<String> addresses, int retiredCount) {
+    /** Returns whether the adopted process is not known to be confirmed. */
     boolean isProvisional() {
       return retiredCount < addresses.size() - 1;
     }

@@ -32,7 +32,14 @@ public final class PeerNetwork implements RaftNetwork {
 
   @Override
   public long getReplacementVersion(int memberIndex) {
-    return addresses.getReplacementVersion(memberIndex);
+    return addresses.getReplacementVersion(memberIndex)
+        + addresses.getConfirmationVersion(localIndex);
+  }
+
+  @Override
+  public boolean confirmLocalReplacement() {
+    return addresses.confirmReplacement(
+        localIndex, addresses.getConfiguredAddresses().get(localIndex));
   }
 
   /** Passes a peer's request to {@code log}, and returns the reply. */

@@ -43,6 +43,8 @@ final class ReplacementFile {
         + " "
         + replacement.version()
         + " "
+        + replacement.emptyVersion()
+        + " "
         + replacement.retiredCount()
         + " "
         + String.join(" ", replacement.addresses())
@@ -54,7 +56,8 @@ final class ReplacementFile {
     return new PeerMessage.Replacement(
         Integer.parseInt(fields.get(0)),
         Long.parseLong(fields.get(1)),
-        fields.subList(3, fields.size()),
-        Integer.parseInt(fields.get(2)));
+        Long.parseLong(fields.get(2)),
+        fields.subList(4, fields.size()),
+        Integer.parseInt(fields.get(3)));
   }
 }

@@ -121,9 +121,9 @@ class PeerAddressesTest {
   @Test
   void storesOnlyTheLatestReplacementThatPeersReport() throws IOException {
     addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, 8, List.of("c:1", "d:1", "e:1"), 2)));
+        List.of(new PeerMessage.Replacement(2, 8, 8, List.of("c:1", "d:1", "e:1"), 2)));
     addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, 7, List.of("c:1", "d:1"), 1)));
+        List.of(new PeerMessage.Replacement(2, 7, 7, List.of("c:1", "d:1"), 1)));
 
     assertThat(addresses.getAddress(2)).isEqualTo("e:1");
     assertThat(new PeerAddresses(addresses.getConfiguredAddresses(), directory).getAddress(2))
@@ -185,6 +185,21 @@ class PeerAddressesTest {
   }
 
   @Test
+  void aConfirmationOutranksALaterAdoptionOfThePredecessor() throws IOException {
+    addresses.mergeReplacements(
+        List.of(new PeerMessage.Replacement(2, 7, 7, List.of("c:1", "d:1"), 0)));
+    announcePredecessor("c:1", false);
+    failPoll();
+    createAddresses();
+    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+
+    addresses.mergeReplacements(
+        List.of(new PeerMessage.Replacement(2, 7, 7, List.of("c:1", "d:1"), 1)));
+
+    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
+  }
+
+  @Test
   void ignoresTheAnnouncementOfAProcessThatHasStopped() {
     announceReplacement(1, "a:1", "b:1", "d:1");
 
@@ -198,7 +213,7 @@ class PeerAddressesTest {
     announceReplacement(1, "a:1", "b:1", "d:1");
     long version = System.currentTimeMillis() + 1;
     addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, version, List.of("c:1", "d:1", "e:1"), 2)));
+        List.of(new PeerMessage.Replacement(2, version, version, List.of("c:1", "d:1", "e:1"), 2)));
 
     failPoll();
 
