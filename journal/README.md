@@ -41,6 +41,12 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [production-night](production-night.md) | Measurements of the production night |
 | [real-machines-4](real-machines-4.md) | Why the rebuilt engine was slower on separate machines, and what fixed it |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase's tail and the use of the cores in both nights at full size, against the hardware's limit |
+| [night-tail](night-tail.md) | Release 5.0.0 against 4.0.0 at full size, and what stands in the way of the targets |
+| [slow-machines](slow-machines.md) | What the slowest machines do during the load and their copies |
+| [interleaved-loads](interleaved-loads.md) | Load tasks that read all of a holder's parts, and the listing on 1,000 workers |
+| [tight-cap-round-trips](tight-cap-round-trips.md) | The round trips of sparse graphs under a small input fraction |
+| [night-cpu](night-cpu.md) | CPU time per task and message, and the compiler options that failed |
+| [witness-fsyncs](witness-fsyncs.md) | The calls and fsyncs of the catalog's witnesses |
 | [thousand-workers](thousand-workers.md) | Listings, the comparison of copies and overload on 1,000 workers |
 | [driver-heap](driver-heap.md) | A driver's heap at 10,000 workers, and the limit on a job's width |
 | [night-data-path](night-data-path.md) | The bytes, blocks and input calls of the night on 16 workers |
@@ -110,6 +116,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [msf-range-tasks](msf-range-tasks.md) | Profiles of the range tasks and the filter scan on real machines |
 | [msf-growing-prefixes](msf-growing-prefixes.md) | Extending the prefix from sorted runs, and ending once the forest spans |
 | [msf-ascending-joins](msf-ascending-joins.md) | Join runs sorted by vertex, and the floor of the highest range |
+| [msf-bitmap-joins](msf-bitmap-joins.md) | Joins in the giant component's bitmap, and the rejected designs of the prefix merge |
 
 ## Matchings
 

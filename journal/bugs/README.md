@@ -420,7 +420,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K24](algorithms/bug-k24-different-after-fallback.md): `--different` differs from the matching of the prefiltered input
 - [K25](algorithms/bug-k25-verify-omits-threshold.md): `verify` omits the change threshold of k-means, and shares the readers
 
-## memory (28)
+## memory (32)
 
 **Invariant.** No input or request takes a process past its memory budget.
 
@@ -452,6 +452,10 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [691](memory/bug-691-slow-downloads-block-jobs.md): slow downloads block a job with many columns or files
 - [692](memory/bug-692-wide-jobs-refuse-downloads.md): wide jobs lower a worker's limit of downloads from about 60 to 4
 - [724](memory/bug-724-downloads-beside-jobs-exhaust-heap.md): slow downloads beside a wide job exhaust the heap
+- [801](memory/bug-801-parquet-downloads-exhaust-heap.md): Slow Parquet downloads of long names exhaust the heap
+- [802](memory/bug-802-downloads-stall-wide-attempts.md): One slow download stalls wide jobs (open)
+- [921](memory/bug-921-row-group-buffer-refuses-wide-jobs.md): A download's row group buffer delays wide jobs
+- [922](memory/bug-922-download-fails-accepted-jobs.md): A slow download fails accepted jobs
 
 ## admission (27)
 
@@ -599,7 +603,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [602](input-fraction/bug-602-admission-counts-full-machines.md): A successor accepts a job that cannot run beside stopped workers
 - [note](input-fraction/replan-page-exceeds-buffer.md): After a replan for fewer machines, a stored page exceeds a task's buffered records
 
-## waits (6)
+## waits (7)
 
 **Invariant.** A wait measures the thing that it waits for.
 
@@ -609,3 +613,4 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [556 and 572](waits/bug-556-waiting-readers-block-rerun.md): waiting readers blocked a rerun or a reload
 - [558](waits/bug-558-retries-ignore-wait-timeout.md): retries ignored `wait-timeout`
 - [710](waits/bug-710-submit-fails-but-job-runs.md): `submit` fails during a pause of workers, and its job runs
+- [941](waits/bug-941-restarted-rack-repeats-its-load.md): A rack that restarts with the driver repeats its finished load tasks
