@@ -140,7 +140,7 @@ No surviving worker of 256 MiB exceeded 228. Above 256 machines the virtual netw
 
 8. What do both nights take on the final code, alternating with release 3.0.0 on the same machines, healthy and with faults? Single runs on different clusters differ by more than most changes gain.
 
-## Final table: commit 33f7eb73
+## Table at commit 33f7eb73
 
 The production night took 37.0, 37.5 and 33.0 s on 160 machines, **2.8 to 3.1 times the limit**, against 58.7, 47.7 and 55.3 s for release 3.0.0. With faults it took 56.2, 51.3 and 49.7 s, against 80.2, 89.9 and 90.0.
 [Benchmarks](../docs/benchmarks.md) has the set-up. I deleted the coordinators' records of the leader's kills before fetching them; the same script killed it in both earlier runs. These are the phases of the first healthy night.
@@ -169,7 +169,7 @@ The 46 GB night took 27.9, 22.0 and 18.1 s on 1,000 workers, **9 times the limit
 | Two merges, digest, download | 15.3 | | | 18.1 | 0.34; 0.61 | 3-5% | 4-11% | 0% | 10-13% | 2% | 3-6% | 66-76% | Barriers, and a small forest that ended at 17.0 |
 | Whole night, 3,730 CPU-s | | | | | | 16% | 17% | 0% | 22% | 4% | 14% | 27% | |
 
-## What stands in the way
+### What stood in the way
 
 The aim of twice the limit is missed in both nights.
 
@@ -182,3 +182,35 @@ The aim of twice the limit is missed in both nights.
 | 1,000 JVMs on 375 cores | 3,730 CPU-s are 10 s of those cores. Only 30% of them compute; compilers take 20%, and control threads with the monitor another 20% | Kernels that are fast without C2, or fewer and larger workers: 125 of 6 GiB took 11.5 s in release 3.0.0 |
 | A reducer connects to every mapper | 2.9 s for 841 connections, against 0.9 s when they exist | Collectors per relay group, which the cap would charge twice |
 | The cap's floor | 130 to 450 round trips for jobs of under 1M edges | Plans in which no task reads the whole input |
+
+## Table at commits 68e01432 and 3742da7a
+
+[night-tail](night-tail.md) has the questions, the changes and what stands in the way now. These machines lost 6 to 12% of their time to other tenants, and the slowest over half.
+
+The production night took 45.0, 43.3 and 59.1 s at 68e01432, **3.6 to 4.9 times the hardware's limit of 12 s.** Its CPU time, spread over the cores that were not stolen, and 3 s of download would give 20 s. These are the forest's phases in the second night.
+
+| Phase | Start | 50% | 90% | Last | Task: median; slowest 1% | Computing | Sending | Disk | Other | Stolen | Blocked | No task | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Count, after the listing | 0.9 | 1.5 | 1.7 | 1.8 | 0.23; 0.67 | 28% | 16% | 3% | 18% | 12% | 16% | 7% | No tail |
+| Load | 1.8 | 7.9 | 10.7 | **15.5** | 0.86; 2.94 | 47% | 24% | 3% | 7% | 10% | 5% | 6% | A slower machine: 45% stolen, with the only copy of its parts |
+| Prefix scan | 15.9 | 16.8 | 17.3 | 19.0 | 0.81; 2.16 | 27% | 16% | 1% | 3% | 10% | 4% | 39% | The same machine: 58% stolen |
+| Prefix merge, 10 ranges | 19.2 | 28.1 | 28.4 | **28.5** | 8.89; 9.33 | 9% | 14% | 0% | 2% | 10% | 0% | 64% | No tail |
+| Extension scan | 28.6 | 29.8 | 30.3 | 31.4 | 1.08; 2.27 | 21% | 6% | 1% | 5% | 7% | 29% | 32% | A slower machine: 67% stolen |
+| Two small merges; the digest overlaps | 31.4 | 32.3 | 32.5 | 32.5 | 0.26-0.43; 0.62 | 1-2% | 4-7% | 0% | 1% | 4-7% | 0-1% | 81-89% | Barriers |
+| Wait for the input's second replica | 32.5 | | | **40.2** | | 0% | 3% | 0% | 1% | 5% | 0% | 91% | Three slower machines sent 60 to 80 MB/s. The cluster had sent 88% of its bytes by 21.7 s |
+| Download | 40.2 | | | **43.3** | | 0% | 4% | 3% | 2% | 5% | 0% | 86% | One client |
+| Whole night, 7,410 CPU-s | | | | | | 15% | 17% | 2% | 3% | 9% | 3% | 51% | |
+
+The last two phases have the shares of the nearest tenth of the night. In the first night with faults, the load's 50%, 90% and end came at 6.4, 8.1 and 16.5 s. The first scan's 90% came at 18.5 s and its end at 31.5, after the rack's return.
+
+These are the largest job's phases in the third night of 46 GB on 1,000 workers, at 3742da7a. It took 22.9 s, **11 times the limit of 2 s.**
+
+| Phase | Start | 50% | 90% | Last | Task: median; slowest 1% | Computing | Sending | Disk | Other | Stolen | Blocked | No task | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Count, after the listing | **3.1** | 4.0 | 4.6 | 4.7 | 0.46; 1.33 | 23% | 25% | 1% | 24% | 11% | 11% | 3% | A slower machine: 26% stolen |
+| Load | 4.7 | 6.3 | 7.8 | **12.9** | 1.14; 3.80 | 20% | 21% | 1% | 26% | 11% | 12% | 11% | A slower machine, whose three tasks took 6.6 s each beside its compilers and transfers |
+| Prefix scan and its first merge | 13.6 | | | 15.2 | 0.18-0.25; 0.71 | 5-26% | 11-12% | 0% | 15-28% | 10-12% | 2-9% | 14-53% | Cold code |
+| Prefix merge, 4 tasks | 15.2 | 16.5 | 17.3 | 17.3 | 1.49; 2.08 | 3% | 6% | 0% | 10% | 10% | 3% | 68% | More work: one machine ran two |
+| Filter scan | 17.5 | 19.2 | 19.9 | **20.4** | 1.24; 2.42 | 13% | 12% | 0% | 17% | 11% | 19% | 27% | More work: five tasks on one machine |
+| Two merges, digest, download | 20.4 | | | 22.9 | 0.18-0.33; 0.49 | 1-2% | 12-15% | 0% | 6-8% | 12-14% | 0-1% | 59-69% | Barriers |
+| Whole night, 3,940 CPU-s | | | | | | 14% | 12% | 0% | 18% | 11% | 9% | 35% | |

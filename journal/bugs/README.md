@@ -311,7 +311,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [693](health/bug-693-open-file-limit.md): a worker at its limit of open files reports "Mount point not found"
 - [W3](health/bug-w3-driver-exception-fails-job.md): An exception in a driver fails its job
 
-## coordinator-restart (34)
+## coordinator-restart (35)
 
 **Invariant.** No commit is lost while at most a minority of the coordinators has old disks.
 
@@ -349,6 +349,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [844](coordinator-restart/bug-844-stale-announcement.md): a paused coordinator adopts a dead replacement
 - [K36](coordinator-restart/bug-k36-cluster-up-waits-for-operator.md): `cluster up` waits five minutes for a resume
 - [K39](coordinator-restart/bug-k39-restart-during-second-resume.md): a restart during a second resume strands a coordinator
+- [901](coordinator-restart/bug-901-unconfirmed-replacement.md): A coordinator that missed the confirmation undoes a replacement
 
 ## catalog-identity (31)
 
