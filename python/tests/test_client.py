@@ -471,6 +471,24 @@ class ClientTest(unittest.TestCase):
                 client.submit_job("msf", "s3://bucket/edges", request_id="own", retry_failed=True, previous=self.directory / name)
         self.assertEqual([request.get("side_input_result_job_id") for request in submissions], ["6", None, "6"])
 
+    def test_retry_names_the_result_of_an_incomplete_export(self) -> None:
+        table = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).hexdigest(), "byte_count": len(RESULT), "segment_byte_counts": []}
+        result = {"tables": [dict(table, location=None, immutable_location=None)]}
+        previous_file = self.directory / "previous.csv"
+        previous_file.write_bytes(RESULT)
+        client = Client("http://127.0.0.1:1", self.directory)
+        for state in ("EXPORTING", "FAILED", "CANCELLED"):
+            owner = Job.from_json(json.loads(encode_job(state, result=result)))
+            with (
+                self.subTest(state),
+                mock.patch.object(Client, "list_jobs", return_value=[owner]),
+                mock.patch.object(Transport, "request_json", side_effect=WinnowError("INPUT_CHANGED", "injected")) as request_json,
+            ):
+                with self.assertRaisesRegex(WinnowError, "injected"):
+                    client.submit_job("msf", "s3://bucket/edges", request_id="own", retry_failed=True, previous=previous_file)
+                request = request_json.call_args.args[2]
+                self.assertEqual((request["replaced_job_id"], request.get("side_input_result_job_id")), ("7", "7"))
+
     def test_merges_both_forms_of_parameters(self) -> None:
         client = Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory)
         client.submit_job("msf", "worker:///a", parameters={"max_weight": 2}, parameter={"list_components": "true"})

@@ -258,33 +258,37 @@ class Client:
             # An input may only be gone, or a job that starts from its own result may have overwritten it.
             job = self._find_job(str(request["request_id"])) if error.code == "INPUT_CHANGED" and "replaced_job_id" not in request else None
             # The cluster does not compare an overwritten side input, so it must have no other file.
-            evidence = self._describe_overwritten_inputs(job, local_input, 1) | _describe_absent_inputs(request, local_input) if job and job.state != "LOADING" else {}
+            evidence = self._describe_overwritten_inputs(job, local_input) | _describe_absent_inputs(request, local_input) if job and job.state != "LOADING" else {}
             if not evidence:
                 raise
         return self._request_job("POST", "/v1/jobs", request | evidence)
 
-    def _describe_overwritten_inputs(self, job: Job, local_input: LocalInput, max_file_count: float = math.inf) -> dict[str, object]:
-        """Names the side inputs of at most max_file_count files of which one has the bytes of the result of job."""
-        if job.state != "SUCCEEDED":
+    def _describe_overwritten_inputs(self, job: Job, local_input: LocalInput) -> dict[str, object]:
+        """Names the side inputs whose only file has the bytes of the result of job."""
+        if not job.tables:
             return {}
         files = _list_side_files(local_input)
-        names = [name for name, paths in files.items() if len(paths) <= max_file_count and self._contains_table(job.id, job.tables["result"], paths)]
+        names = [name for name, paths in files.items() if len(paths) == 1 and self._contains_table(job.id, job.tables["result"], paths)]
         return _describe_evidence(job.id, names)
 
     def _describe_discarded_result(self, job: Job, local_input: LocalInput) -> dict[str, object]:
         """Names the side inputs that contain the result of job, or that of an earlier job of its request id."""
         files = _list_side_files(local_input)
-        for result in job.document.get("earlier_results", []):
+        tables_by_job_id = {result["job_id"]: Table.from_json(result["table"]) for result in job.document.get("earlier_results", [])}
+        # A result is downloadable before its export ends, and after that export has failed.
+        if job.tables:
+            tables_by_job_id[job.id] = job.tables["result"]
+        for job_id, table in tables_by_job_id.items():
             try:
-                names = [name for name, paths in files.items() if self._contains_table(result["job_id"], Table.from_json(result["table"]), paths)]
+                names = [name for name, paths in files.items() if self._contains_table(job_id, table, paths)]
             except WinnowError as error:
                 if error.code not in ("JOB_NOT_FOUND", "RESULT_LOST"):
                     raise
                 # A Parquet file may be the result that can no longer be downloaded.
                 names = list(files)
             if names:
-                return _describe_evidence(result["job_id"], names)
-        return self._describe_overwritten_inputs(job, local_input)
+                return _describe_evidence(job_id, names)
+        return {}
 
     def _contains_table(self, job_id: str, table: Table, side_files: list[Path]) -> bool:
         """The digest of table is that of its CSV form, so only Parquet needs a download."""

@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.formats.result.ResultFormat;
-import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -87,7 +86,9 @@ final class SubmissionEvidence {
       throws InterruptedException {
     Map<String, List<InputFile>> filesByName = listSideFiles(spec);
     filesByName.values().removeIf(files -> files.size() > 1);
-    return listInputsWithOwnResult(client, job, filesByName);
+    return job.result() == null
+        ? List.of()
+        : listInputsWithTable(client, job.id(), job.result().tables().getFirst(), filesByName);
   }
 
   /**
@@ -97,7 +98,12 @@ final class SubmissionEvidence {
   static SubmitRequest addDiscardedResult(WinnowClient client, JobStatus job, SubmitRequest request)
       throws InterruptedException {
     Map<String, List<InputFile>> filesByName = listSideFiles(request.job());
-    for (JobStatus.EarlierResult result : job.earlierResults()) {
+    List<JobStatus.EarlierResult> results = new ArrayList<>(job.earlierResults());
+    // A result is downloadable before its export ends, and after that export has failed.
+    if (job.result() != null) {
+      results.add(new JobStatus.EarlierResult(job.id(), job.result().tables().getFirst()));
+    }
+    for (JobStatus.EarlierResult result : results) {
       List<String> names;
       try {
         names = listInputsWithTable(client, result.jobId(), result.table(), filesByName);
@@ -113,8 +119,7 @@ final class SubmissionEvidence {
         return request.withEvidence(result.jobId(), names, List.of());
       }
     }
-    return request.withEvidence(
-        job.id(), listInputsWithOwnResult(client, job, filesByName), List.of());
+    return request.withEvidence(job.id(), List.of(), List.of());
   }
 
   /** Returns the local files of each side input that is the result of a job. */
@@ -128,14 +133,6 @@ final class SubmissionEvidence {
               }
             });
     return filesByName;
-  }
-
-  private static List<String> listInputsWithOwnResult(
-      WinnowClient client, JobStatus job, Map<String, List<InputFile>> filesByName)
-      throws InterruptedException {
-    return job.state() == JobState.SUCCEEDED && job.result() != null
-        ? listInputsWithTable(client, job.id(), job.result().tables().getFirst(), filesByName)
-        : List.of();
   }
 
   private static List<String> listInputsWithTable(
