@@ -80,7 +80,9 @@ The owner's own part is derived from its entry when it is needed. Releases up to
 Three inferences are gone: that a common part name relates two directories, that a job which named another side input has overwritten the first, and that equal part names at another location end the search. The last one accepted a partial input after a job with a narrower glob.
 
 `ReplacementModelTest` runs 2,000 seeded histories of 60 steps against a model that knows each file's content. It fails on a wrong acceptance, and on a refusal that the model does not find ambiguous.
-Its clients download any result to any file, its machines have two workers, and some of its jobs use another `--worker-parts`.
+Its clients download any result to any file. It runs once in the default `--worker-parts` mode, where it finds no refusal for lost parts ambiguous.
+It runs again with `distinct` parts, two workers per machine, and some sealed jobs in the mode `copies`. Only there is one more refusal ambiguous: it names such a job, all of whose holders are lost.
+That job has read a part of which no copy is left, and hashes do not show whether a distinct part has its content.
 
 These pairs of situations cannot be told apart:
 

@@ -29,7 +29,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Applies random histories of one request id to a catalog, and compares each acceptance with a
@@ -38,18 +39,20 @@ import org.junit.jupiter.api.Test;
 class ReplacementModelTest {
   private static final String REQUEST_ID = "night/job";
 
-  /** Each machine has a worker with its id, and a second one. */
+  /** Each machine has a worker with its id, and a second one if the parts are distinct. */
   private static final List<String> MACHINE_IDS = List.of("a", "b", "c", "d");
 
   private static final List<String> DIRECTORIES = List.of("/input", "/backup");
   private static final List<String> FILES =
       List.of("/job.csv", "/copy.csv", "s3://bucket/job.csv", "s3://bucket/copy.csv");
 
-  @Test
-  void acceptsEveryUnambiguousJobAndNoWrongOne() throws IOException {
+  /** Only histories with {@code distinct} parts contain jobs in a second mode. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsEveryUnambiguousJobAndNoWrongOne(boolean distinct) throws IOException {
     Map<String, Integer> countsByVerdict = new TreeMap<>();
     for (int seed = 0; seed < 2_000; seed++) {
-      Model model = new Model(seed, countsByVerdict);
+      Model model = new Model(seed, distinct, countsByVerdict);
       for (int step = 0; step < 60; step++) {
         model.runStep();
       }
@@ -66,6 +69,7 @@ class ReplacementModelTest {
   private static final class Model {
     private final Catalog catalog = new Catalog();
     private final Random random;
+    private final boolean distinct;
     private final Map<String, Integer> countsByVerdict;
     private final List<String> trace = new ArrayList<>();
     private final Map<String, FileContent> contentsByLocation = new HashMap<>();
@@ -81,7 +85,8 @@ class ReplacementModelTest {
     private final Map<Long, String> outputsByJobId = new HashMap<>();
     private int clock;
 
-    Model(int seed, Map<String, Integer> countsByVerdict) {
+    Model(int seed, boolean distinct, Map<String, Integer> countsByVerdict) {
+      this.distinct = distinct;
       random = new Random(seed);
       this.countsByVerdict = countsByVerdict;
       trace.add("seed " + seed);
@@ -93,8 +98,8 @@ class ReplacementModelTest {
       }
     }
 
-    private static List<String> listWorkerIds(String machineId) {
-      return List.of(machineId, machineId + "2");
+    private List<String> listWorkerIds(String machineId) {
+      return distinct ? List.of(machineId, machineId + "2") : List.of(machineId);
     }
 
     void runStep() throws IOException {
@@ -108,7 +113,11 @@ class ReplacementModelTest {
         case 12 -> writeUserFile(chooseElement(FILES));
         case 13 -> replaceMachine(chooseElement(MACHINE_IDS));
         case 14 -> restoreOrDeletePart();
-        case 15 -> replaceWorker(chooseElement(MACHINE_IDS));
+        case 15 -> {
+          if (distinct) {
+            replaceWorker(chooseElement(MACHINE_IDS));
+          }
+        }
         case 16 -> downloadResult(chooseElement(jobs), chooseElement(FILES));
         default -> {
           ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
@@ -202,14 +211,15 @@ class ReplacementModelTest {
     private void submitJob(JobEntry owner) {
       String previous = chooseElement(FILES);
       String output = random.nextBoolean() ? previous : chooseElement(FILES);
-      boolean copies = random.nextInt(10) == 0;
+      boolean copies = distinct && random.nextInt(10) == 0;
+      String workerParts = copies ? "copies" : distinct ? "distinct" : null;
       JobSpec spec =
           JobSpec.builder("test", "worker://" + chooseElement(DIRECTORIES))
               .name("job")
               .seed(clock)
               .inputVersion(copies || random.nextInt(10) == 0 ? "1" : null)
               .inputOptions(
-                  InputOptions.builder().workerParts(copies ? "copies" : "distinct").build())
+                  InputOptions.builder().workerParts(workerParts).build())
               .sideInput("previous", previous)
               .output(isLocal(output) ? null : output)
               .build();
@@ -309,7 +319,7 @@ class ReplacementModelTest {
       assertThat(catalog.findJobByRequestId(REQUEST_ID).id()).isEqualTo(job.id());
       countsByVerdict.merge("accepted", 1, Integer::sum);
       readVersionsByLocation.put(previous, contentsByLocation.get(previous).version);
-      if (isDistinct(spec)) {
+      if (!isCopies(spec)) {
         lostParts.removeIf(part -> isInInput(part, spec));
         readHolderIdsByPart.keySet().removeIf(part -> isInInput(part, spec));
         readHolderIdsByPart.putAll(parts);
@@ -318,23 +328,23 @@ class ReplacementModelTest {
       }
     }
 
-    private static boolean isDistinct(JobSpec spec) {
-      return WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.DISTINCT;
+    private static boolean isCopies(JobSpec spec) {
+      return WorkerPartMode.parseMode(spec.inputOptions()) == WorkerPartMode.COPIES;
     }
 
     private static boolean isInInput(String part, JobSpec spec) {
       return ("worker://" + part).startsWith(spec.input());
     }
 
-    private static SourceIdentity identifyParts(Map<String, String> parts, JobSpec spec) {
+    private SourceIdentity identifyParts(Map<String, String> parts, JobSpec spec) {
       Map<String, List<Integer>> hashesByHolderId = new TreeMap<>();
       long partNameSum = 0;
       for (Map.Entry<String, String> part : parts.entrySet()) {
         int nameHash = part.getKey().hashCode();
         List<Integer> hashes =
             hashesByHolderId.computeIfAbsent(part.getValue(), _ -> new ArrayList<>());
-        if (isDistinct(spec)) {
-          hashes.addAll(List.of(nameHash, ~nameHash));
+        if (!isCopies(spec)) {
+          hashes.addAll(distinct ? List.of(nameHash, ~nameHash) : List.of(nameHash));
           partNameSum += new Random(nameHash).nextLong();
         }
       }
@@ -353,8 +363,9 @@ class ReplacementModelTest {
                       machineId));
             }
           });
+      int minCopyCount = isCopies(spec) ? listings.size() : distinct ? 2 : 1;
       return new SourceIdentity(
-          listings, false, isDistinct(spec) ? 2 : listings.size(), Set.of(), 0, partNameSum);
+          listings, false, minCopyCount, Set.of(), 0, partNameSum);
     }
 
     private boolean lacksLostPart(JobSpec spec) {
@@ -363,6 +374,10 @@ class ReplacementModelTest {
               .anyMatch(part -> isInInput(part, spec) && !holderIdsByPart.containsKey(part));
     }
 
+    /**
+     * A job in the mode "copies" has read a part whose holders are all lost. It was sealed, so its
+     * parts were never compared with those of the distinct jobs.
+     */
     private boolean namesLostCopies(Reason refusal) {
       return intactHolderIdsByCopiesJobId.entrySet().stream()
           .anyMatch(
