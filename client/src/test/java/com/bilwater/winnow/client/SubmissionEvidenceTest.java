@@ -34,7 +34,10 @@ class SubmissionEvidenceTest {
   void recognizesAPublishedResultInEveryState(String state) throws Exception {
     ClusterCredentials.generate(directory);
     WinnowClient client =
-        new WinnowClient(List.of(URI.create("http://127.0.0.1:1")), ClientCredentials.load(directory), Duration.ZERO);
+        new WinnowClient(
+            List.of(URI.create("http://127.0.0.1:1")),
+            ClientCredentials.load(directory),
+            Duration.ZERO);
     JobStatus job = ApiJson.GSON.fromJson(JOB_TEMPLATE.formatted(state), JobStatus.class);
     Path previousFile = Files.writeString(directory.resolve("previous.csv"), "abc");
     JobSpec spec =

@@ -65,15 +65,19 @@ public record SourceIdentity(
 
   /**
    * Sums the name hashes of one worker's {@code files} by the path of their parent, which ends with
-   * a slash.
+   * a slash. Omits empty files, because one may be the mount point of a lost part.
    */
   public static Map<String, Long> sumNamesByDirectory(List<InputFile> files) {
     Map<String, Long> sums = new TreeMap<>();
     if (files.size() <= MAX_HASHED_PART_COUNT) {
       for (InputFile file : files) {
         String path = file.location();
-        sums.merge(
-            path.substring(0, path.lastIndexOf('/') + 1), MarkerIdentity.hashText(path), Long::sum);
+        if (file.sizeBytes() > 0) {
+          sums.merge(
+              path.substring(0, path.lastIndexOf('/') + 1),
+              MarkerIdentity.hashText(path),
+              Long::sum);
+        }
       }
     }
     return sums;

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ public final class PartLossTable {
   /**
    * Returns whether losses can have reduced the parts of {@code listing} to those of {@code
    * currentSums}, its worker's {@link SourceIdentity#sumNamesByDirectory}. A loss takes all parts
-   * of a directory, unless they are links, which may lead to any disk.
+   * of a directory, unless they are mount points, or links, which may lead to any disk.
    */
   public boolean explainsMissingParts(
       SourceIdentity.Listing listing, long startMillis, Map<String, Long> currentSums) {
@@ -49,8 +50,13 @@ public final class PartLossTable {
             || streamChangedDirectories(listing, currentSums)
                 .allMatch(
                     directory ->
-                        !currentSums.containsKey(directory)
-                            && isLost(listing.workerId(), startMillis, directory)));
+                        (!currentSums.containsKey(directory)
+                                && isLost(listing.workerId(), startMillis, directory))
+                            || listing.nameSumsByDirectory().getOrDefault(directory, 0L)
+                                    - currentSums.getOrDefault(directory, 0L)
+                                == listChangedFileMounts(listing, startMillis, directory).stream()
+                                    .mapToLong(MarkerIdentity::hashText)
+                                    .sum()));
   }
 
   /** As {@link #hasLostParts}, unless the worker again has the names of each lost directory. */
@@ -59,7 +65,10 @@ public final class PartLossTable {
     return hasLostParts(listing, startMillis)
         && (!hasKnownDirectories(listing)
             || streamChangedDirectories(listing, currentSums)
-                .anyMatch(directory -> isLost(listing.workerId(), startMillis, directory)));
+                .anyMatch(
+                    directory ->
+                        isLost(listing.workerId(), startMillis, directory)
+                            || !listChangedFileMounts(listing, startMillis, directory).isEmpty()));
   }
 
   /** Any further path is the target of a link. */
@@ -74,7 +83,31 @@ public final class PartLossTable {
         .map(Map.Entry::getKey);
   }
 
-  /** A mount below {@code directory} has none of that directory's own files. */
+  /**
+   * Returns the changed mount points in {@code directory} that may be files, because {@code
+   * listing} has no directory at or below them.
+   */
+  private List<String> listChangedFileMounts(
+      SourceIdentity.Listing listing, long startMillis, String directory) {
+    Path parent = Path.of(directory).normalize();
+    WorkerEntry worker = workers.findWorker(listing.workerId());
+    if (worker == null) {
+      return List.of();
+    }
+    return listChanges(worker, Long.MAX_VALUE).stream()
+        .filter(change -> change.timeMillis() >= startMillis)
+        .map(change -> Path.of(change.path()))
+        .filter(mountPoint -> parent.equals(mountPoint.getParent()))
+        .map(mountPoint -> directory + mountPoint.getFileName())
+        .filter(
+            path ->
+                listing.nameSumsByDirectory().keySet().stream()
+                    .noneMatch(other -> other.startsWith(path + "/")))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether a changed mount point is at or above {@code directory}. */
   private boolean isLost(String workerId, long startMillis, String directory) {
     Path path = Path.of(directory).normalize();
     return hasChange(

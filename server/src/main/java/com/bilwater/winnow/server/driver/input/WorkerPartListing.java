@@ -342,9 +342,12 @@ final class WorkerPartListing {
 
   /**
    * Every machine may use the name of a distinct part, so that has a second hash with its size and
-   * modification time.
+   * modification time. An empty file has no hash, because it may be the mount point of a lost part.
    */
   static List<Long> hashPart(InputFile file, WorkerPartMode mode) {
+    if (file.sizeBytes() == 0) {
+      return List.of();
+    }
     long nameHash = MarkerIdentity.hashText(file.location());
     return mode == WorkerPartMode.DISTINCT
         ? List.of(nameHash, FileSetDigest.ofFile(LocalFileSource.removeInode(file)).hashSum())

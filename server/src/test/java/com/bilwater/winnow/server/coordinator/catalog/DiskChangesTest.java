@@ -210,8 +210,45 @@ class DiskChangesTest {
     assertThat(replacement.getState()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"/data/a", "/data/other/a"})
+  void refusesAReplacementWithoutAnUnmountedPartFile(String mountedPart) {
+    registerFileMount(mountedPart, mountedPart);
+    acceptFiles("first", List.of(mountedPart, "/data/b"));
+    registerFileMount(mountedPart, "/");
+
+    assertThat(acceptFiles("second", List.of("/data/b")).getState()).isEqualTo(JobState.REFUSED);
+  }
+
+  @Test
+  void explainsOnlyTheUnmountedPartFileOfADirectory() {
+    registerFileMount("/data/a", "/data/a");
+    registerFileMount("/data/a", "/");
+    List<String> paths = List.of("/data");
+    Map<String, Long> recorded = sumNames(List.of("/data/a", "/data/b"));
+
+    assertThat(explainsSums(paths, recorded, sumNames(List.of("/data/b")))).isTrue();
+    assertThat(explainsSums(paths, recorded, sumNames(List.of("/data/a")))).isFalse();
+    assertThat(explainsSums(paths, recorded, Map.of())).isFalse();
+  }
+
+  private void registerFileMount(String path, String mountPoint) {
+    var mount = new DiskIdentity.Mount(mountPoint, mountPoint.length(), false);
+    registerWorker(1, 9, new DiskIdentity(5, Map.of(path, mount)));
+  }
+
+  private static Map<String, Long> sumNames(List<String> paths) {
+    return SourceIdentity.sumNamesByDirectory(
+        paths.stream().map(path -> new InputFile(path, 1, "")).toList());
+  }
+
   /** Replaces the latest job with one that lists one part in each of {@code directories}. */
   private JobEntry acceptParts(String submissionId, List<String> directories) {
+    return acceptFiles(
+        submissionId, directories.stream().map(directory -> directory + "/part").toList());
+  }
+
+  private JobEntry acceptFiles(String submissionId, List<String> paths) {
     JobSpec spec = JobSpec.builder("test", "worker:///data").build();
     SubmitRequest request =
         new SubmitRequest("job", spec, null, null, submissionId, false)
@@ -224,14 +261,10 @@ class DiskChangesTest {
             "a",
             FileSetDigest.EMPTY,
             List.of("/data"),
-            directories.stream().map(String::hashCode).toList(),
-            SourceIdentity.sumNamesByDirectory(
-                directories.stream()
-                    .map(directory -> new InputFile(directory + "/part", 1, ""))
-                    .toList()),
+            paths.stream().map(String::hashCode).toList(),
+            sumNames(paths),
             "machine");
-    var source =
-        new SourceIdentity(List.of(listing), false, 1, Set.of(), 0, directories.hashCode());
+    var source = new SourceIdentity(List.of(listing), false, 1, Set.of(), 0, paths.hashCode());
     CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(lease);
     applyRecord(
         new CatalogRecord.ApplyDriverRequest(

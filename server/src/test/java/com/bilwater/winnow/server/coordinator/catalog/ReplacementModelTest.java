@@ -218,8 +218,7 @@ class ReplacementModelTest {
               .name("job")
               .seed(clock)
               .inputVersion(copies || random.nextInt(10) == 0 ? "1" : null)
-              .inputOptions(
-                  InputOptions.builder().workerParts(workerParts).build())
+              .inputOptions(InputOptions.builder().workerParts(workerParts).build())
               .sideInput("previous", previous)
               .output(isLocal(output) ? null : output)
               .build();
@@ -364,8 +363,7 @@ class ReplacementModelTest {
             }
           });
       int minCopyCount = isCopies(spec) ? listings.size() : distinct ? 2 : 1;
-      return new SourceIdentity(
-          listings, false, minCopyCount, Set.of(), 0, partNameSum);
+      return new SourceIdentity(listings, false, minCopyCount, Set.of(), 0, partNameSum);
     }
 
     private boolean lacksLostPart(JobSpec spec) {
