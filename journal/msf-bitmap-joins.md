@@ -2,7 +2,7 @@
 
 ## Problem
 
-The six ranges of the production prefix took 10 to 14 s at b6e0910d, while 72 to 83% of all cores were idle. The aim was half of that. **It is missed:** the changes below saved 12% on 33 machines, and are expected to save 15 to 20% on 160.
+The six ranges of the production prefix took 10 to 14 s at b6e0910d, while 72 to 83% of all cores were idle. The aim was half of that. **It is missed:** the changes below saved 12% on 33 machines, and about a quarter on 160, without alternation ([night-tail](night-tail.md)).
 
 Samples of one night on 160 machines of 3 cores show why. The highest range used 18 to 21 CPU-s in its task and left 2 to 3 idle. The transfer threads, the kernel, the tunnel and stolen time took about 16 more for its 1.75 GB.
 That is **9 ns per byte,** not the 5.5 that earlier estimates used, so the bytes alone take over 5 s. The lowest range took 10.5 to 11.2 s for 0.6n edges.
@@ -73,7 +73,7 @@ A long run reports up to 128 quantiles instead of 32, so a range reads about 0.0
 My first rates came from the development machine, and made the upper ranges too long. In six nights on 33 machines, still without tiles, the three lowest ranges took about 10 s and the two highest 12; the stage was no shorter than before.
 Merging an edge beyond 1.3n cost 1.5 to 1.7 times what I had assumed. `RangeModel` now has rates between those and mine, because that graph had a fifth of production's edges.
 
-With tiles and those rates, the same 33 machines solved 6B edges on 125M vertices with an unchanged SHA-256. The nights did not alternate, and had other changes too. **The plan of 10 ranges has not run on a cluster.**
+With tiles and those rates, the same 33 machines solved 6B edges on 125M vertices with an unchanged SHA-256. The nights did not alternate, and had other changes too. The plan of 10 ranges ran only later, in the nights of [night-tail](night-tail.md).
 
 | Six ranges, in two nights each | Slowest, s | Median, s | CPU-s of the highest range's task |
 |---|---|---|---|

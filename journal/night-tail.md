@@ -33,7 +33,7 @@ The full-size runs have all changes at once. The entries isolate a change only b
 
 ## Against release 4.0.0
 
-[Benchmarks](../docs/benchmarks.md) has the times, and [Where the time goes](where-the-time-goes.md#table-at-commits-68e01432-and-3742da7a) the phases. **The production night is no measurably faster, and both targets for large clusters are missed.**
+[Benchmarks](../docs/benchmarks.md) has the times, and [Where the time goes](where-the-time-goes.md#table-at-commits-68e01432-and-3742da7a) the phases. **The production night is not measurably faster, and the night on 1,000 workers is 1.46 times as fast instead of 2.5.** The latter gain is mostly that of 4dc3f606.
 
 My mistake was the order of the work. The earlier table said that the acceptance would decide the night once the merge was shorter. I still gave the merge as much effort, because on the first cluster the acceptance came 10 s before the result.
 On the second cluster it came at 39 to 55 s in both versions. In all three healthy nights the new version finished its rounds, and then waited 7.0, 7.7 and 8.8 s for the copies of its slowest machines. The release waited 2 s at most.
@@ -54,8 +54,8 @@ The nights with faults deferred a driver's copies more widely than the final cod
 
 ### Is the slow machines' rate ours?
 
-The last senders ran at 50 to 80 MB/s, with 45 to 65% of their time stolen and 15 to 35% idle. They lose more time while they only send than while they parse, which suggests that the host is slow to wake an idle core.
-So every machine sent plain TCP to three neighbors for 2.5 s, without Winnow, TLS or a disk. About 125 of the 160 exceeded 260 MB/s. The slowest five reached 69, 100, 107, 129 and 134 MB/s, with the same shares of stolen and idle time.
+The last senders ran at 50 to 80 MB/s, with 35 to 70% of their time stolen and 10 to 40% idle. They lose more time while they only send than while they parse, which suggests that the host is slow to wake an idle core.
+So every machine sent plain TCP to three neighbors for 2.5 s, without Winnow, TLS or a disk. 131 of the 160 exceeded 260 MB/s. The slowest five reached 69, 100, 107, 129 and 134 MB/s, with the same shares of stolen and idle time.
 Three of the machines that had delayed the acceptance reached 107, 129 and 165 MB/s. Winnow therefore gets about half of such a machine's plain rate, and its 1.4 GB would take 9 to 20 s even so. The copies' window is up to 24 MiB, which rules out round trips.
 
 ## What stands in the way

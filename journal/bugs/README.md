@@ -184,7 +184,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [664, 665 and 668](input-detection/bug-664-valid-tables-refused.md): The fixes for tables and range indexes refuse valid inputs
 - [707](input-detection/bug-707-weight-column-ignored.md): A weight column is silently ignored
 
-## batches (43)
+## batches (45)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -231,6 +231,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [823](batches/bug-823-other-mode-erases-lost-part.md): a job in another mode erases the evidence of a lost part
 - [825](batches/bug-825-removed-sibling-refuses-complete-input.md): removing one worker of a machine refuses a complete input
 - [826](batches/bug-826-http-reference-bypasses-replacement-checks.md): the HTTP reference bypasses the checks of a replacement
+- [902](batches/bug-902-retry-starts-from-unexported-result.md): A retry starts from the result of a job whose export failed
+- [903](batches/bug-903-unmounted-part-file-is-not-a-loss.md): A retry drops a part that was itself a mount point
 
 ## listings (37)
 
