@@ -313,7 +313,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [693](health/bug-693-open-file-limit.md): a worker at its limit of open files reports "Mount point not found"
 - [W3](health/bug-w3-driver-exception-fails-job.md): An exception in a driver fails its job
 
-## coordinator-restart (35)
+## coordinator-restart (36)
 
 **Invariant.** No commit is lost while at most a minority of the coordinators has old disks.
 
@@ -352,6 +352,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K36](coordinator-restart/bug-k36-cluster-up-waits-for-operator.md): `cluster up` waits five minutes for a resume
 - [K39](coordinator-restart/bug-k39-restart-during-second-resume.md): a restart during a second resume strands a coordinator
 - [901](coordinator-restart/bug-901-unconfirmed-replacement.md): A coordinator that missed the confirmation undoes a replacement
+- [961](coordinator-restart/bug-961-abandoned-replacement-evicts-original.md): An abandoned replacement evicts the original after a partition
 
 ## catalog-identity (31)
 
