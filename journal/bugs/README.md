@@ -574,7 +574,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [538](credentials/bug-538-world-readable-data.md): Every local user can read blocks, logs and backups
 - [539](credentials/bug-539-revoked-token-accepted.md): A node that is cut off or restarted accepts a revoked token
 
-## old-directories (13)
+## old-directories (14)
 
 **Invariant.** A file counts as a replica only if it belongs to this catalog.
 
@@ -591,6 +591,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [359](old-directories/bug-359-second-legacy-directory.md): A second directory of another 2.0.0 catalog is accepted
 - [360](old-directories/bug-360-drain-beside-foreign-replicas.md): A drain copies a block on which two foreign holders agree
 - [K8](old-directories/bug-k8-displaced-result.md): another catalog's copies hide an old result
+- [962](old-directories/bug-962-unregistered-worker-fails-client.md): An unregistered worker fails a client for good
 
 ## input-fraction (10)
 

@@ -346,6 +346,8 @@ class CatalogHistoryTest {
 
       assertThat(cluster.callNodePort(0, Message.ForCatalog.wrapRequest(catalogId + 1, commit)))
           .hasFieldOrPropertyWithValue("reason.code", ErrorCode.STALE_EPOCH);
+      assertThat(cluster.callNodePort(0, Message.ForCatalog.wrapRequest(0, commit)))
+          .hasFieldOrPropertyWithValue("reason.code", ErrorCode.CLUSTER_UNAVAILABLE);
 
       assertThat(getJob(cluster, jobId).state()).isEqualTo(JobState.LOADING);
       cluster.sendAcknowledged(Message.ForCatalog.wrapRequest(catalogId, commit));

@@ -221,7 +221,9 @@ final class ContinuityGuard {
     String message =
         "The worker has catalog %x, but the coordinators have catalog %x"
             .formatted(bound.catalogId(), catalogId);
-    return Optional.of(new Message.Failure(new Reason(ErrorCode.STALE_EPOCH, message)));
+    // An empty worker has no catalog until it registers, so its client must retry.
+    ErrorCode code = bound.catalogId() == 0 ? ErrorCode.CLUSTER_UNAVAILABLE : ErrorCode.STALE_EPOCH;
+    return Optional.of(new Message.Failure(new Reason(code, message)));
   }
 
   private Optional<Message> checkRegistration(
