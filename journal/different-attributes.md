@@ -40,8 +40,8 @@ and both set the sample and the numbering of `--maximize-pairs`. Sites that lose
 
 Pair statistics use the same recount, because the combined input has lost the row count of the prefiltered one.
 
-Two cases remain, and both need sites without any valid edge and a prefiltered job that falls back. The loader counts names, which a task no longer has, so with names the loaded vertex count stays.
-And a job whose rows fit one window is exact, even where the prefiltered job, with fewer vertices, is not.
+The loader counts names by their text, which a task takes from the vertex table ([bug K24](bugs/algorithms/bug-k24-different-after-fallback.md)).
+One case remains, which needs sites without any valid edge: a job whose rows fit one window is exact, even where the prefiltered job, with fewer vertices, is not.
 
 For `--maximize-pairs`, I first meant to reproduce the loader's counts too. That needs the exact number of vertices with a valid edge, which is a second shuffle of vertex sets, and still fails for names.
 Instead the round now depends only on the edges, for all jobs. The first round sketches their endpoints, and the reduce task numbers exactly the endpoints of its sample, at the cost of one more pass over it.

@@ -1,9 +1,12 @@
 package com.bilwater.winnow.algorithms.attributes;
 
+import com.bilwater.winnow.algorithms.graph.NamedRecordReader;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -22,6 +25,7 @@ final class AttributeTable {
   private static final ValueLayout.OfInt CODE =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final List<ColumnType> WORD_TYPES = List.of(ColumnType.INT64);
+  private static final byte MARK = -1;
 
   private final TableLayout layout;
   private final MemorySegment slots;
@@ -29,6 +33,8 @@ final class AttributeTable {
   private final int idOffset;
   private final int[] codeOffsets;
   private final int[] codeMasks;
+
+  private boolean marksSlots;
 
   /** Describes the first row that contradicts an earlier one; empty if there is none. */
   private String conflict = "";
@@ -53,6 +59,7 @@ final class AttributeTable {
    * {@link #writeWords}.
    */
   void readBroadcast(TaskContext context, int firstRun, boolean fromRows) {
+    marksSlots = fromRows && layout.hasMarks();
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     try (RecordReader reader =
         context.openBroadcast(firstRun, context.getBroadcast().size(), TableLayout.READER_BYTES)) {
@@ -71,10 +78,7 @@ final class AttributeTable {
         layout.attributes().stream()
             .map(attribute -> new ValueDictionary(memory, attribute, layout.hashKey()))
             .toList();
-    List<ColumnType> types =
-        new ArrayList<>(Collections.nCopies(dictionaries.size(), ColumnType.STRING));
-    types.addFirst(ColumnType.INT64);
-    RecordBatch batch = new RecordBatch(types);
+    RecordBatch batch = createRowBatch();
     for (long firstRow = 0; reader.readBatch(batch); firstRow += batch.getRowCount()) {
       long[] ids = batch.getLongs(0);
       for (int row = 0; row < batch.getRowCount(); row++) {
@@ -84,6 +88,13 @@ final class AttributeTable {
         }
       }
     }
+  }
+
+  private RecordBatch createRowBatch() {
+    List<ColumnType> types =
+        new ArrayList<>(Collections.nCopies(codeOffsets.length, ColumnType.STRING));
+    types.addFirst(ColumnType.INT64);
+    return new RecordBatch(types);
   }
 
   private void storeVertex(
@@ -185,8 +196,49 @@ final class AttributeTable {
     }
   }
 
+  /** Marks the slots at {@code positions} from {@code start} on, except where an edge agrees. */
+  void markSlots(long[] positions, int start, int count, long[] agreements) {
+    for (int index = 0; index < count; index++) {
+      long offset = positions[start + index] + slotBytes - 1;
+      // Stores are rare, so threads keep sharing the cache lines.
+      if ((slots.get(ValueLayout.JAVA_BYTE, offset) | agreements[index]) >= 0) {
+        slots.set(ValueLayout.JAVA_BYTE, offset, MARK);
+      }
+    }
+  }
+
+  /** Reads the vertex table again, as {@link #readBroadcast} does, and writes the marked names. */
+  void writeMarkedNames(TaskContext context, int firstRun, RecordWriter writer) {
+    RecordBatch batch = createRowBatch();
+    RecordBatch marked = new RecordBatch(List.of(ColumnType.STRING), batch.getCapacity());
+    try (RecordReader reader =
+        context.openBroadcast(firstRun, context.getBroadcast().size(), TableLayout.READER_BYTES)) {
+      while (reader.readBatch(batch)) {
+        StringColumn names = ((NamedRecordReader) reader).getNames(0);
+        int markedCount = 0;
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          long id = batch.getLongs(0)[row];
+          if (!Ipv4Addresses.isAddress(id)
+              && slots.get(ValueLayout.JAVA_BYTE, findSlot(id) + slotBytes - 1) == MARK) {
+            marked
+                .getStrings(0)
+                .setValue(
+                    markedCount++, names.getBytes(), names.getOffset(row), names.getLength(row));
+          }
+        }
+        marked.setRowCount(markedCount);
+        writer.writeBatch(marked);
+      }
+    }
+  }
+
   private int getCode(long position, int attribute) {
     return slots.get(CODE, position + codeOffsets[attribute]) & codeMasks[attribute];
+  }
+
+  /** Returns whether scans mark the vertices that keep an edge: in the round that has the names. */
+  boolean marksSlots() {
+    return marksSlots;
   }
 
   String getConflict() {

@@ -1,6 +1,8 @@
 package com.bilwater.winnow.algorithms.attributes;
 
+import com.bilwater.winnow.algorithms.graph.DerivedInput;
 import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.round.DelegatingTaskContext;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Hides the broadcast vertex table from the wrapped algorithm, and the excluded edges if {@code
  * table} is present.
  */
-final class ExcludingContext extends DelegatingTaskContext {
+final class ExcludingContext extends DelegatingTaskContext implements DerivedInput.NameSource {
   private final int broadcastRunCount;
   private final @Nullable AttributeTable table;
   private final int inputStage;
@@ -51,5 +53,12 @@ final class ExcludingContext extends DelegatingTaskContext {
                 .anyMatch(run -> isInput(run, inputStage))
         ? new ExcludingReader(reader, table, inputStage == 0)
         : reader;
+  }
+
+  @Override
+  public void writeEndpointNames(RecordWriter writer) {
+    if (table != null && table.marksSlots()) {
+      table.writeMarkedNames(getDelegate(), broadcastRunCount, writer);
+    }
   }
 }

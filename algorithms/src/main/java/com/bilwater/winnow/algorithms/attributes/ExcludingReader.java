@@ -53,6 +53,10 @@ final class ExcludingReader implements RecordReader {
     for (int start = 0; start < batch.getRowCount(); start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, batch.getRowCount() - start);
       compareEndpoints(batch, start, count);
+      if (table.marksSlots()) {
+        table.markSlots(positions, 0, count, agreements);
+        table.markSlots(positions, count, count, agreements);
+      }
       replaceEdges(batch.getLongs(1), start, count);
     }
     return true;

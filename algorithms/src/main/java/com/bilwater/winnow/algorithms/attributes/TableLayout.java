@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * The sizes of an {@link AttributeTable}.
  *
  * @param dense whether the slot of a vertex is its offset from {@code minId}; otherwise slots are
- *     hashed, and end with the id
+ *     hashed, and have the id after the codes
  * @param minId with {@code maxId}, the inclusive range of the input's ids
  * @param named whether the input has string ids, which messages cannot show
+ * @param hasMarks whether a hashed slot ends with a byte that tells if its vertex keeps an edge
  */
 record TableLayout(
     long hashKey,
@@ -26,7 +27,8 @@ record TableLayout(
     long maxId,
     long slotCount,
     List<Attribute> attributes,
-    boolean named) {
+    boolean named,
+    boolean hasMarks) {
   static final int READER_BYTES = 4 * TaskContext.MIN_READ_BUFFER_BYTES;
   private static final long HASH_PURPOSE = -4;
 
@@ -80,10 +82,18 @@ record TableLayout(
             domain.maxId(),
             table.recordCount() * 4 / 3 + 1,
             attributes,
-            named);
+            named,
+            statistics.schema().weighted() && statistics.bindings() != null);
     return domain.getIdCount() <= sparse.getTableBytes() / sparse.getCodeBytes()
         ? new TableLayout(
-            hashKey, true, domain.minId(), domain.maxId(), domain.getIdCount(), attributes, named)
+            hashKey,
+            true,
+            domain.minId(),
+            domain.maxId(),
+            domain.getIdCount(),
+            attributes,
+            named,
+            false)
         : sparse;
   }
 
@@ -93,7 +103,7 @@ record TableLayout(
   }
 
   int getSlotBytes() {
-    return getCodeBytes() + (dense ? 0 : Long.BYTES);
+    return getCodeBytes() + (dense ? 0 : Long.BYTES) + (hasMarks ? 1 : 0);
   }
 
   /** Includes a word after the last slot, so that any code can be read as a word. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.graph;
 
+import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.JobSpec;
 
 /**
@@ -10,6 +11,15 @@ import com.bilwater.winnow.core.job.JobSpec;
 public final class DerivedInput {
   /** No job can set this parameter, because no algorithm declares it. */
   private static final String PARAMETER = "derived_input";
+
+  /** The context of a task whose input lacks some of the loaded edges. */
+  public interface NameSource {
+    /**
+     * Writes the names, but not the addresses, of the endpoints of the edges that the task has
+     * read, as column 0 of each batch. The task must have released its memory.
+     */
+    void writeEndpointNames(RecordWriter writer);
+  }
 
   private DerivedInput() {}
 

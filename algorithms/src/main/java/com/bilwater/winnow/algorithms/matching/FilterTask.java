@@ -91,6 +91,7 @@ record FilterTask(
 
   @Override
   public byte[] runTask(TaskContext context) {
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
     VertexSet matched = graph.createVertexSet(context.getMemory(), matchedCount);
     VertexSet unmatched =
         graph.createVertexSet(context.getMemory(), getUnmatchedCapacity(context.getInputs()));
@@ -113,11 +114,17 @@ record FilterTask(
                     shared ? matched.createLookup() : matched,
                     vertexPartitionCount > 0 ? new VertexCollector(unmatched, shared) : null,
                     limitEdge));
+    byte[] summary;
     try {
-      return writeOutput(context, scanners, unmatched);
+      summary = writeOutput(context, scanners, unmatched);
     } finally {
       scanners.forEach(SplitScanner::closeReader);
     }
+    if (recount != null) {
+      context.getMemory().releaseTo(allocatedBytes);
+      recount.writeState(context, scanners.stream().map(SplitScanner::getCounter).toList());
+    }
+    return summary;
   }
 
   private byte[] writeOutput(
@@ -133,9 +140,6 @@ record FilterTask(
       }
       speculativeEdgeCount = new SortedRunWriter(context, this).writeRun(scanners);
     } while (!scanners.stream().allMatch(SplitScanner::isExhausted));
-    if (recount != null) {
-      recount.writeState(context, scanners.stream().map(SplitScanner::getCounter).toList());
-    }
     for (int partition = 0; partition < vertexPartitionCount && !abandoned; partition++) {
       unmatched.writeState(
           partition, vertexPartitionCount, context.startRun(OutputKind.SHUFFLE_STATE, partition));

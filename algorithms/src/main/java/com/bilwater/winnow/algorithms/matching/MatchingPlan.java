@@ -97,7 +97,10 @@ final class MatchingPlan {
     weightWindows = options.prefersLightEdges() ? counts.findWeightWindows() : null;
     recount =
         weightWindows != null && DerivedInput.isMarked(spec)
-            ? new EdgeRecount(spec.seed(), counts, statistics.bindings() != null)
+            ? new EdgeRecount(
+                spec.seed(),
+                counts,
+                statistics.bindings() != null && statistics.bindings().count() > 0)
             : null;
     search =
         ChangeOptions.hasPrevious(spec) ? LinkSearch.planSearch(spec, statistics, limits) : null;

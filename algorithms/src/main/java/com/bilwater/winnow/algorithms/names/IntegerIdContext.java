@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.algorithms.graph.NamedRecordReader;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
@@ -164,7 +165,7 @@ final class IntegerIdContext extends DelegatingTaskContext {
     }
   }
 
-  private static final class TextIdReader extends ConvertingReader {
+  private static final class TextIdReader extends ConvertingReader implements NamedRecordReader {
     private final NameIds ids;
     private final StringIdHasher hasher;
     private final List<Integer> idColumns;
@@ -181,6 +182,11 @@ final class IntegerIdContext extends DelegatingTaskContext {
       hasher = new StringIdHasher(hash);
       this.ids = ids;
       namedRows = new RecordBatch(types, 0);
+    }
+
+    @Override
+    public StringColumn getNames(int column) {
+      return namedRows.getStrings(column);
     }
 
     @Override

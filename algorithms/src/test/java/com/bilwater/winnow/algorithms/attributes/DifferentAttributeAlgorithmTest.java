@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DifferentAttributeAlgorithmTest {
   private static final Algorithm ALGORITHM =
@@ -45,7 +44,8 @@ class DifferentAttributeAlgorithmTest {
     DENSE,
     SPARSE,
     NAME,
-    ADDRESS
+    ADDRESS,
+    MIXED
   }
 
   /** Edges between vertex numbers. Two thirds join vertices that share a city or a provider. */
@@ -132,10 +132,16 @@ class DifferentAttributeAlgorithmTest {
       case SPARSE -> numbers.mapToLong(Hashing::mixBits).toArray();
       case NAME -> numbers.mapToObj(vertex -> "site-" + vertex).toArray(String[]::new);
       case ADDRESS ->
+          numbers.mapToObj(DifferentAttributeAlgorithmTest::getAddress).toArray(String[]::new);
+      case MIXED ->
           numbers
-              .mapToObj(vertex -> "10.0." + vertex / 256 + "." + vertex % 256)
+              .mapToObj(vertex -> vertex % 3 == 0 ? getAddress(vertex) : "site-" + vertex)
               .toArray(String[]::new);
     };
+  }
+
+  private static String getAddress(int vertex) {
+    return "10.%d.%d.%d".formatted(vertex >> 16, vertex >> 8 & 255, vertex & 255);
   }
 
   private static RecordTable createTable(IdKind kind, IntStream vertexStream) {
@@ -224,6 +230,8 @@ class DifferentAttributeAlgorithmTest {
     "SPARSE, 700000, 20000, 6000, maximize_pairs, true, 6, false",
     "ADDRESS, 600000, 9000, 500, pair_weight, max, 6, false",
     "NAME, 1100000, 20000, 0, max_weight, 1090000, 6, false",
+    "NAME, 900000, 9000, 20000, pair_weight, max, 6, false",
+    "MIXED, 700000, 20000, 30000, edge_order, weight, 6, false",
     "DENSE, 100000, 3000, 1000, edge_order, weight, 4, true"
   })
   void fallsBackToRanksAtTheSameEdgeAsThePrefilteredInput(
@@ -247,7 +255,6 @@ class DifferentAttributeAlgorithmTest {
   }
 
   @Test
-  @ExpectedToFail("Tasks cannot count the names that keep an edge as the loader would")
   void fallsBackAtTheSameEdgeIfNamedVerticesLoseAllTheirEdges() {
     var _ =
         compareWithPrefilteredInput(
