@@ -16,5 +16,8 @@ The case `9999, 1e-200` of `failsIfTheColumnRangesHideTheUnderflow` is now withi
 
 **Cost.** One more pass over each batch of coordinates during a load, which was not measured.
 
-**Still open.** A job fails if two centers are less than about 1e-240 times the largest coordinate apart. No single scale keeps the squares of both 1 and the smallest double in range.
-`UnderflowTest.separatesSaturatedProbabilitiesNearTheSmallestDouble` is expected to fail.
+**Centers that no scale separates (K48).** A job still failed if two centers were less than about 1e-240 times the largest coordinate apart. No single scale keeps the squares of both 1 and the smallest double in range.
+The last round already scanned all centers for each row whose squared distance underflows, to decide whether to fail. That scan now multiplies the differences by 2^600, and gives the row its exact nearest center.
+Earlier rounds still take such distances for 0, so the centers within such a group are valid but not optimized. Their effect on the cost is below 1e-480 times the square of the largest coordinate.
+Resolving them in the Lloyd passes too would change results that are right today. An input with a coordinate above 2^440, which has to be scaled down, still fails.
+`separatesSaturatedProbabilitiesNearTheSmallestDouble` was expected to fail. The case `9999, 1e-300` moved from the test of the failure to `separatesTinyValuesBetweenZeroAndAnOutlier`, which checks the counts down to the smallest double.

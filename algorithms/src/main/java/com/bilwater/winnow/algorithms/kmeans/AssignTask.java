@@ -101,13 +101,13 @@ record AssignTask(
     ExactSum cost = new ExactSum();
     Consumer<PointBatch> accumulator =
         searched -> {
-          totals.addBatch(searched, centers);
           if (format.kind() != CellTotals.Kind.CENTROIDS) {
             if (!format.space().geographic()) {
-              format.space().underflowCheck().checkDistances(searched, centers);
+              format.space().underflowCheck().resolveUnderflows(searched, centers);
             }
             cost.addProducts(searched.weights, searched.squaredDistances, searched.rowCount);
           }
+          totals.addBatch(searched, centers);
         };
     RowSampler sampler = rowStride == 1 ? null : new RowSampler(rowStride, hashKey);
     try (PointReader reader =

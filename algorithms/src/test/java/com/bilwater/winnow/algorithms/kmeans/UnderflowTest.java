@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.algorithms.testing.RecordTable;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs whose values span more orders of magnitude than their squares and products can. */
 class UnderflowTest {
@@ -52,7 +52,6 @@ class UnderflowTest {
   @CsvSource({
     "1e308, 1, false",
     "1e308, 1e-200, false",
-    "9999, 1e-300, false",
     "1e308, 1, true",
     "1e300, 1e-300, true",
     "1, 1e-310, true"
@@ -79,11 +78,25 @@ class UnderflowTest {
     assertThat(outcome.getResult().getLongs(2)).contains(1).doesNotContain(0);
   }
 
-  @Test
-  void separatesTinyValuesBetweenZeroAndAnOutlier() {
-    JobOutcome outcome = KMeansJobs.runJob(createInput(createColumn(9999, 0, 1e-200), false), SPEC);
+  @ParameterizedTest
+  @ValueSource(doubles = {1e-200, 1e-260, 1e-300, Double.MIN_VALUE})
+  void separatesTinyValuesBetweenZeroAndAnOutlier(double step) {
+    double[] column = createColumn(9999, 0, step);
 
-    assertThat(outcome.getResult().getLongs(2)).hasSize(4).contains(1).doesNotContain(0);
+    RecordTable centers = KMeansJobs.runJob(createInput(column, false), SPEC).getResult();
+
+    long[] expectedCounts = new long[4];
+    for (double value : column) {
+      int nearest = 0;
+      for (int center = 1; center < expectedCounts.length; center++) {
+        if (Math.abs(value - centers.getDouble(center, 1))
+            < Math.abs(value - centers.getDouble(nearest, 1))) {
+          nearest = center;
+        }
+      }
+      expectedCounts[nearest]++;
+    }
+    assertThat(centers.getLongs(2)).containsExactly(expectedCounts).contains(1).doesNotContain(0);
   }
 
   @Test
@@ -124,7 +137,6 @@ class UnderflowTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = WinnowException.class)
   void separatesSaturatedProbabilitiesNearTheSmallestDouble() {
     assertThat(KMeansJobs.runJob(createSaturatedInput(2, 1e-300), SPEC).getResult().getLongs(3))
         .hasSize(4)

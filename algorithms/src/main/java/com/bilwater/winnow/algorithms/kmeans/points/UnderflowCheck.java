@@ -23,20 +23,25 @@ public record UnderflowCheck(double extremeCoordinate, double maxWeight) {
 
   private static final double MIN_SQUARED_DISTANCE = 0x1p-960;
 
+  /** Gives every nonzero difference below that distance a normal square. */
+  private static final double DIFFERENCE_SCALE = 0x1p600;
+
   /**
-   * Throws if a searched point differs from its center by a distance whose square underflows, and
-   * either only the scaling makes it so small, or another center is as near.
+   * Corrects the nearest center of each searched point whose squared distance underflows. Throws if
+   * only the scaling makes a distance so small.
    */
-  public void checkDistances(PointBatch batch, PointSet centers) {
+  public void resolveUnderflows(PointBatch batch, PointSet centers) {
     double[] center = new double[batch.coordinates.length];
-    double[] other = new double[center.length];
+    double[] point = new double[center.length];
     for (int row = 0; row < batch.rowCount; row++) {
       if (batch.squaredDistances[row] < MIN_SQUARED_DISTANCE) {
         centers.getPoint(batch.nearestCenters[row], center);
-        if (differs(center, batch.getPoint(row, other))
-            && (Math.getExponent(extremeCoordinate) > PointSpace.MAX_EXPONENT
-                || hasNeighbor(center, centers, other))) {
-          throw createCoordinateError();
+        if (differs(center, batch.getPoint(row, point))) {
+          if (Math.getExponent(extremeCoordinate) > PointSpace.MAX_EXPONENT) {
+            throw createCoordinateError();
+          }
+          batch.nearestCenters[row] = findNearestCenter(point, centers);
+          batch.squaredDistances[row] = centers.computeSquaredDistance(batch.nearestCenters[row], point);
         }
       }
     }
@@ -46,16 +51,22 @@ public record UnderflowCheck(double extremeCoordinate, double maxWeight) {
     return IntStream.range(0, first.length).anyMatch(axis -> first[axis] != second[axis]);
   }
 
-  private static boolean hasNeighbor(double[] center, PointSet centers, double[] buffer) {
+  /** The squares of distant centers overflow, which leaves them distant. */
+  private static int findNearestCenter(double[] point, PointSet centers) {
+    double smallest = Double.POSITIVE_INFINITY;
+    int nearest = 0;
     for (int index = 0; index < centers.getCount(); index++) {
-      double[] other = centers.getPoint(index, buffer);
-      if (IntStream.range(0, center.length)
-              .allMatch(axis -> Math.abs(center[axis] - other[axis]) < MIN_COORDINATE)
-          && differs(center, other)) {
-        return true;
+      double sum = 0;
+      for (int axis = 0; axis < point.length && sum < smallest; axis++) {
+        double difference = (point[axis] - centers.getCoordinate(index, axis)) * DIFFERENCE_SCALE;
+        sum = Math.fma(difference, difference, sum);
+      }
+      if (sum < smallest) {
+        smallest = sum;
+        nearest = index;
       }
     }
-    return false;
+    return nearest;
   }
 
   /** Throws if a scaled sum of weights or costs is positive but near the underflow threshold. */
