@@ -8,17 +8,18 @@
 That mean is too low for a matching too, if short names are bound more often than long ones.
 
 **Fix.** Loading collects two histograms: edges by the length of both ids, and bindings by the length of their name. A result of r edges is planned as the r longest edges,
-and a matching as at most the 2r longest bindings. An extra table is planned as twice the n longest bindings. Statistics of earlier releases have no histogram, and keep the mean.
+and a matching as at most the 2r longest bindings. A column of distinct vertices is planned as the n longest bindings. Statistics of earlier releases have no histogram, and keep the mean.
 
 The bound "r times the longest name" was rejected, because one long name among millions would multiply the plan.
 
 **Cost.** Loading counts each edge once more, which was not timed. A dense graph with many long names gets a larger plan, because its weights could select the longest edges.
 
-**Still open.** The table of components repeats the name with the lowest hash in each row of its component. If that name is far longer than the others, the table exceeds its plan.
+**Component labels (K45).** The table of components repeats the name with the lowest hash in each row of its component. If that name is far longer than the others, the table exceeded its plan.
 The probability is the share of such names, and another seed selects another name. Loading does not know the components, so the only certain bound is the rejected one.
-A bound from the lowest hash per length was considered: on paper, 150 long names among a million make it as large. `planCoversALongComponentLabel` is marked as expected to fail.
+A bound from the lowest hash per length was considered: on paper, 150 long names among a million make it as large. So the labels are now planned as n times the longest name.
+That costs jobs with `--list-components` up to 1 KiB of planned result per vertex, which can refuse a job that would have fitted. The table of changes had the same fault with a long hub name, and is now planned like the forest.
 
-**Tests.** In `NamedVertexAlgorithmTest`, `planCoversALongHubNameInEachForestEdge` and `planCoversLongNamesAmongRepeatedShortBindings` failed without the fix.
+**Tests.** In `NamedVertexAlgorithmTest`, `planCoversALongHubNameInEachForestEdge`, `planCoversLongNamesAmongRepeatedShortBindings`, `planCoversALongComponentLabel` and `planCoversALongHubNameInEachAddedEdge` failed without the fix.
 `longNameThatTheResultRarelyRepeatsKeepsThePlanSmall` guards against the rejected bound.
 
 **Script.** It exits with 0: the job is refused.

@@ -17,8 +17,6 @@ import java.util.Optional;
  * further tasks of that stage.
  */
 final class ComponentProgram implements JobProgram {
-  static final String TABLE_NAME = "components";
-
   private final MsfProgram forest;
   private ComponentPlanner planner;
 
@@ -91,7 +89,7 @@ final class ComponentProgram implements JobProgram {
 
   private static Step addTable(Step.Finish finish, List<Run> runs) {
     List<ResultTable> tables = new ArrayList<>(finish.tables());
-    tables.add(new ResultTable(TABLE_NAME, ComponentTask.COLUMNS, runs));
+    tables.add(new ResultTable(MsfAlgorithm.COMPONENTS_TABLE, ComponentTask.COLUMNS, runs));
     return new Step.Finish(tables, finish.metrics());
   }
 }

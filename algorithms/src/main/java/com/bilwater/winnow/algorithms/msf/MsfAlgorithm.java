@@ -42,9 +42,11 @@ import org.jspecify.annotations.Nullable;
  * hold for every degree distribution; see {@link Stage} and {@link VertexGroups}.
  */
 public final class MsfAlgorithm implements Algorithm {
+  public static final String COMPONENTS_TABLE = "components";
+
   private static final Parameter LIST_COMPONENTS =
       Parameter.createTableFlag(
-          ComponentProgram.TABLE_NAME,
+          COMPONENTS_TABLE,
           "Forests: also list the component of each vertex, in NAME.components.csv.");
 
   private final Function<MsfPlanner, MsfPlan> planSelector;
@@ -179,7 +181,7 @@ public final class MsfAlgorithm implements Algorithm {
     check.checkRowCount(
         ResultTable.PRIMARY_NAME,
         check.getCount(ResultCheck.VERTEX_COUNT) - check.getCount(MsfProgram.COMPONENT_COUNT));
-    check.checkRowCount(ComponentProgram.TABLE_NAME, check.countListedVertices());
+    check.checkRowCount(COMPONENTS_TABLE, check.countListedVertices());
     return check.findDefect();
   }
 

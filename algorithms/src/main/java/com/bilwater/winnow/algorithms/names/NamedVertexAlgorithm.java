@@ -1,6 +1,8 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
+import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -18,6 +20,7 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.SideTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -119,21 +122,19 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
             Math.min(edgeCount, statistics.maxVertexCount()),
             (graphPlan.storedRecords() - 2 * edgeCount) / 3);
     long storedRecords = Math.max(graphPlan.storedRecords(), 2 * edgeCount + 4 * resultEdges);
-    // Names are stored in the bindings, the shuffle, the dictionary and the result, whose further
-    // tables have at most two per vertex.
+    // Names are stored in the bindings, the shuffle, the dictionary and the result.
     long storedNames = 2 * bindings.count() + bindings.count() + 2 * nameCount;
     long nameBytes =
         Integer.BYTES + Math.ceilDiv(bindings.nameBytes(), Math.max(1, bindings.count()));
-    int tableCount = listExtraTables(spec).size();
+    List<String> tables = listExtraTables(spec);
     // The wrapped plan counts an id for each name of the result, which covers its stored length.
     long resultNameBytes =
         bindings.countsByNameBytes().isEmpty()
-            ? 2 * (resultEdges + nameCount * tableCount) * nameBytes
+            ? 2 * (resultEdges + nameCount * tables.size()) * nameBytes
             : boundEdgeNameBytes(bindings, resultEdges)
-                + 2
-                    * sumLongestIdBytes(
-                        bindings.countsByNameBytes(), statistics.maxVertexCount(), 1)
-                    * tableCount;
+                + tables.stream()
+                    .mapToLong(table -> boundTableNameBytes(table, statistics, resultEdges))
+                    .sum();
     SideTable links = SideNames.findNamedLinks(statistics);
     if (links != null) {
       resultNameBytes +=
@@ -159,6 +160,22 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         plan.storedRecords(),
         plan.diskBytes() + 2 * SideNames.countNameBytes(statistics),
         plan.resultBytes());
+  }
+
+  /** Returns a bound on the length of the input's names in an extra table. */
+  private long boundTableNameBytes(String table, InputStatistics statistics, long edgeCount) {
+    InputStatistics.Bindings bindings = DictionaryPlan.getBindings(statistics);
+    if (table.equals(ChangeOptions.TABLE_NAME)) {
+      return boundEdgeNameBytes(bindings, edgeCount);
+    }
+    long vertexCount = statistics.maxVertexCount();
+    long vertexBytes = sumLongestIdBytes(bindings.countsByNameBytes(), vertexCount, 1);
+    if (!table.equals(MsfAlgorithm.COMPONENTS_TABLE)) {
+      return vertexBytes;
+    }
+    // Any name can label every vertex, and so can an address if the input has one.
+    int longestBytes = Collections.max(bindings.countsByNameBytes().keySet());
+    return vertexBytes + vertexCount * Math.max(longestBytes, Ipv4Addresses.MAX_TEXT_BYTES);
   }
 
   /** A forest can repeat a name in every edge, but a matching has it once. */

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.util.Arrays;
 import java.util.stream.IntStream;

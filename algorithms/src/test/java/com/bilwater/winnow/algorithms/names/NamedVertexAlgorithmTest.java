@@ -48,7 +48,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedVertexAlgorithmTest {
   private static final ClusterLimits EVERYDAY = createLimits(16, WORKER_TASK_BYTES, 0.75);
@@ -411,9 +410,6 @@ class NamedVertexAlgorithmTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The plan does not cover a long label of a large component",
-      withExceptions = AssertionError.class)
   void planCoversALongComponentLabel() {
     String label = findLongNameWithLowHash();
 
@@ -422,6 +418,21 @@ class NamedVertexAlgorithmTest {
     assertTrue(
         outcome.plan().resultBytes() >= countNameBytes(outcome.getTable("components")),
         outcome.plan().toString());
+  }
+
+  @Test
+  void planCoversALongHubNameInEachAddedEdge() {
+    JobSpec spec = createSpec("msf", 1, Map.of()).toBuilder().sideInput("previous", "/old").build();
+    LoadedInput input =
+        LoadedInput.encodeStringIds(createStar("h".repeat(1000), "leaf", 5000), 1, 63, 3)
+            .withSideTable(
+                createAlgorithm(spec, 63).listSideDeclarations(spec).getFirst(),
+                RecordTable.fromColumns(List.of(new String[] {"a"}, new String[] {"b"})));
+
+    JobOutcome outcome = runLoaded(spec, 63, input, EVERYDAY, 1);
+
+    assertEquals(5000, outcome.getCount("added_count"));
+    assertTrue(outcome.plan().resultBytes() >= 2 * 5000 * 1000, outcome.plan().toString());
   }
 
   @Test

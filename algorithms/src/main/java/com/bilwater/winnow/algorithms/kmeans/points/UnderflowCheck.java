@@ -41,7 +41,8 @@ public record UnderflowCheck(double extremeCoordinate, double maxWeight) {
             throw createCoordinateError();
           }
           batch.nearestCenters[row] = findNearestCenter(point, centers);
-          batch.squaredDistances[row] = centers.computeSquaredDistance(batch.nearestCenters[row], point);
+          batch.squaredDistances[row] =
+              centers.computeSquaredDistance(batch.nearestCenters[row], point);
         }
       }
     }
