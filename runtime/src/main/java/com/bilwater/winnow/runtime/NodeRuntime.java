@@ -100,6 +100,25 @@ public abstract class NodeRuntime {
     return thread;
   }
 
+  /**
+   * Starts a thread that its node cannot work without. An exception that ends {@code service}
+   * becomes a {@link ServiceError}, unless the thread was interrupted, as when its node closes.
+   */
+  public final Thread startServiceThread(String name, Runnable service) {
+    return startThread(
+        name,
+        () -> {
+          try {
+            service.run();
+          } catch (RuntimeException e) {
+            if (Thread.currentThread().isInterrupted()) {
+              throw e;
+            }
+            throw new ServiceError("The service thread " + name + " has ended", e);
+          }
+        });
+  }
+
   /** Starts a virtual thread, for an action that mostly waits. */
   public abstract Thread startVirtualThread(Runnable action);
 

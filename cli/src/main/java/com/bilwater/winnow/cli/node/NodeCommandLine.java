@@ -3,6 +3,7 @@ package com.bilwater.winnow.cli.node;
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.protocol.security.CipherCompilerOptions;
+import com.bilwater.winnow.server.http.HttpEndpoint;
 import com.bilwater.winnow.server.worker.CrashRecord;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import com.bilwater.winnow.server.worker.memory.MemoryBudget;
@@ -46,6 +47,7 @@ public final class NodeCommandLine {
       command.addAll(listCoordinatorCompilerOptions(coordinator.tlsEnabled()));
     }
     command.add("--enable-native-access=ALL-UNNAMED");
+    command.add(HttpEndpoint.JVM_OPTION);
     command.add("--sun-misc-unsafe-memory-access=allow");
     String extraOptions = System.getenv().getOrDefault("WINNOW_NODE_JAVA_OPTIONS", "").strip();
     if (!extraOptions.isEmpty()) {

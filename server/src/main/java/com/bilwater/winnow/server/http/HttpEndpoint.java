@@ -25,6 +25,11 @@ import org.slf4j.LoggerFactory;
  * runs on its own virtual thread.
  */
 public final class HttpEndpoint implements AutoCloseable {
+  /** The option that the JVM of an endpoint needs. */
+  public static final String JVM_OPTION =
+      "--add-opens=jdk.httpserver/sun.net.httpserver=ALL-UNNAMED";
+
+  private static final String MAX_CONNECTIONS_PROPERTY = "jdk.httpserver.maxConnections";
   private static final String VERSION = ProcessInfo.getVersion();
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpEndpoint.class);
   private static final int ACCEPT_BACKLOG = 1024;
@@ -32,12 +37,15 @@ public final class HttpEndpoint implements AutoCloseable {
   static {
     // The JDK reads these once, when its first server is created.
     Map.of(
-            "sun.net.httpserver.nodelay", "true",
-            "sun.net.httpserver.maxReqHeaderSize", "16384",
-            "sun.net.httpserver.maxIdleConnections", "64",
-            "jdk.httpserver.maxConnections",
-                // A TLS connection holds about 100 KiB of buffers; allow a third of the heap.
-                Long.toString(Math.min(4096, Runtime.getRuntime().maxMemory() / (300 << 10))))
+            "sun.net.httpserver.nodelay",
+            "true",
+            "sun.net.httpserver.maxReqHeaderSize",
+            "16384",
+            "sun.net.httpserver.maxIdleConnections",
+            "64",
+            MAX_CONNECTIONS_PROPERTY,
+            // A TLS connection holds about 100 KiB of buffers; allow a third of the heap.
+            Long.toString(Math.min(4096, Runtime.getRuntime().maxMemory() / (300 << 10))))
         .forEach(System.getProperties()::putIfAbsent);
   }
 
@@ -53,10 +61,12 @@ public final class HttpEndpoint implements AutoCloseable {
   private final ClusterCredentials credentials;
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final StallWatchdog watchdog = new StallWatchdog();
+  private final ConnectionEvictor evictor = new ConnectionEvictor();
 
   private HttpEndpoint(HttpServer server, ClusterCredentials credentials) {
     this.server = server;
     this.credentials = credentials;
+    evictor.watchServer(server, Integer.parseInt(System.getProperty(MAX_CONNECTIONS_PROPERTY)));
   }
 
   /** Listens on "host:port", where port 0 selects a free one. Requests wait for {@link #start}. */
@@ -85,7 +95,7 @@ public final class HttpEndpoint implements AutoCloseable {
   /** Starts serving requests. */
   public void start() {
     server.createContext("/", this::handleExchange);
-    server.setExecutor(watchdog::startRequestThread);
+    server.setExecutor(request -> evictor.startRequest(request, watchdog::startRequestThread));
     server.start();
   }
 
@@ -165,7 +175,7 @@ public final class HttpEndpoint implements AutoCloseable {
         new Reason(ErrorCode.INVALID_PARAMETER, "This API has no " + method + " " + path));
   }
 
-  private void requireBearerToken(HttpCall call) {
+  private void requireBearerToken(HttpCall call) throws IOException {
     String prefix = "Bearer ";
     String header = call.getExchange().getRequestHeaders().getFirst("Authorization");
     String token =
@@ -179,6 +189,7 @@ public final class HttpEndpoint implements AutoCloseable {
           "The request lacks the cluster's current client.token; send it as 'Authorization: Bearer"
               + " TOKEN'");
     }
+    evictor.protectRequest();
     call.setAccessCheck(
         () -> {
           if (!credentials.isClientToken(token)) {

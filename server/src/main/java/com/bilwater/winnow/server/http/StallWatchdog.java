@@ -23,11 +23,11 @@ final class StallWatchdog {
 
   private final Map<Thread, Deadline> deadlines = new ConcurrentHashMap<>();
   private final Thread scannerThread =
-      NodeRuntime.getCurrent().startThread("http-watchdog", this::interruptStalledRequests);
+      NodeRuntime.getCurrent().startServiceThread("http-watchdog", this::interruptStalledRequests);
 
   /** Runs {@code request} on a new thread, with its deadline armed for reading the headers. */
-  void startRequestThread(Runnable request) {
-    NodeRuntime.getCurrent()
+  Thread startRequestThread(Runnable request) {
+    return NodeRuntime.getCurrent()
         .startVirtualThread(
             () -> {
               Deadline deadline = new Deadline();

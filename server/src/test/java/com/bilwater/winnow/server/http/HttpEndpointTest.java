@@ -11,6 +11,8 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -35,6 +37,57 @@ class HttpEndpointTest {
         sendRequest(endpoint, "/incomplete");
       }
       assertThat(sendRequest(endpoint, "/complete")).startsWith("HTTP/1.1 200").endsWith("ok");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "G", "POST /poll HTTP/1.1\r\nContent-Length: 9\r\n\r\n"})
+  void evictsOnlyConnectionsWithoutAToken(String sentText, @TempDir Path directory)
+      throws Exception {
+    ClusterCredentials credentials = ClusterCredentials.generate(directory);
+    Phaser phaser = new Phaser(2);
+    List<Socket> sockets = new ArrayList<>();
+    try (HttpEndpoint endpoint = HttpEndpoint.bind("127.0.0.1:0", credentials, false);
+        Socket poll = new Socket("127.0.0.1", endpoint.getPort())) {
+      endpoint.addPublicRoute("GET", "/health", call -> call.sendText(200, "ok"));
+      endpoint.addRoute(
+          "GET",
+          "/poll",
+          call -> {
+            phaser.arriveAndAwaitAdvance();
+            phaser.arriveAndAwaitAdvance();
+            call.sendText(200, "polled");
+          });
+      endpoint.start();
+      String request = "GET /poll HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
+      poll.getOutputStream().write(request.formatted(credentials.getClientToken()).getBytes(UTF_8));
+      phaser.arriveAndAwaitAdvance();
+      while (sockets.size() < Integer.getInteger("jdk.httpserver.maxConnections") + 100) {
+        sockets.add(new Socket("127.0.0.1", endpoint.getPort()));
+        sockets.getLast().getOutputStream().write(sentText.getBytes(UTF_8));
+      }
+
+      // An evicted request ends on its own thread, so the server can be full for a moment.
+      long deadlineNanos = System.nanoTime() + Duration.ofSeconds(15).toNanos();
+      while (!isHealthy(endpoint)) {
+        assertThat(System.nanoTime()).isLessThan(deadlineNanos);
+        Thread.sleep(100);
+      }
+      phaser.arrive();
+      assertThat(new String(poll.getInputStream().readAllBytes(), UTF_8)).endsWith("polled");
+    } finally {
+      phaser.forceTermination();
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static boolean isHealthy(HttpEndpoint endpoint) throws IOException {
+    try {
+      return sendRequest(endpoint, "/health").endsWith("ok");
+    } catch (SocketException _) {
+      return false;
     }
   }
 

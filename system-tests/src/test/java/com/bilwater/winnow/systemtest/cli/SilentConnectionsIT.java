@@ -10,7 +10,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SilentConnectionsIT {
   /** Exceeds the connection limit of a coordinator of 256 MiB. */
@@ -37,7 +36,6 @@ class SilentConnectionsIT {
   }
 
   @Test
-  @ExpectedToFail("The JDK's HTTP server rejects new connections instead of closing silent ones")
   void servesAClientBesideConnectionsThatSendNothing() throws Exception {
     int nodePort =
         JsonParser.parseString(Files.readString(runner.directory().resolve("cluster/cluster.json")))
