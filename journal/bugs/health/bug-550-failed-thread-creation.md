@@ -1,6 +1,6 @@
 # Bug 550: One failed thread creation leaves a node alive and useless
 
-Found by a model tester. Partly fixed.
+Found by a model tester.
 
 ## Symptom
 
@@ -12,12 +12,17 @@ A worker that was at its `RLIMIT_NPROC` for 5 s stayed alive and `DOWN`, so its 
 
 ## Fix
 
-`ThreadFailureHandler` halts the node if an `Error` ends a platform thread. Two cases remain: a `RuntimeException` that ends a service thread, and an `Error` that a loop catches after it has failed a class's initialization.
-Halting on every exception was rejected until service threads are marked, because the threads of pools and of the warm-up may throw harmlessly.
+`ThreadFailureHandler` halts the node if an `Error` ends a platform thread, or a `ServiceError` occurs on any thread. That error has three sources:
+
+- `NodeRuntime.startServiceThread` wraps an exception that ends one of the 15 kinds of thread that last as long as the node. An interrupted thread is exempt, because the warm-up closes nodes in a live process.
+- An event loop reports a periodic action that has ended, and any `Error`. Its futures hid both, so one `Error` could have ended a leader's checks for ever.
+- The four loops that catch errors report a class whose initialization failed with an `OutOfMemoryError`, which the JVM never repeats.
+
+Halting on every exception was rejected, because the threads of pools may throw harmlessly. So was halting on every `LinkageError`, because one input could then end every worker.
 
 ## Tests
 
-`ThreadFailureHandlerTest`, which has an expected failure for the first remaining case. The script passes.
+`ThreadFailureHandlerTest` has a case for each source. The script passes.
 
 ## Cost
 

@@ -17,7 +17,7 @@ final class DeadlineWatchdog {
   private final Set<TcpSocket> sockets = ConcurrentHashMap.newKeySet();
   private volatile long nextScanNanos = StreamSocket.NO_DEADLINE;
   private final Thread thread =
-      Thread.ofPlatform().daemon().name("transport-watchdog").start(this::enforceDeadlines);
+      SystemRuntime.INSTANCE.startServiceThread("transport-watchdog", this::enforceDeadlines);
 
   private DeadlineWatchdog() {}
 

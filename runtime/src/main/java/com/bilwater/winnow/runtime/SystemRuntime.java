@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RunnableScheduledFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The production runtime. It is the only subclass that a production process loads, so the JIT
@@ -142,7 +144,19 @@ final class SystemRuntime extends NodeRuntime {
   public ScheduledExecutorService startEventLoop(String threadName) {
     ScheduledThreadPoolExecutor eventLoop =
         new ScheduledThreadPoolExecutor(
-            1, createThreadFactory(threadName), new ThreadPoolExecutor.DiscardPolicy());
+            1, createThreadFactory(threadName), new ThreadPoolExecutor.DiscardPolicy()) {
+          // The future would hide that an error occurred, or that a periodic action has ended.
+          @Override
+          protected void afterExecute(Runnable action, @Nullable Throwable unused) {
+            if (action instanceof RunnableScheduledFuture<?> future
+                && future.state() == Future.State.FAILED
+                && (future.isPeriodic() || future.exceptionNow() instanceof Error)
+                && !isShutdown()) {
+              throw new ServiceError(
+                  "An action of " + threadName + " failed", future.exceptionNow());
+            }
+          }
+        };
     eventLoop.setRemoveOnCancelPolicy(true);
     eventLoop.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     eventLoop.prestartCoreThread();

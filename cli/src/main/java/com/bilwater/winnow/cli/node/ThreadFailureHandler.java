@@ -1,8 +1,10 @@
 package com.bilwater.winnow.cli.node;
 
+import com.bilwater.winnow.runtime.ServiceError;
+
 /**
- * Ends a node when an {@link Error} ends one of its platform threads, so that its supervisor
- * restarts it. A failed thread creation is such an error, and bypasses {@code
+ * Ends a node after a {@link ServiceError}, or when an {@link Error} ends a platform thread, so
+ * that its supervisor restarts it. A failed thread creation is such an error, and bypasses {@code
  * ExitOnOutOfMemoryError}. A virtual thread serves only one request.
  */
 record ThreadFailureHandler(Runnable exitAction) implements Thread.UncaughtExceptionHandler {
@@ -13,7 +15,7 @@ record ThreadFailureHandler(Runnable exitAction) implements Thread.UncaughtExcep
       System.err.print("Exception in thread \"" + thread.getName() + "\" ");
       failure.printStackTrace(System.err);
     } finally {
-      if (failure instanceof Error && !thread.isVirtual()) {
+      if (failure instanceof ServiceError || (failure instanceof Error && !thread.isVirtual())) {
         exitAction.run();
       }
     }

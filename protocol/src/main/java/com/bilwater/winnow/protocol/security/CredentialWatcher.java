@@ -30,7 +30,7 @@ final class CredentialWatcher implements AutoCloseable {
     this.credentials = credentials;
     appliedSets = sets;
     lastReadSets = sets;
-    thread = NodeRuntime.getCurrent().startThread("credential-watcher", this::pollFiles);
+    thread = NodeRuntime.getCurrent().startServiceThread("credential-watcher", this::pollFiles);
   }
 
   private void pollFiles() {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.protocol.transport;
 
 import com.bilwater.winnow.core.system.CpuPriority;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.ServiceError;
 import com.bilwater.winnow.runtime.StreamSelector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -133,6 +134,7 @@ final class EventLoop {
         runIteration();
       } catch (IOException | RuntimeException | LinkageError | StackOverflowError e) {
         LOGGER.error("An action of event loop {} failed", threadName, e);
+        ServiceError.reportIfPermanent(e);
       }
     }
   }

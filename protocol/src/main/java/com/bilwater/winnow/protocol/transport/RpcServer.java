@@ -83,7 +83,7 @@ public final class RpcServer<M> implements AutoCloseable {
   /** Starts serving. {@code requestHandler} gets what {@code frameHandler} declines. */
   public void start(RequestHandler<M> requestHandler, FrameHandler<M> frameHandler) {
     table.setProcessor(new RequestProcessor<>(messageType, requestHandler, frameHandler, options));
-    acceptorThread = runtime.startThread("rpc-acceptor", this::acceptConnections);
+    acceptorThread = runtime.startServiceThread("rpc-acceptor", this::acceptConnections);
   }
 
   /**

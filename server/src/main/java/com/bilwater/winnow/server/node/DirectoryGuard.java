@@ -54,7 +54,7 @@ public final class DirectoryGuard {
    */
   public Thread startWatcher(Duration interval, Consumer<Throwable> failureHandler) {
     return NodeRuntime.getCurrent()
-        .startThread(
+        .startServiceThread(
             "directory-guard",
             () -> {
               try {

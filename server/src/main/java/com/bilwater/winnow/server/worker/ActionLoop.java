@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.ServiceError;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,7 @@ final class ActionLoop implements AutoCloseable {
       action.run();
     } catch (RuntimeException | Error e) {
       LOG.error("An action of the thread {} failed", name, e);
+      ServiceError.reportIfPermanent(e);
     }
   }
 

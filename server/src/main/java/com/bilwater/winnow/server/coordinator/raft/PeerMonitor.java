@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,10 +57,8 @@ final class PeerMonitor implements AutoCloseable {
         .forEach(
             index ->
                 threads.add(
-                    Thread.ofPlatform()
-                        .daemon()
-                        .name("raft-probe-" + index)
-                        .start(() -> probeUntilClosed(index))));
+                    NodeRuntime.getCurrent()
+                        .startServiceThread("raft-probe-" + index, () -> probeUntilClosed(index))));
   }
 
   /** Returns the {@link #getReplies} of the peers that are not foreign. */

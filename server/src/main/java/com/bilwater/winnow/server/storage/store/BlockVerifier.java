@@ -57,7 +57,7 @@ public final class BlockVerifier implements AutoCloseable {
     List<StoredBlock> recoveredBlocks = store.getBlocks();
     recovery = new FutureTask<>(() -> verifyRecoveredBlocks(recoveredBlocks), true);
     thread =
-        runtime.startThread(
+        runtime.startServiceThread(
             "block-verify",
             () -> {
               recovery.run();

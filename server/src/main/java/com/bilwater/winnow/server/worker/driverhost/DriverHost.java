@@ -16,6 +16,7 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.runtime.NodeCounter;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.ServiceError;
 import com.bilwater.winnow.server.driver.JobDriver;
 import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
 import com.bilwater.winnow.server.driver.cluster.DriverHeap;
@@ -351,6 +352,7 @@ public final class DriverHost implements AutoCloseable {
     private void abortDriver(Throwable cause) {
       JobLease lease = assignment.lease();
       LOG.error("job={} epoch={} The driver failed", lease.jobId(), lease.epoch(), cause);
+      ServiceError.reportIfPermanent(cause);
       stopDriver();
     }
 

@@ -72,7 +72,7 @@ final class DiskProber implements AutoCloseable {
     file = new ProbeFile(directory, memoryBytes);
     this.clock = clock;
     this.heartbeatRequest = heartbeatRequest;
-    thread = runtime.startThread("disk-probe", this::probeUntilClosed);
+    thread = runtime.startServiceThread("disk-probe", this::probeUntilClosed);
   }
 
   void applyPlan(ProbePlan newPlan) {

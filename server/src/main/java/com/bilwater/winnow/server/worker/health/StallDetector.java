@@ -35,7 +35,7 @@ final class StallDetector implements AutoCloseable {
   /** Starts a detector that calls {@code onSlow} whenever {@link #isSlow} becomes true. */
   StallDetector(Runnable onSlow) {
     this.onSlow = onSlow;
-    thread = runtime.startThread("stall-detector", this::measureStalls);
+    thread = runtime.startServiceThread("stall-detector", this::measureStalls);
   }
 
   /** Returns a clock that stops during a stall, such as a pause or a long collection. */

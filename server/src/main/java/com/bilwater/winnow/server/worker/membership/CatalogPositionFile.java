@@ -77,7 +77,7 @@ public final class CatalogPositionFile implements AutoCloseable {
       throw new IOException(file + " is corrupt; copy it from another worker", exception);
     }
     storedVersion = version;
-    writer = runtime.startThread("catalog-position", this::writeUntilClosed);
+    writer = runtime.startServiceThread("catalog-position", this::writeUntilClosed);
   }
 
   public long getCatalogId() {

@@ -70,7 +70,7 @@ final class LeaderMonitor implements AutoCloseable {
     this.connections = connections;
     this.addresses = addresses;
     this.leaderAddress = leaderAddress;
-    thread = runtime.startThread("leader-monitor", this::monitorUntilClosed);
+    thread = runtime.startServiceThread("leader-monitor", this::monitorUntilClosed);
   }
 
   /** Queries the other coordinators every {@code queryIntervalMillis} until the call is closed. */

@@ -98,7 +98,8 @@ public final class MembershipAgent implements AutoCloseable {
 
   public void start(
       Supplier<MembershipMessage.RegisterWorker> registration, Participant participant) {
-    thread = runtime.startThread("heartbeat", () -> runHeartbeatLoop(registration, participant));
+    thread =
+        runtime.startServiceThread("heartbeat", () -> runHeartbeatLoop(registration, participant));
   }
 
   /**

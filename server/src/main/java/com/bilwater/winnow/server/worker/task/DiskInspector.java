@@ -85,7 +85,7 @@ public final class DiskInspector implements AutoCloseable {
   private void startWatchers() throws InterruptedIOException {
     CountDownLatch resolved = new CountDownLatch(realPathsByRoot.size());
     for (Path root : realPathsByRoot.keySet()) {
-      threads.add(runtime.startThread("disk-inspector", () -> watchRoot(root, resolved)));
+      threads.add(runtime.startServiceThread("disk-inspector", () -> watchRoot(root, resolved)));
     }
     try {
       var _ = runtime.awaitLatch(resolved, START_TIMEOUT);

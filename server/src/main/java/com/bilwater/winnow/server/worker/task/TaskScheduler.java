@@ -98,7 +98,7 @@ final class TaskScheduler implements AutoCloseable {
         new TaskQueue<>(
             pool, sharedBytes, 2 * coreCount + 2, this::hasHeapFor, shares::getServiceNanos);
     this.sharedBytes = sharedBytes;
-    samplerThread = runtime.startThread("task-sampler", this::runSampler);
+    samplerThread = runtime.startServiceThread("task-sampler", this::runSampler);
   }
 
   private ExecutorService createShortTaskPool() {

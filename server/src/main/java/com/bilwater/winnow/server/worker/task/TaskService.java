@@ -20,6 +20,7 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.ServiceError;
 import com.bilwater.winnow.server.node.WorkThreadName;
 import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.storage.replication.AttemptOwner;
@@ -109,7 +110,7 @@ public final class TaskService implements AutoCloseable {
     outputRecords = new OutputRecordTable(heap.getCacheBytes());
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
-    expiryThread = runtime.startThread("task-expiry", this::runExpiryLoop);
+    expiryThread = runtime.startServiceThread("task-expiry", this::runExpiryLoop);
   }
 
   /** Takes the page faults of task memory now. Call it before the first attempt. */
@@ -456,6 +457,7 @@ public final class TaskService implements AutoCloseable {
             running.getLease().jobId(), running.getAttempt(), getStatus().runMillis(), output);
         recordOutcome(output, null);
       } catch (RuntimeException | Error e) {
+        ServiceError.reportIfPermanent(e);
         recordOutcome(null, describeFailure(running, e));
       }
       if (LOG.isDebugEnabled()) {
