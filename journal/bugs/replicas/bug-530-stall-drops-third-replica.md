@@ -9,6 +9,6 @@
 **Fix.** The count of the acceptance is never reduced, and `isAtCap` is false without a cap. Four other places forgot the third replica too.
 `cluster check` required only two. The repair of the third waited for up to a minute behind other jobs. A new plan did not count it. A successor took the count from the cluster's present setting instead of the accepted limits.
 
-**Cost.** A job that fits the remaining workers or disks only with two replicas now fails after `wait-timeout`. [Bug 694](bug-694-third-replica-fails-job.md) ends that for a job that has lost machines.
+**Cost.** A job that fits the remaining disks only with two replicas now fails after `wait-timeout`. [Bug 694](bug-694-third-replica-fails-job.md) covers the jobs that have lost machines.
 
 **Tests.** `PromisedReplicaTest`: the stall, the check and the successor fail without the fix. Both scripts pass.

@@ -6,13 +6,15 @@
 
 **Cause.** The driver recreated the lost third replicas and never deleted one. They took 3.0 of the remaining 3.6 inputs of capacity, which left no room for the shuffle.
 
-**Fix.** `CapacityReclaimer` suspends third replicas if the job is stalled and has fewer machines than its acceptance counted, by the leader's verdicts.
-After 5 s that applies only to the blocks that have lost a replica, so a short outage deletes no original replica that a block needs for three.
-After 30 s, or half of `wait-timeout`, it applies to all blocks: the intact ones may be too many, and a successor driver cannot tell which replicas were recreated.
-All blocks need three again once the machines are back or replaced. Manifests keep three.
-Reserving two machines at admission was rejected, because it would refuse jobs that release 4 runs.
+**Fix.** `ThirdReplicaCapacity` repeats the admission for the machines that retain replicas. While the plan's peak does not fit their cap or disks beside three replicas, the driver restores only two.
+That is decided before the first copy, so no replica has to be deleted, and a successor needs no history. The target stays three, so the replicas of a returning machine are not surplus.
+If the job still stalls at the cap on three or more machines, it waits without `wait-timeout`: it might fit with two replicas, and its failure would delete all three.
 
-**Cost.** Such a job stalls before it continues. A healthy job tests one more flag per driver pass.
+**Failed attempts.** The first fix (4b160ddf) recreated every third replica, and deleted third replicas after a stall: those of the affected blocks after 5 s, and all after 30 s. That gave up a promised replica.
+Reserving two machines at admission would refuse jobs that release 4 runs.
 
-**Tests.** `PromisedReplicaTest`: five new cases fail without the fix, and a sixth checks that a short outage keeps three replicas.
-The tester's script succeeded in 2 of 2 runs, 8 and 9 s after the losses. The scripts of bugs 530 and 555 still pass.
+**Cost.** The plan is an upper bound, so a block can keep two replicas although the actual rounds leave room for a third. A job that fits only without its intact third replicas waits for a machine.
+In the simulation of this case, the job ends without new machines up to a sample of 28% of the input, and waits from 32%. The first fix also ran those.
+A job with three replicas scans the workers once more per full pass.
+
+**Tests.** `PromisedReplicaTest`. The four cases of `cappedJobSucceedsAfterTwoLosses` show the bug. The tests of an outage, of the wait and of the replacement fail with the first fix.

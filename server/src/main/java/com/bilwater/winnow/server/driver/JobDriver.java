@@ -249,7 +249,6 @@ public final class JobDriver {
         job.scheduler.pollDeferral() || job.storage.replicator.isShortOfCapacity();
     job.storage.shares.lowerUnusedShares(job.storage.placement.getCap(), shortOfCapacity);
     if (replicaTargetsKnown) {
-      reclaimer.restoreThirdReplicas();
       reclaimer.reclaimDiskSpace();
       if (shortOfCapacity) {
         reclaimer.reclaimCapacity();

@@ -64,15 +64,39 @@ class PromisedReplicaTest extends ScriptedScenario {
     assertJobSucceeds();
   }
 
-  @Test
-  void shortOutageUnderACapKeepsThreeReplicas() {
+  @ParameterizedTest
+  @ValueSource(ints = {26, 34})
+  void outageUnderACapDeletesNoThirdReplica(int samplePercent) {
     List<SimulatedWorker> stoppedWorkers =
-        acceptUnderCapAndChooseTwoWorkers(new JobShape(2, 24, 12, 26, false, 8));
+        acceptUnderCapAndChooseTwoWorkers(new JobShape(2, 24, 12, samplePercent, false, 8));
+    List<SimulatedBlock> inputBlocks = List.copyOf(job.essentialBlocks);
     stoppedWorkers.forEach(SimulatedWorker::killProcess);
-    loop.advanceTime(30_000);
+    for (int second = 0; second < 200 && !getEntry().isFinished(); second++) {
+      assertThat(inputBlocks)
+          .allMatch(block -> block.countMachines(replica -> replica.durable) >= 3);
+      loop.advanceTime(1000);
+    }
 
-    assertThat(job.essentialBlocks)
-        .allMatch(block -> block.countMachines(replica -> replica.durable) >= 3);
+    stoppedWorkers.forEach(cluster::restartWorker);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void jobThatFitsOnlyWithTwoReplicasWaitsForAMachine() {
+    List<SimulatedWorker> lostWorkers =
+        acceptUnderCapAndChooseTwoWorkers(new JobShape(2, 24, 12, 34, false, 8));
+    List<SimulatedBlock> intactBlocks =
+        job.essentialBlocks.stream()
+            .filter(block -> getHolders(block).stream().noneMatch(lostWorkers::contains))
+            .toList();
+    lostWorkers.forEach(faults::destroyWorker);
+    loop.advanceTime(3 * HostedDriver.SETTINGS.waitTimeoutMillis());
+    assertThat(intactBlocks).isNotEmpty().allMatch(block -> getHolders(block).size() >= 3);
+    assertThat(getDriverHost().drivers.get(getEntry().getLease()).getProgress().waitingFor())
+        .contains("beside 3 input replicas");
+
+    lostWorkers.forEach(cluster::restartWorker);
+    assertJobSucceeds();
   }
 
   @Test
@@ -80,13 +104,13 @@ class PromisedReplicaTest extends ScriptedScenario {
     List<SimulatedWorker> lostWorkers =
         acceptUnderCapAndChooseTwoWorkers(new JobShape(2, 24, 12, 20, false, 8));
     List<SimulatedBlock> inputBlocks = List.copyOf(job.essentialBlocks);
-    lostWorkers.forEach(faults::destroyWorker);
-    waitUntil(
-        "a recreated replica is verified for deletion",
-        () -> getMessages(BlockMessage.VerifyBlock.class).count() > 0);
     delayTasks(_ -> true, 300_000);
-    loop.advanceTime(5000);
-    assertThat(inputBlocks).anyMatch(block -> getHolders(block).size() == 2);
+    lostWorkers.forEach(faults::destroyWorker);
+    loop.advanceTime(20_000);
+    assertThat(inputBlocks)
+        .allMatch(block -> getHolders(block).size() >= 2)
+        .anyMatch(block -> getHolders(block).size() == 2);
+    assertThat(runCheck().underReplicatedJobIds()).containsExactly("1");
 
     lostWorkers.forEach(cluster::restartWorker);
     loop.advanceTime(30_000);

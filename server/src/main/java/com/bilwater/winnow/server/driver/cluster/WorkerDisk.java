@@ -63,7 +63,7 @@ public final class WorkerDisk {
     return replicaCount > 0;
   }
 
-  long getLimitBytes() {
+  public long getLimitBytes() {
     return limitBytes;
   }
 

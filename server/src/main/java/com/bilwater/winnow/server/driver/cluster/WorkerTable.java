@@ -358,16 +358,6 @@ public final class WorkerTable {
     return upMachineCount;
   }
 
-  /** Counts the machines with a worker that the leader finds neither down nor on a failing disk. */
-  public int countSurvivingMachines() {
-    return (int)
-        ring.stream()
-            .filter(worker -> !worker.isDown() && !worker.getDiskFault().failing())
-            .map(WorkerState::getMachine)
-            .distinct()
-            .count();
-  }
-
   /** Returns the number of machines that are healthy or have a reachable fallback target. */
   public int getStorageMachineCount() {
     return storageMachineCount;

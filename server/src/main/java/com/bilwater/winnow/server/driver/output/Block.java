@@ -39,9 +39,6 @@ public final class Block {
   /** Whether the block is committed input, so that no commit waits for its further replicas. */
   boolean accepted;
 
-  /** Whether this driver has started to replace a missing replica of this committed input. */
-  boolean replicaReplaced;
-
   /** The replicas that a check requires, or 0 unless the log references it as irreplaceable. */
   int minReplicaCount;
 
@@ -103,11 +100,6 @@ public final class Block {
             || (durable
                 && countConfirmedMachines()
                     < Math.min(targetReplicaCount, ReplicaCounts.MIN_DURABLE_REPLICAS)));
-  }
-
-  /** Returns whether this committed input lacks one of three replicas, or has had one replaced. */
-  public boolean hasLostReplica() {
-    return replicaReplaced || countConfirmedMachines() < ReplicaCounts.FULL_REPLICAS;
   }
 
   /** Lowers the block's replication, which makes its further replicas surplus. */

@@ -69,6 +69,9 @@ public final class Placement {
   private boolean zonesRequiredForDurable;
   private boolean accepted;
 
+  /** Whether the plan fits beside three input replicas, so that a lost third one is replaced. */
+  boolean thirdReplicasAdmitted = true;
+
   Placement(
       DriverContext context, WorkerTable workers, UnusableFiles unusableFiles, ShareIssuer shares) {
     this.context = context;
@@ -594,6 +597,17 @@ public final class Placement {
           "'winnow cluster purge-quarantine', because quarantined files count against its input"
               + " fraction of "
               + context.assignment.maxInputFraction());
+    } else if (!thirdReplicasAdmitted
+        && isAtCap()
+        && workers.getUpMachineCount() >= ReplicaCounts.FULL_REPLICAS) {
+      // The job might fit with two replicas, and its failure would delete all three.
+      context.reportOperatorWait(
+          ErrorCode.INSUFFICIENT_WORKERS,
+          "enough machines to run beside 3 input replicas at input fraction %s; %d are up%s"
+              .formatted(
+                  context.assignment.maxInputFraction(),
+                  workers.getUpMachineCount(),
+                  workers.describeBlockingWorkers()));
     } else {
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,

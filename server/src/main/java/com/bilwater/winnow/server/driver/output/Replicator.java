@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,7 @@ public final class Replicator {
   private boolean severalZones;
   private long optionalDeadlineMillis = Long.MAX_VALUE;
   private boolean thirdReplicasRequired;
+  private BooleanSupplier thirdReplicaAdmission = () -> true;
   private int moveCount;
   private long scanMillis;
   private boolean shortOfCapacity;
@@ -142,7 +144,7 @@ public final class Replicator {
     return isSufficient(block, holders, block.targetReplicaCount);
   }
 
-  /** Returns the replicas of the input and its manifests that the acceptance requires. */
+  /** Returns the replicas of the input and its manifests that are required and never deleted. */
   public int getInputReplicaCount() {
     return inputReplicaCount;
   }
@@ -152,7 +154,28 @@ public final class Replicator {
     inputReplicaCount = replicaCount;
   }
 
+  /** Sets the condition under which a lost third replica of the accepted input is replaced. */
+  public void setThirdReplicaAdmission(BooleanSupplier admission) {
+    thirdReplicaAdmission = admission;
+    updateThirdReplicaAdmission();
+  }
+
+  private void updateThirdReplicaAdmission() {
+    boolean admitted = thirdReplicaAdmission.getAsBoolean();
+    if (admitted != placement.thirdReplicasAdmitted) {
+      placement.thirdReplicasAdmitted = admitted;
+      blocks.getChangedBlocks().addAll(blocks.getBlocks());
+      context.logEvent(
+          admitted
+              ? "has the capacity to replace the lost third replicas of its input"
+              : "defers the replacement of lost third input replicas for lack of capacity");
+    }
+  }
+
   private int getRequiredCount(Block block) {
+    if (block.accepted && !placement.thirdReplicasAdmitted) {
+      return ReplicaCounts.MIN_DURABLE_REPLICAS;
+    }
     int minCount =
         Math.min(
             block.targetReplicaCount,
@@ -214,6 +237,9 @@ public final class Replicator {
           worker.isResponsive() ? pendingRequests.getValue(worker).storeCount : 0;
       workerLost |= retainingWorkers.get(worker.index) && !worker.isRetainingReplicas();
       retainingWorkers.set(worker.index, worker.isRetainingReplicas());
+    }
+    if (workerLost || workers.isFullPass()) {
+      updateThirdReplicaAdmission();
     }
     int previousReplicaCount = reachableReplicaCount;
     reachableReplicaCount = getReachableReplicaCount();
@@ -379,7 +405,6 @@ public final class Replicator {
           || (priority == Priority.OPTIONAL && isOptionalCopyDeferred(worker.getInfo().id()))) {
         return;
       }
-      block.replicaReplaced |= block.accepted && block.hasLostReplica();
       copyBlock(block, worker);
       expectedHolders.add(worker.getInfo());
     }

@@ -273,7 +273,6 @@ final class Acceptance implements CommitQueue.Commit {
   @Override
   public void finishCommit() {
     job.storage.placement.markAccepted();
-    job.acceptedMachineCount = getChoice().limits().machineCount();
     loadStage.discardRunTables();
     job.scheduler.adoption.setCommittedStageCount(1);
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);

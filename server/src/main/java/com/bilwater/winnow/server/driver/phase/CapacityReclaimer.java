@@ -9,7 +9,6 @@ import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Makes room when a block or replica fits nowhere.
@@ -27,7 +26,6 @@ public final class CapacityReclaimer {
   private long nextReclaimMillis;
   private long nextDiskCheckMillis;
   private boolean sequential;
-  private boolean thirdReplicasSuspended;
 
   public CapacityReclaimer(JobServices job) {
     this.job = job;
@@ -111,48 +109,6 @@ public final class CapacityReclaimer {
       }
     }
     reduceReplication();
-    suspendThirdReplicas();
-  }
-
-  /**
-   * Reduces an input that was accepted with three replicas to two while machines are lost, because
-   * admission does not cover three on the others. A block with all of its original replicas keeps
-   * them until the lost machines have had the time to return.
-   */
-  private void suspendThirdReplicas() {
-    if (job.storage.replicator.getInputReplicaCount() < ReplicaCounts.FULL_REPLICAS
-        || !hasLostMachines()) {
-      return;
-    }
-    if (!thirdReplicasSuspended) {
-      thirdReplicasSuspended = true;
-      job.context.logEvent("has lost machines, and lacks the storage for a third input replica");
-    }
-    boolean restartTimedOut = job.context.hasWaitedForCapacity(Timeouts.RESTART_MILLIS);
-    streamInputBlocks()
-        .filter(block -> restartTimedOut || block.hasLostReplica())
-        .forEach(block -> block.limitReplicas(ReplicaCounts.MIN_DURABLE_REPLICAS));
-  }
-
-  /** Requires the suspended third replicas again once the lost machines are back or replaced. */
-  public void restoreThirdReplicas() {
-    if (thirdReplicasSuspended && job.workers.isFullPass() && !hasLostMachines()) {
-      thirdReplicasSuspended = false;
-      streamInputBlocks()
-          .forEach(
-              block ->
-                  job.storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
-    }
-  }
-
-  private boolean hasLostMachines() {
-    return job.workers.countSurvivingMachines() < job.acceptedMachineCount;
-  }
-
-  private Stream<Block> streamInputBlocks() {
-    return job.lineage.getStages().stream()
-        .filter(stage -> stage.getIndex() == 0)
-        .flatMap(stage -> stage.getBlocks(_ -> true).stream());
   }
 
   /**

@@ -116,6 +116,10 @@ final class ComputePhase implements Phase {
     writtenRecords = ReplicaCounts.MIN_DURABLE_REPLICAS * statistics.recordCount();
     if (job.storage.replicator.getInputReplicaCount() == ReplicaCounts.FULL_REPLICAS) {
       requireThirdReplicas();
+      long inputBytes = Block.countBytes(loadStage.getBlocks(_ -> true));
+      job.storage.replicator.setThirdReplicaAdmission(
+          new ThirdReplicaCapacity(job.workers, choice, statistics.recordCount(), inputBytes)
+              ::isSufficient);
     } else if (plannedRecords <= cap.clusterStoredRecords()) {
       thirdReplicaPending = true;
       writtenRecords += statistics.recordCount();

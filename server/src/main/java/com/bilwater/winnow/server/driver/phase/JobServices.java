@@ -25,9 +25,6 @@ public final class JobServices {
   /** Set by the recovery of an accepted job. */
   @Nullable BlockMigration inputMigration;
 
-  /** The machines whose capacity the acceptance counted, or 0 before it. */
-  int acceptedMachineCount;
-
   public JobServices(DriverContext context) {
     this.context = context;
     workers = new WorkerTable(context);

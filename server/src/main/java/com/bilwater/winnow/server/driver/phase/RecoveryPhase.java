@@ -292,7 +292,6 @@ public final class RecoveryPhase implements Phase {
     job.reloader.enableReloads(input.sources());
     job.storage.replicator.setInputReplicaCount(
         ReplicaCounts.MIN_DURABLE_REPLICAS + input.limits().extraInputCopyCount());
-    job.acceptedMachineCount = input.limits().machineCount();
     job.scheduler.adoption.setCommittedStageCount(1);
     findChangedLimits().ifPresent(_ -> job.storage.placement.recordChangedLimits());
     job.storage.blocks.chargeRetiredChunks(
