@@ -32,3 +32,5 @@ It may have probed the old process just before, and that report stayed valid for
 **Tests.** `PeerAddressesTest`, `PeerMonitorTest`, and `CoordinatorReplacementTest` with an intact and an empty disk.
 
 **Cost.** A Raft message has a list that is empty until a replacement. A disk cannot be moved back to a replaced address; that coordinator must start empty.
+
+The fix of [961](bug-961-abandoned-replacement-evicts-original.md) has since replaced adoptions by peers with one that the new process makes itself.

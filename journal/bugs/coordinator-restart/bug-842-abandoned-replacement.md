@@ -20,3 +20,5 @@ the predecessor is a restart on an old disk, which `RestartProtocol` tolerates. 
 **Tests.** `CoordinatorReplacementTest`, with and without a restart of the other two, and `PeerAddressesTest`.
 
 **Cost.** One more field in a poll and in `replaced-peers`, and one more write of that file for each replacement.
+
+The fix of [961](bug-961-abandoned-replacement-evicts-original.md) has since replaced adoptions by peers with one that the new process makes itself.

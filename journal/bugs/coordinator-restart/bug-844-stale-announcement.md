@@ -14,3 +14,5 @@ so the coordinator first calls the announced process, which must answer and must
 **Tests.** Two cases of `PeerAddressesTest`.
 
 **Cost.** One call for each adoption.
+
+The fix of [961](bug-961-abandoned-replacement-evicts-original.md) has since replaced adoptions by peers with one that the new process makes itself.

@@ -19,3 +19,5 @@ A peer that missed the confirmation can therefore not override it. The poll stil
 
 **Cost.** One more probe for each replacement, and one more field in `replaced-peers`. A replacement that dies between its confirmation and `UP` can no longer be abandoned for the original's disk:
 it must restart, or an empty process must follow it. One that never could take floors, as in 842, still can.
+
+The fix of [961](bug-961-abandoned-replacement-evicts-original.md) has since replaced adoptions by peers with one that the new process makes itself.

@@ -6,6 +6,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,11 +50,7 @@ class CoordinatorReplacementTest {
         cluster.raftAddresses.set(2, "127.0.0.1:" + reservation.getLocalPort());
       }
       cluster.startWithEmptyDisk(2);
-      long deadlineNanos = System.nanoTime() + CoordinatorCluster.TIMEOUT.toNanos();
-      while (Files.notExists(cluster.getDataDirectory(0).resolve("replaced-peers"))) {
-        assertThat(System.nanoTime()).isLessThan(deadlineNanos);
-        Thread.sleep(20);
-      }
+      waitForContact(cluster, 0, 2);
 
       cluster.nodes.remove(2).close();
       cluster.raftAddresses.set(2, oldAddress);
@@ -64,6 +62,54 @@ class CoordinatorReplacementTest {
       cluster.startWithSavedDisk(2);
 
       assertThat(cluster.waitForLeader()).isBetween(0, 2);
+    }
+  }
+
+  @Test
+  void aReplacementThatOnlyAnIsolatedCoordinatorSawDoesNotEvictTheOriginal() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 5, false)) {
+      cluster.waitForLeader();
+      List<String> originalAddresses = List.copyOf(cluster.raftAddresses);
+      cluster.resizeList(10);
+      List<String> unusedAddresses = List.copyOf(cluster.raftAddresses.subList(5, 10));
+      cluster.resizeList(5);
+      cluster.nodes.remove(0).close();
+      cluster.nodes.remove(4).close();
+      cluster.saveDisk(4);
+
+      // Coordinator 0 and the replacement list unused ports for the others, as in a partition.
+      Collections.copy(cluster.raftAddresses, unusedAddresses.subList(0, 4));
+      cluster.startNode(0, CoordinatorCluster.SETTINGS, null);
+      cluster.raftAddresses.set(4, unusedAddresses.get(4));
+      cluster.startWithEmptyDisk(4);
+      waitForContact(cluster, 0, 4);
+      cluster.nodes.remove(0).close();
+      cluster.nodes.remove(4).close();
+
+      Collections.copy(cluster.raftAddresses, originalAddresses);
+      cluster.startWithSavedDisk(4);
+      cluster.waitForLeader();
+      cluster.startNode(0, CoordinatorCluster.SETTINGS, null);
+      cluster.waitForLeader();
+      cluster.nodes.remove(1).close();
+      cluster.nodes.remove(2).close();
+
+      assertThat(cluster.waitForLeader()).isIn(0, 3, 4);
+    }
+  }
+
+  /**
+   * Waits until the readiness of {@code index} no longer lists {@code peerIndex} as unreachable.
+   */
+  private static void waitForContact(CoordinatorCluster cluster, int index, int peerIndex)
+      throws Exception {
+    long deadlineNanos = System.nanoTime() + CoordinatorCluster.TIMEOUT.toNanos();
+    while (cluster
+        .sendRequest(index, "GET", "/ready", "", null)
+        .body()
+        .matches("(?s).*" + peerIndex + " cannot be reached.*")) {
+      assertThat(System.nanoTime()).isLessThan(deadlineNanos);
+      Thread.sleep(20);
     }
   }
 

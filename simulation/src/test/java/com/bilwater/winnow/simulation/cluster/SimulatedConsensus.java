@@ -241,11 +241,6 @@ final class SimulatedConsensus {
     }
 
     @Override
-    public boolean hasFloor() {
-      return true;
-    }
-
-    @Override
     public List<Long> listProcessIds() {
       return listReachableMembers().stream().map(Member::getProcessId).toList();
     }

@@ -18,8 +18,8 @@ public interface RaftNetwork {
   }
 
   /**
-   * Retires this member's predecessors, and returns whether there were any left. A peer stores that
-   * before it answers a later request.
+   * Must precede this member's floors, which it may take only if the result is false. True means
+   * that it has just replaced its predecessor, which a peer stores before it answers again.
    */
   default boolean confirmLocalReplacement() {
     return false;

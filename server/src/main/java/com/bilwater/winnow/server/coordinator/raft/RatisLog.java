@@ -333,11 +333,6 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean hasFloor() {
-    return gate.getState().hasFloor();
-  }
-
-  @Override
   public List<Long> listProcessIds() {
     return Stream.concat(
             Stream.of(processId), monitor.getReports().stream().map(MemberReport::processId))

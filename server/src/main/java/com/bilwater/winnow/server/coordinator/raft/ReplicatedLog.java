@@ -50,9 +50,6 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns whether the directory started empty, and this process cannot vote or store yet. */
   boolean isUnadmittedReplacement();
 
-  /** Returns whether this process may have voted or stored an entry. */
-  boolean hasFloor();
-
   /** Returns the process ids of the reachable members, this one included. */
   List<Long> listProcessIds();
 

@@ -66,33 +66,23 @@ public final class PeerDirectory implements AutoCloseable {
   }
 
   private boolean refreshDescription(int index) {
-    String address = addresses.getAddress(index);
-    try {
-      PeerMessage.NodeDescription description =
-          index == localIndex ? localDescription.get() : requestDescription(address);
-      addresses.recordReply(index, address, description.raftAddress());
-      if (description.admitted()) {
-        addresses.confirmReplacement(index, description.raftAddress());
+    for (String address : addresses.listAddresses(index)) {
+      try {
+        PeerMessage.NodeDescription description =
+            index == localIndex ? localDescription.get() : requestDescription(address);
+        addresses.recordReply(index, address, description.raftAddress());
+        descriptions.put(index, description);
+        answeringIndexes.add(index);
+        if (index != localIndex) {
+          peerListener.accept(description, index);
+        }
+        return true;
+      } catch (TransportException _) {
+        addresses.recordFailure(index, address);
       }
-      descriptions.put(index, description);
-      answeringIndexes.add(index);
-      if (index != localIndex) {
-        peerListener.accept(description, index);
-      }
-      return true;
-    } catch (TransportException _) {
-      answeringIndexes.remove(index);
-      addresses.recordFailure(index, address, this::isAwaitingAdmission);
-      return false;
     }
-  }
-
-  private boolean isAwaitingAdmission(String address) {
-    try {
-      return !requestDescription(address).admitted();
-    } catch (TransportException _) {
-      return false;
-    }
+    answeringIndexes.remove(index);
+    return false;
   }
 
   private PeerMessage.NodeDescription requestDescription(String address) throws TransportException {
@@ -101,8 +91,7 @@ public final class PeerDirectory implements AutoCloseable {
             localIndex,
             addresses.getConfiguredAddresses(),
             log.getProcessId(),
-            log.isUnadmittedReplacement(),
-            log.hasFloor());
+            log.isUnadmittedReplacement());
     return (PeerMessage.NodeDescription) client.call(address, request, REFRESH_INTERVAL);
   }
 

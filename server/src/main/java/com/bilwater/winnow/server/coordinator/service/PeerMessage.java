@@ -9,47 +9,35 @@ public sealed interface PeerMessage {
   /**
    * A request or reply of the replicated log, with the address that its sender lists for itself.
    *
+   * @param hasFloor whether the sender may have voted or stored an entry
+   * @param toCandidate whether this replies to a candidate; see {@link PeerAddresses}
    * @param replacements all that the sender knows, so that no receiver uses a replaced process
    */
   @SuppressWarnings("ArrayRecordComponent")
   record RaftFrame(
-      int senderIndex, String senderAddress, List<Replacement> replacements, byte[] bytes)
+      int senderIndex,
+      String senderAddress,
+      boolean hasFloor,
+      boolean toCandidate,
+      List<Replacement> replacements,
+      byte[] bytes)
       implements PeerMessage {}
 
   /**
-   * The latest adoption of a process as coordinator {@code index}.
+   * States that the process at {@code address} is coordinator {@code index}.
    *
-   * @param version the wall-clock time of the announcement, and above that of every known earlier
-   *     one
-   * @param emptyVersion the {@code version} of the latest adoption of an empty process
-   * @param addresses those of the earlier processes, and last that of the adopted one
-   * @param retiredCount how many leading {@code addresses} have a successor that was confirmed
+   * @param version that process's wall-clock time, and above that of every known earlier one
    */
-  record Replacement(
-      int index, long version, long emptyVersion, List<String> addresses, int retiredCount) {
-    /** Returns whether the adopted process is not known to be confirmed. */
-    boolean isProvisional() {
-      return retiredCount < addresses.size() - 1;
-    }
-
-    List<String> listRetiredAddresses() {
-      return addresses.subList(0, retiredCount);
-    }
-  }
+  record Replacement(int index, long version, String address, List<String> replacedAddresses) {}
 
   /**
    * Asks for the receiver's {@link NodeDescription}.
    *
    * @param raftAddresses the sender's list of coordinators, which has its own current address
    * @param replacement see {@code ReplicatedLog.isUnadmittedReplacement}
-   * @param hasFloor see {@code ReplicatedLog.hasFloor}
    */
   record DescribeNode(
-      int senderIndex,
-      List<String> raftAddresses,
-      long processId,
-      boolean replacement,
-      boolean hasFloor)
+      int senderIndex, List<String> raftAddresses, long processId, boolean replacement)
       implements PeerMessage {}
 
   /**

@@ -43,11 +43,8 @@ final class ReplacementFile {
         + " "
         + replacement.version()
         + " "
-        + replacement.emptyVersion()
-        + " "
-        + replacement.retiredCount()
-        + " "
-        + String.join(" ", replacement.addresses())
+        + replacement.address()
+        + replacement.replacedAddresses().stream().map(" "::concat).collect(Collectors.joining())
         + "\n";
   }
 
@@ -56,8 +53,7 @@ final class ReplacementFile {
     return new PeerMessage.Replacement(
         Integer.parseInt(fields.get(0)),
         Long.parseLong(fields.get(1)),
-        Long.parseLong(fields.get(2)),
-        fields.subList(4, fields.size()),
-        Integer.parseInt(fields.get(3)));
+        fields.get(2),
+        fields.subList(3, fields.size()));
   }
 }

@@ -23,12 +23,12 @@ class PeerAddressesTest {
   @Test
   void usesAnAnnouncedAddressOnlyAfterTheCurrentOneFails() {
     announceReplacement(1, "a:1", "b:1", "d:1");
-    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+    assertThat(addresses.listAddresses(2).getLast()).isEqualTo("c:1");
 
     failPoll();
     failPoll();
 
-    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
+    assertThat(addresses.listAddresses(2).getLast()).isEqualTo("d:1");
   }
 
   @Test
@@ -38,17 +38,17 @@ class PeerAddressesTest {
 
     failPoll();
 
-    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+    assertThat(addresses.listAddresses(2).getLast()).isEqualTo("c:1");
   }
 
   @Test
   void ignoresAProcessThatMayHaveVoted() {
     addresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(2, List.of("a:1", "b:1", "d:1"), 1, false, true));
+        new PeerMessage.DescribeNode(2, List.of("a:1", "b:1", "d:1"), 1, false));
 
     failPoll();
 
-    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+    assertThat(addresses.listAddresses(2).getLast()).isEqualTo("c:1");
   }
 
   @Test
@@ -59,81 +59,68 @@ class PeerAddressesTest {
 
     failPoll();
 
-    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
-  }
-
-  @Test
-  void adoptsAProcessAtMostOnce() {
-    announceReplacement(1, "a:1", "b:1", "d:1");
-    failPoll();
-    announceReplacement(2, "a:1", "b:1", "c:1");
-    failPoll();
-
-    announceReplacement(1, "a:1", "b:1", "d:1");
-    failPoll();
-
-    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
+    assertThat(addresses.listAddresses(2).getLast()).isEqualTo("c:1");
   }
 
   @Test
   void acceptsMessagesOnlyFromTheCurrentAddress() throws IOException {
     announceReplacement(1, "a:1", "b:1", "d:1");
-    addresses.requireCurrentSender(2, "c:1");
-    assertThatIOException().isThrownBy(() -> addresses.requireCurrentSender(2, "d:1"));
+    addresses.admitSender(2, "c:1", true);
+    assertThatIOException().isThrownBy(() -> addresses.admitSender(2, "d:1", true));
 
-    failPoll();
+    replaceProcess(1, "d:1");
     addresses.recordReply(2, "c:1", "c:1");
 
-    addresses.requireCurrentSender(2, "d:1");
-    assertThatIOException().isThrownBy(() -> addresses.requireCurrentSender(2, "c:1"));
+    addresses.admitSender(2, "d:1", true);
+    assertThatIOException().isThrownBy(() -> addresses.admitSender(2, "c:1", true));
   }
 
   @Test
   void rejectsAReplacedProcessAfterARestartWithAnOutdatedList() throws IOException {
     List<String> updatedAddresses = List.of("a:1", "b:1", "d:1");
-    announceReplacement(1, "a:1", "b:1", "d:1");
-    failPoll();
+    replaceProcess(1, "d:1");
 
     PeerAddresses restartedAddresses =
         new PeerAddresses(addresses.getConfiguredAddresses(), directory);
     restartedAddresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(1, updatedAddresses, 2, false, true));
+        new PeerMessage.DescribeNode(1, updatedAddresses, 2, false));
     restartedAddresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(2, updatedAddresses, 1, false, true));
+        new PeerMessage.DescribeNode(2, updatedAddresses, 1, false));
 
-    assertThatIOException().isThrownBy(() -> restartedAddresses.requireCurrentSender(2, "c:1"));
-    restartedAddresses.requireCurrentSender(2, "d:1");
+    assertThatIOException().isThrownBy(() -> restartedAddresses.admitSender(2, "c:1", true));
+    restartedAddresses.admitSender(2, "d:1", true);
   }
 
   @Test
   void overridesOnlyTheConfiguredAddressesOfReplacedProcesses() throws IOException {
-    announceReplacement(1, "a:1", "b:1", "d:1");
-    failPoll();
-    announceReplacement(2, "a:1", "b:1", "e:1");
-    failPoll();
+    replaceProcess(1, "d:1");
+    replaceProcess(2, "e:1");
 
-    assertThat(new PeerAddresses(List.of("a:1", "b:1", "d:1"), directory).getAddress(2))
+    assertThat(
+            new PeerAddresses(List.of("a:1", "b:1", "d:1"), directory).listAddresses(2).getLast())
         .isEqualTo("e:1");
-    assertThat(new PeerAddresses(List.of("a:1", "b:1", "f:1"), directory).getAddress(2))
+    assertThat(
+            new PeerAddresses(List.of("a:1", "b:1", "f:1"), directory).listAddresses(2).getLast())
         .isEqualTo("f:1");
   }
 
   @Test
   void storesOnlyTheLatestReplacementThatPeersReport() throws IOException {
     addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, 8, 8, List.of("c:1", "d:1", "e:1"), 2)));
-    addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, 7, 7, List.of("c:1", "d:1"), 1)));
+        List.of(new PeerMessage.Replacement(2, 8, "e:1", List.of("c:1", "d:1"))));
+    addresses.mergeReplacements(List.of(new PeerMessage.Replacement(2, 7, "d:1", List.of("c:1"))));
 
-    assertThat(addresses.getAddress(2)).isEqualTo("e:1");
-    assertThat(new PeerAddresses(addresses.getConfiguredAddresses(), directory).getAddress(2))
+    assertThat(addresses.listAddresses(2).getLast()).isEqualTo("e:1");
+    assertThat(
+            new PeerAddresses(addresses.getConfiguredAddresses(), directory)
+                .listAddresses(2)
+                .getLast())
         .isEqualTo("e:1");
   }
 
   @Test
   void rejectsACorruptFile() throws IOException {
-    announceReplacement(1, "a:1", "b:1", "d:1");
-    failPoll();
+    replaceProcess(1, "d:1");
     Path file = directory.resolve("replaced-peers");
     Files.writeString(file, Files.readString(file).replace("d:1", "d:3"));
 
@@ -144,93 +131,80 @@ class PeerAddressesTest {
   void acceptsAnotherHostNameOfTheCurrentProcess() throws IOException {
     addresses.recordReply(2, "c:1", "c.example:1");
 
-    addresses.requireCurrentSender(2, "c.example:1");
+    addresses.admitSender(2, "c.example:1", true);
   }
 
   @Test
-  void adoptsARestartedPredecessorOfAProvisionalReplacement() throws IOException {
+  void aCandidateExcludesNoProcessAndIsNotPassedOn() throws IOException {
     announceReplacement(1, "a:1", "b:1", "d:1");
     failPoll();
-    createAddresses();
 
-    announcePredecessor("c:1", true);
-    failPoll();
-    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
-
-    announcePredecessor("c:1", false);
-    failPoll();
-    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
-    assertThatIOException().isThrownBy(() -> addresses.requireCurrentSender(2, "d:1"));
-  }
-
-  @Test
-  void neverAdoptsAPredecessorOfAReplacementThatHasCaughtUp() throws IOException {
-    announceReplacement(1, "a:1", "b:1", "d:1");
-    failPoll();
-    announcePredecessor("c:1", false);
-    addresses.confirmReplacement(2, "d:1");
-    failPoll();
-    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
-
-    createAddresses();
-    announceReplacement(2, "a:1", "b:1", "e:1");
-    failPoll();
-    announcePredecessor("c:1", false);
-    failPoll();
-    assertThat(addresses.getAddress(2)).isEqualTo("e:1");
-
-    announcePredecessor("d:1", false);
-    failPoll();
-    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
-  }
-
-  @Test
-  void aConfirmationOutranksALaterAdoptionOfThePredecessor() throws IOException {
-    addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, 7, 7, List.of("c:1", "d:1"), 0)));
-    announcePredecessor("c:1", false);
-    failPoll();
-    createAddresses();
-    assertThat(addresses.getAddress(2)).isEqualTo("c:1");
-
-    addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, 7, 7, List.of("c:1", "d:1"), 1)));
-
-    assertThat(addresses.getAddress(2)).isEqualTo("d:1");
-  }
-
-  @Test
-  void ignoresTheAnnouncementOfAProcessThatHasStopped() {
-    announceReplacement(1, "a:1", "b:1", "d:1");
-
-    addresses.recordFailure(2, "c:1", _ -> false);
-
+    assertThat(addresses.admitSender(2, "d:1", false)).isTrue();
+    assertThat(addresses.admitSender(2, "c:1", true)).isFalse();
     assertThat(addresses.listReplacements()).isEmpty();
+
+    addresses.recordReply(2, "c:1", "c:1");
+    assertThat(addresses.listAddresses(2)).containsExactly("c:1");
   }
 
   @Test
-  void ignoresAnAnnouncementThatPrecedesTheLatestReplacement() {
+  void rejectsACandidateThatHasFloors() {
     announceReplacement(1, "a:1", "b:1", "d:1");
-    long version = System.currentTimeMillis() + 1;
-    addresses.mergeReplacements(
-        List.of(new PeerMessage.Replacement(2, version, version, List.of("c:1", "d:1", "e:1"), 2)));
-
     failPoll();
 
-    assertThat(addresses.getAddress(2)).isEqualTo("e:1");
+    assertThatIOException().isThrownBy(() -> addresses.admitSender(2, "d:1", true));
+  }
+
+  @Test
+  void aDelayedAnnouncementDoesNotUndoALaterReplacement() throws IOException {
+    replaceProcess(1, "e:1");
+
+    announceReplacement(2, "a:1", "b:1", "d:1");
+    failPoll();
+
+    assertThat(addresses.admitSender(2, "e:1", true)).isFalse();
+    addresses.recordReply(2, "e:1", "e:1");
+    assertThat(addresses.listAddresses(2)).containsExactly("e:1");
+  }
+
+  @Test
+  void onlyAnEmptyProcessTakesAReplacedAddress() throws IOException {
+    replaceProcess(1, "d:1");
+    addresses.recordAnnouncement(
+        new PeerMessage.DescribeNode(2, List.of("a:1", "b:1", "c:1"), 9, false));
+    failPoll();
+    assertThatIOException().isThrownBy(() -> addresses.admitSender(2, "c:1", false));
+
+    replaceProcess(2, "c:1");
+
+    assertThat(addresses.admitSender(2, "c:1", true)).isFalse();
+    assertThatIOException().isThrownBy(() -> addresses.admitSender(2, "d:1", true));
+  }
+
+  @Test
+  void aConfirmationOutranksAKnownReplacementWithAFasterClock() {
+    addresses.mergeReplacements(
+        List.of(new PeerMessage.Replacement(2, 900, "d:1", List.of("c:1"))));
+
+    addresses.confirmReplacement(2, 100);
+
+    assertThat(addresses.listReplacements())
+        .containsExactly(new PeerMessage.Replacement(2, 901, "c:1", List.of("d:1")));
   }
 
   private void failPoll() {
-    addresses.recordFailure(2, addresses.getAddress(2), _ -> true);
+    addresses.recordFailure(2, addresses.listAddresses(2).getFirst());
   }
 
-  private void announcePredecessor(String address, boolean hasFloor) {
-    addresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(2, List.of("a:1", "b:1", address), 9, false, hasFloor));
+  private void replaceProcess(long version, String address) {
+    announceReplacement(version, "a:1", "b:1", address);
+    failPoll();
+    addresses.mergeReplacements(
+        List.of(new PeerMessage.Replacement(2, version, address, List.of())));
   }
 
   private void announceReplacement(long processId, String... raftAddresses) {
     addresses.recordAnnouncement(
-        new PeerMessage.DescribeNode(2, List.of(raftAddresses), processId, true, false));
+        new PeerMessage.DescribeNode(2, List.of(raftAddresses), processId, true));
   }
 }
