@@ -392,7 +392,7 @@ public final class WinnowClient {
         new Request("GET", "/v1/cluster/check", null, 0), ReplicaCheck.class);
   }
 
-  /** Deletes the workers' quarantined files. The latest check must have found no fault. */
+  /** Deletes the workers' quarantined files. The latest check must have found every block. */
   public QuarantinePurge purgeQuarantine() throws InterruptedException {
     return coordinators.requestJson(
         new Request("POST", "/v1/cluster/purge-quarantine", null, 0), QuarantinePurge.class);

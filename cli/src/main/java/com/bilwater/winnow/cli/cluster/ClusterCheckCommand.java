@@ -40,7 +40,7 @@ public final class ClusterCheckCommand implements Callable<Integer> {
     return awaitCheck(client, check);
   }
 
-  static boolean isClean(ReplicaCheck check) {
+  private static boolean isClean(ReplicaCheck check) {
     return check.underReplicatedJobIds().isEmpty() && check.lostJobIds().isEmpty();
   }
 

@@ -4,6 +4,8 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.QuarantinePurge;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import java.io.IOException;
@@ -26,11 +28,16 @@ public final class PurgeQuarantineCommand implements Callable<Integer> {
     WinnowClient client = connection.createClient();
     ReplicaCheck check = ClusterCheckCommand.runCheck(client);
     System.err.println(ClusterCheckCommand.describeCheck(check));
-    if (!ClusterCheckCommand.isClean(check)) {
-      System.err.println("Nothing was deleted, because these jobs may need a quarantined file");
+    QuarantinePurge purge;
+    try {
+      purge = client.purgeQuarantine();
+    } catch (WinnowException refusal) {
+      if (refusal.getCode() != ErrorCode.INVALID_PARAMETER) {
+        throw refusal;
+      }
+      System.err.println("Nothing was deleted. " + refusal.getMessage());
       return ExitStatus.FAILURE;
     }
-    QuarantinePurge purge = client.purgeQuarantine();
     output.printResult(purge, () -> describePurge(purge));
     return purge.skippedWorkerIds().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
   }

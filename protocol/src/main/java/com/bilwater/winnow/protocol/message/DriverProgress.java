@@ -56,6 +56,8 @@ public record DriverProgress(
    * The replication of the job's committed input and manifests, or of its published result.
    *
    * @param fingerprint that of the {@link DiskView} under which the replicas were counted
+   * @param minReplicaCount the fewest replicas of an under-replicated block, or 3 if there is none
    */
-  public record ReplicaReport(long fingerprint, int underReplicatedBlockCount) {}
+  public record ReplicaReport(
+      long fingerprint, int underReplicatedBlockCount, int minReplicaCount) {}
 }

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockMessage;
@@ -97,6 +98,25 @@ class PromisedReplicaTest extends ScriptedScenario {
 
     lostWorkers.forEach(cluster::restartWorker);
     assertJobSucceeds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void underReplicatedInputPreventsAPurgeOnlyIfABlockIsLost(boolean blockLost) {
+    List<SimulatedWorker> lostWorkers =
+        acceptUnderCapAndChooseTwoWorkers(new JobShape(2, 24, 12, 20, false, 8));
+    delayTasks(_ -> true, 300_000);
+    lostWorkers.forEach(faults::destroyWorker);
+    loop.advanceTime(20_000);
+    if (blockLost) {
+      SimulatedBlock block = job.essentialBlocks.iterator().next();
+      getHolders(block).forEach(holder -> block.corruptReplica(holder.disk));
+    }
+    assertThat(runCheck().underReplicatedJobIds()).containsExactly("1");
+
+    Throwable refusal =
+        catchThrowable(() -> cluster.coordinator.leader.getAudit().purgeQuarantines(_ -> {}));
+    assertThat(refusal != null).as("refusal=%s", refusal).isEqualTo(blockLost);
   }
 
   @Test

@@ -330,11 +330,24 @@ public final class DriverSupervisor {
     if (job.getState() == JobState.LOADING && job.driver().host() == null) {
       return OptionalInt.of(0);
     }
+    DriverProgress.ReplicaReport report = findReplicaReport(job);
+    return report == null
+        ? OptionalInt.empty()
+        : OptionalInt.of(report.underReplicatedBlockCount());
+  }
+
+  /** Returns the fewest replicas of one of those blocks, or 0 if that is unknown. */
+  public int getMinReplicaCount(JobEntry job) {
+    DriverProgress.ReplicaReport report = findReplicaReport(job);
+    return report == null ? 0 : report.minReplicaCount();
+  }
+
+  private DriverProgress.@Nullable ReplicaReport findReplicaReport(JobEntry job) {
     DriverProgress progress = findProgress(job);
     DriverProgress.ReplicaReport report = progress == null ? null : progress.replicaReport();
     return report != null && report.fingerprint() == detector.getDiskView().fingerprint()
-        ? OptionalInt.of(report.underReplicatedBlockCount())
-        : OptionalInt.empty();
+        ? report
+        : null;
   }
 
   /** Returns whether the host of the job's driver is live and accepts requests. */

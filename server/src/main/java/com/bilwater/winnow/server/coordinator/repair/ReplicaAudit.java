@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.jobs.DriverSupervisor;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
@@ -137,17 +138,18 @@ public final class ReplicaAudit {
   /**
    * Makes the workers delete their quarantined files, which a lost result might still need.
    *
-   * @throws WinnowException unless the latest check has ended and found every job replicated
+   * @throws WinnowException unless the latest check has ended and found no fault but missing
+   *     replicas for which the purge may make room
    */
   public void purgeQuarantines(Consumer<QuarantinePurge> onFinished) {
     ReplicaCheck check = getProgress();
     if (check.id() == 0
         || check.pendingResultCount() > 0
-        || !check.underReplicatedJobIds().isEmpty()
+        || check.underReplicatedJobIds().stream().anyMatch(this::preventsPurge)
         || !check.lostJobIds().isEmpty()) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
-          "A purge requires a check without faults, but the latest one is %s; repeat it once 'winnow cluster check' exits with 0"
+          "A purge requires a check that finds no lost block, and no replica that is missing for lack of machines, but the latest one is %s; start the workers that are down, and repeat 'winnow cluster check'"
               .formatted(
                   check.id() == 0
                       ? "not from this leader"
@@ -158,6 +160,19 @@ public final class ReplicaAudit {
                               check.lostJobIds())));
     }
     new QuarantinePurger(onFinished).startPurge(catalog.getWorkers().getEntries(), environment);
+  }
+
+  /**
+   * Quarantined files count against the cap and the disks, so only their purge may make room for a
+   * missing replica. It cannot if every machine that is up has one already.
+   */
+  private boolean preventsPurge(String jobId) {
+    JobEntry job = catalog.getJob(Long.parseLong(jobId));
+    long replicaCount =
+        job.isFinished() ? census.getMinReplicaCount(job) : drivers.getMinReplicaCount(job);
+    return replicaCount == 0
+        || (replicaCount < StoredResult.TARGET_REPLICA_COUNT
+            && replicaCount >= targets.getReachableReplicaCount());
   }
 
   private static boolean mayHaveBlocks(@Nullable JobEntry job) {

@@ -126,11 +126,15 @@ final class ReplicaCensus {
    * should hold.
    */
   boolean isBelowMinimum(JobEntry job) {
-    Counts counts = findShortage(job);
     return job.getLoss() != null
-        || (counts != null
-            && counts.minReplicaCount
-                < Math.max(ResultRepair.MIN_REPLICA_COUNT, targets.getReachableReplicaCount()));
+        || getMinReplicaCount(job)
+            < Math.max(ResultRepair.MIN_REPLICA_COUNT, targets.getReachableReplicaCount());
+  }
+
+  /** Returns the fewest replicas of a block on workers that retain them, at most the target. */
+  long getMinReplicaCount(JobEntry job) {
+    Counts counts = findShortage(job);
+    return counts == null ? StoredResult.TARGET_REPLICA_COUNT : counts.minReplicaCount;
   }
 
   /** Returns the current counts, or null if no block can lack a replica or a zone. */

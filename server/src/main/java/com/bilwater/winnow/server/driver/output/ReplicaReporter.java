@@ -5,6 +5,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import java.util.IntSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +36,16 @@ public final class ReplicaReporter {
       nextScanMillis =
           context.getTimeMillis() + blocks.getBlocks().size() / SCANNED_BLOCKS_PER_MILLI;
       int machineCount = Math.max(ReplicaCounts.MIN_DURABLE_REPLICAS, countMemberMachines());
+      IntSummaryStatistics replicaCounts =
+          blocks.getBlocks().stream()
+              .filter(block -> isUnderReplicated(block, machineCount))
+              .mapToInt(Block::countConfirmedMachines)
+              .summaryStatistics();
       report =
           new DriverProgress.ReplicaReport(
               workers.getFingerprint(),
-              (int)
-                  blocks.getBlocks().stream()
-                      .filter(block -> isUnderReplicated(block, machineCount))
-                      .count());
+              (int) replicaCounts.getCount(),
+              Math.min(ReplicaCounts.FULL_REPLICAS, replicaCounts.getMin()));
     }
     return report;
   }

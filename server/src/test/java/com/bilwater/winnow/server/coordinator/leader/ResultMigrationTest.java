@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.QuarantinePurge;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockSlice;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A result that an earlier release has published without checksums. */
 class ResultMigrationTest {
@@ -150,18 +148,30 @@ class ResultMigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The purge needs the third replica, for which only the purge would make room",
-      withExceptions = WinnowException.class)
   void purgesAQuarantineThatBlocksTheThirdReplica() {
     cluster.workers.get("d").state = LeaderHarness.ProcessState.KILLED;
-    getStore("a").capTight = true;
-    getStore("a").storeForeignFile(jobId);
+    assertPurgeRestoresReplicas(List.of("a"));
+  }
+
+  @Test
+  void purgesQuarantinesThatBlockTheSecondReplica() {
+    cluster.workers.get("d").state = LeaderHarness.ProcessState.KILLED;
+    assertPurgeRestoresReplicas(List.of("a", "b"));
+  }
+
+  private void assertPurgeRestoresReplicas(List<String> foreignWorkerIds) {
+    for (String workerId : foreignWorkerIds) {
+      getStore(workerId).capTight = true;
+      getStore(workerId).storeForeignFile(jobId);
+    }
     cluster.advanceTime(3_000);
     cluster.leader.getAudit().startCheck();
     cluster.advanceTime(60_000);
+    assertThat(cluster.catalog.getResult(jobId).holderIds()).hasSize(3 - foreignWorkerIds.size());
 
     cluster.leader.getAudit().purgeQuarantines(_ -> {});
+    cluster.advanceTime(60_000);
+    assertMigrated();
   }
 
   private void assertMigrated() {
