@@ -88,7 +88,7 @@ These pairs of situations cannot be told apart:
 
 | Situations | Decision |
 |---|---|
-| A directory on a returned disk was emptied on purpose, or by the loss | Gone, so the submission attaches |
+| All parts of a disk were deleted on purpose, or together with their worker's data directory | Gone, so the submission attaches |
 | A part was absent during a replacement's listing because of a new export, or on purpose | Later jobs do not require it |
 | A Parquet file is, or is not, a result that can no longer be downloaded | Refused, with a CSV copy as the remedy |
 | A file was edited from a result, or no client can read it, and it is or is not the user's own | Accepted |

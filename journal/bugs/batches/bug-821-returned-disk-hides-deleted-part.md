@@ -9,8 +9,8 @@
 **Fix.** A listing and a worker's reply have the sum of the name hashes in each directory. A loss explains only a directory on the lost disk that has no part left. This also covers a subdirectory that contains the lost mount.
 Counts per directory were built first. They found the change, but `--retry-failed` then refused the deletion as a loss, and equal counts do not prove that a lost directory has its parts again.
 
-**Tests.** In `DiskChangesTest`, `explainsNoMissingPartOfAnotherDisk`, `explainsOnlyWholeDirectoriesOfAWorkerThatHasRejoined` and `acceptsAReplacementWithoutAPartOnlyIfItsDiskWasNotLost`.
+**Superseded** by the groups per disk of [bug 757](bug-757-deleted-part-beside-lost-disk.md), with which deleting all parts of a returned disk is a change too.
 
-**Cost.** One path and 8 bytes per directory and holder in the catalog, before compression, for inputs of up to 8,192 parts.
+**Tests.** In `DiskChangesTest`, `explainsNoMissingPartOfADiskThatHasReturned`, `explainsOnlyTheWholeDisksOfAWorkerThatHasRejoinedWithAnotherDirectory` and `acceptsAReplacementWithoutAPartOnlyIfItsDiskWasNotLost`.
 
-**Limits.** Deleting all parts of a directory on the returned disk equals their loss. Deleting some of them is a change, but the replacement needs the exact `--min-records`, a seal or a new request id.
+**Limits.** A replacement that lacks a part of the returned disk needs the exact `--min-records`, a seal or a new request id.

@@ -6,8 +6,11 @@
 
 **Cause.** The fix of bug 821 assumed that a mount below a directory has none of that directory's own files. If the empty mount point remained, it also passed for the part, because it has the part's name. That second cause is older.
 
-**Fix.** A changed mount point without a listed directory at or below it counts as a lost file of its parent. It explains a missing part only if its name hash is exactly what the parent's sum lacks. Empty files have no name hash.
+**First fix.** The leader guessed which changed mount points were files, and empty files lost their name hash. A mount point that was not empty still passed for a corrected part, as did old files below an unmounted directory.
 
-**Tests.** `DiskChangesTest.refusesAReplacementWithoutAnUnmountedPartFile`, `DiskChangesTest.explainsOnlyTheUnmountedPartFileOfADirectory` and `PartHashTest.omitsAnEmptyFile`.
+**Fix.** A mounted file is a disk of its own in the groups of [bug 757](bug-757-deleted-part-beside-lost-disk.md), so that guess is deleted. Each group has its oldest inode change time and the time of its listing, both by the worker's clock.
+A replacement is refused if another mount has taken the place of a lost one, has other parts than before, and one of them predates the earlier listing. A restored or corrected part always has a later change time.
 
-**Limits.** A mount point that is not empty still passes for a corrected part. A changed directory mount without parts looks like a file mount, so a replacement that lacks a part of its parent needs the exact `--min-records`, a seal or a new request id.
+**Tests.** In `DiskChangesTest`, `refusesAReplacementWithoutAnUnmountedPartFile`, `acceptsAFileInPlaceOfAnUnmountedPartOnlyIfItWasWrittenLater` and `explainsOnlyTheUnmountedPartFileOfADirectory`. On real processes, an exposed file and an exposed directory are refused, and a new export is then accepted.
+
+**Cost.** If the parts of a lost disk are restored onto a parent disk that keeps older parts of its own, the replacement needs the exact `--min-records`, a seal or a new request id.

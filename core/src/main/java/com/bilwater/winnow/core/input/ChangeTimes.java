@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,17 @@ public final class ChangeTimes {
 
   /** Appends a local file's change time to its version, for its readers to compare. */
   public static InputFile addToVersion(InputFile file) {
+    return addToVersion(file, _ -> {});
+  }
+
+  /** Also passes that time, in milliseconds since 1970, to {@code timeListener}. */
+  public static InputFile addToVersion(InputFile file, LongConsumer timeListener) {
     if (!isSupported() || !isLocal(file)) {
       return file;
     }
-    String time = Long.toString(readNanos(file) & SUM_MASK, Character.MAX_RADIX);
+    long nanos = readNanos(file);
+    timeListener.accept(TimeUnit.NANOSECONDS.toMillis(nanos));
+    String time = Long.toString(nanos & SUM_MASK, Character.MAX_RADIX);
     return new InputFile(file.location(), file.sizeBytes(), file.version() + SEPARATOR + time);
   }
 

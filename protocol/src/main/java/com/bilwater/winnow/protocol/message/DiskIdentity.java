@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.hash.Hashing;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,19 @@ public record DiskIdentity(
 
   public DiskIdentity(long directoryBirthMillis, @Nullable Map<String, Mount> mountsByPath) {
     this(directoryBirthMillis, mountsByPath, Set.of());
+  }
+
+  /** Returns the key of the mount that has the normalized {@code realPath}, or "/". */
+  public String findDisk(String realPath) {
+    return mountsByPath == null ? "/" : DiskParts.findDisk(mountsByPath.keySet(), realPath);
+  }
+
+  /**
+   * Returns a hash of the mount that has the normalized {@code realPath}, or 0 if it is unknown.
+   */
+  public long identifyMount(String realPath) {
+    Mount mount = mountsByPath == null ? null : mountsByPath.get(findDisk(realPath));
+    return mount == null ? 0 : Hashing.hashLong(mount.mountPoint.hashCode(), mount.birthMillis);
   }
 
   /**

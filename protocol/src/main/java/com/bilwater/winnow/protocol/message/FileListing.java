@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     listing, or directories above them
  * @param mountVersion for such an input, the {@link WorkerInfo#mountVersion} that describes the
  *     listed disks
+ * @param partsByDisk for such an input, the disks that store the files
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record FileListing(
@@ -32,7 +34,8 @@ public record FileListing(
     @Nullable MarkerIdentity marker,
     @Nullable TableSnapshot table,
     List<String> linkTargets,
-    int mountVersion) {
+    int mountVersion,
+    Map<String, DiskParts> partsByDisk) {
   /** The most that a listing may take of one node message, compressed or as an upload offer. */
   public static final int MAX_MESSAGE_BYTES = 6 << 20;
 
@@ -52,16 +55,19 @@ public record FileListing(
               .formatted(
                   files.size(), files.getFirst().location(), bytes.size(), MAX_MESSAGE_BYTES));
     }
-    return new FileListing(bytes.toByteArray(), marker, null, List.of(), 0);
+    return new FileListing(bytes.toByteArray(), marker, null, List.of(), 0, Map.of());
   }
 
   /** Returns this listing as that of {@code snapshot}, or of no table. */
   public FileListing withTable(@Nullable TableSnapshot snapshot) {
-    return new FileListing(compressedBytes, marker, snapshot, linkTargets, mountVersion);
+    return new FileListing(
+        compressedBytes, marker, snapshot, linkTargets, mountVersion, partsByDisk);
   }
 
-  public FileListing withDisks(List<String> newLinkTargets, int newMountVersion) {
-    return new FileListing(compressedBytes, marker, table, newLinkTargets, newMountVersion);
+  public FileListing withDisks(
+      List<String> newLinkTargets, int newMountVersion, Map<String, DiskParts> newPartsByDisk) {
+    return new FileListing(
+        compressedBytes, marker, table, newLinkTargets, newMountVersion, newPartsByDisk);
   }
 
   public List<InputFile> decompressFiles() {

@@ -1,12 +1,9 @@
 package com.bilwater.winnow.protocol.message;
 
-import com.bilwater.winnow.core.input.InputFile;
-import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +39,7 @@ public record SourceIdentity(
    * @param paths the input's directory and the targets of its links; empty before release 5.0.0
    * @param partNameHashes of the parts whose first holder is this worker, two per distinct part;
    *     empty if the input has over {@link #MAX_HASHED_PART_COUNT} parts, and before release 5.0.0
-   * @param nameSumsByDirectory see {@link #sumNamesByDirectory}; empty if the input has over {@link
-   *     #MAX_HASHED_PART_COUNT} parts, and before release 5.0.0
+   * @param partsByDisk empty before release 5.0.0
    * @param machineId the worker's machine; null before release 5.0.0
    */
   public record Listing(
@@ -51,7 +47,7 @@ public record SourceIdentity(
       FileSetDigest digest,
       List<String> paths,
       List<Integer> partNameHashes,
-      Map<String, Long> nameSumsByDirectory,
+      Map<String, DiskParts> partsByDisk,
       @Nullable String machineId) {
     public Listing(
         String workerId, FileSetDigest digest, List<String> paths, List<Integer> partNameHashes) {
@@ -61,26 +57,6 @@ public record SourceIdentity(
     public Listing(String workerId, FileSetDigest digest) {
       this(workerId, digest, List.of(), List.of());
     }
-  }
-
-  /**
-   * Sums the name hashes of one worker's {@code files} by the path of their parent, which ends with
-   * a slash. Omits empty files, because one may be the mount point of a lost part.
-   */
-  public static Map<String, Long> sumNamesByDirectory(List<InputFile> files) {
-    Map<String, Long> sums = new TreeMap<>();
-    if (files.size() <= MAX_HASHED_PART_COUNT) {
-      for (InputFile file : files) {
-        String path = file.location();
-        if (file.sizeBytes() > 0) {
-          sums.merge(
-              path.substring(0, path.lastIndexOf('/') + 1),
-              MarkerIdentity.hashText(path),
-              Long::sum);
-        }
-      }
-    }
-    return sums;
   }
 
   /** Returns the identity of an input that is not on the workers' own disks. */

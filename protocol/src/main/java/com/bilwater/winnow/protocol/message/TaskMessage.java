@@ -117,15 +117,14 @@ public sealed interface TaskMessage extends Message {
    * @param ageMillis the time since the last change of a file, if part keys were required. Unlike a
    *     time of day, it does not depend on the worker's clock being right
    * @param schemaDigest see {@link SourceIdentity#schemaDigest}
-   * @param nameSumsByDirectory see {@link SourceIdentity#sumNamesByDirectory}; empty unless part
-   *     keys were required
+   * @param partsByDisk empty unless part keys were required
    */
   record InputDigest(
       FileSetDigest digest,
       long[] partKeys,
       long ageMillis,
       long schemaDigest,
-      Map<String, Long> nameSumsByDirectory)
+      Map<String, DiskParts> partsByDisk)
       implements TaskMessage {
     public InputDigest(FileSetDigest digest, long[] partKeys, long ageMillis, long schemaDigest) {
       this(digest, partKeys, ageMillis, schemaDigest, Map.of());

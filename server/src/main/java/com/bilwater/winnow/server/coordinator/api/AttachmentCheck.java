@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
@@ -429,10 +430,8 @@ final class AttachmentCheck {
         worker -> {
           Message reply = digestInput(worker, request);
           SourceIdentity.Listing lostListing = lostListingsByWorkerId.get(worker.getId());
-          Map<String, Long> currentSums =
-              reply instanceof TaskMessage.InputDigest current
-                  ? current.nameSumsByDirectory()
-                  : Map.of();
+          Map<String, DiskParts> currentDisks =
+              reply instanceof TaskMessage.InputDigest current ? current.partsByDisk() : Map.of();
           return new WorkerReply(
               worker.getId(),
               worker.getInfo().machineId(),
@@ -443,7 +442,7 @@ final class AttachmentCheck {
                           leader
                               .getCatalog()
                               .getPartLosses()
-                              .explainsMissingParts(lostListing, startMillis, currentSums)),
+                              .explainsMissingParts(lostListing, startMillis, currentDisks)),
               reply instanceof TaskMessage.InputDigest digest
                   && runtime.getWallTimeMillis() - digest.ageMillis() > listingMillis,
               reply);

@@ -286,7 +286,7 @@ public final class Catalog {
     for (MembershipMessage.RegisterWorker registration : registrations) {
       WorkerEntry previous = workers.findWorker(registration.worker().id());
       if (previous != null && previous.mode() == WorkerEntry.Mode.REMOVED) {
-        partLosses.retainLoss(previous, time);
+        partLosses.retainRemoval(previous, registration.directoryId(), time);
       }
       if (workers.addWorker(registration, time)) {
         if (previous == null || previous.mode() == WorkerEntry.Mode.REMOVED) {

@@ -1,16 +1,19 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
-import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.message.DiskChange;
+import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which workers may have lost input parts since a job started. It keeps each removal and disk
@@ -39,81 +42,87 @@ public final class PartLossTable {
   }
 
   /**
-   * Returns whether losses can have reduced the parts of {@code listing} to those of {@code
-   * currentSums}, its worker's {@link SourceIdentity#sumNamesByDirectory}. A loss takes all parts
-   * of a directory, unless they are mount points, or links, which may lead to any disk.
+   * Returns whether losses alone have reduced the parts of {@code listing} to those on {@code
+   * currentDisks}. A loss takes all parts of a disk, and a mount that has returned explains none.
    */
   public boolean explainsMissingParts(
-      SourceIdentity.Listing listing, long startMillis, Map<String, Long> currentSums) {
+      SourceIdentity.Listing listing, long startMillis, Map<String, DiskParts> currentDisks) {
+    Map<String, DiskParts> disks = listing.partsByDisk();
     return hasLostParts(listing, startMillis)
-        && (!hasKnownDirectories(listing)
-            || streamChangedDirectories(listing, currentSums)
-                .allMatch(
-                    directory ->
-                        (!currentSums.containsKey(directory)
-                                && isLost(listing.workerId(), startMillis, directory))
-                            || listing.nameSumsByDirectory().getOrDefault(directory, 0L)
-                                    - currentSums.getOrDefault(directory, 0L)
-                                == listChangedFileMounts(listing, startMillis, directory).stream()
-                                    .mapToLong(MarkerIdentity::hashText)
-                                    .sum()));
+        && currentDisks.entrySet().stream()
+            .allMatch(disk -> disk.getValue().matchesMountAndNames(disks.get(disk.getKey())))
+        && disks.keySet().stream()
+            .allMatch(
+                disk -> currentDisks.containsKey(disk) || isAbsent(listing, startMillis, disk));
   }
 
-  /** As {@link #hasLostParts}, unless the worker again has the names of each lost directory. */
-  boolean lacksLostParts(
-      SourceIdentity.Listing listing, long startMillis, Map<String, Long> currentSums) {
-    return hasLostParts(listing, startMillis)
-        && (!hasKnownDirectories(listing)
-            || streamChangedDirectories(listing, currentSums)
-                .anyMatch(
-                    directory ->
-                        isLost(listing.workerId(), startMillis, directory)
-                            || !listChangedFileMounts(listing, startMillis, directory).isEmpty()));
-  }
-
-  /** Any further path is the target of a link. */
-  private static boolean hasKnownDirectories(SourceIdentity.Listing listing) {
-    return listing.paths().size() == 1 && !listing.nameSumsByDirectory().isEmpty();
-  }
-
-  private static Stream<String> streamChangedDirectories(
-      SourceIdentity.Listing listing, Map<String, Long> currentSums) {
-    return listing.nameSumsByDirectory().entrySet().stream()
-        .filter(entry -> !entry.getValue().equals(currentSums.get(entry.getKey())))
-        .map(Map.Entry::getKey);
+  private boolean isAbsent(SourceIdentity.Listing listing, long startMillis, String disk) {
+    WorkerEntry worker = workers.findWorker(listing.workerId());
+    DiskIdentity identity = worker == null ? null : worker.registration().disks();
+    long mountId = identity == null ? 0 : identity.identifyMount(disk);
+    boolean mounted =
+        mountId != 0
+            && mountId == Objects.requireNonNull(listing.partsByDisk().get(disk)).mountId();
+    return hasChange(
+        listing.workerId(),
+        startMillis,
+        change ->
+            coversDisk(change, disk) && !(mounted && change.cause() == DiskChange.Cause.MOUNT));
   }
 
   /**
-   * Returns the changed mount points in {@code directory} that may be files, because {@code
-   * listing} has no directory at or below them.
+   * As {@link #hasLostParts}, unless each affected disk again has the names of its parts. A link
+   * may be lost with another disk than its target, so any loss affects a listing with links.
    */
-  private List<String> listChangedFileMounts(
-      SourceIdentity.Listing listing, long startMillis, String directory) {
-    Path parent = Path.of(directory).normalize();
-    WorkerEntry worker = workers.findWorker(listing.workerId());
-    if (worker == null) {
-      return List.of();
+  boolean lacksLostParts(
+      SourceIdentity.Listing listing, long startMillis, Map<String, DiskParts> currentDisks) {
+    Map<String, DiskParts> disks = listing.partsByDisk();
+    if (listing.paths().size() != 1 || disks.isEmpty()) {
+      return hasLostParts(listing, startMillis);
     }
-    return listChanges(worker, Long.MAX_VALUE).stream()
-        .filter(change -> change.timeMillis() >= startMillis)
-        .map(change -> Path.of(change.path()))
-        .filter(mountPoint -> parent.equals(mountPoint.getParent()))
-        .map(mountPoint -> directory + mountPoint.getFileName())
-        .filter(
-            path ->
-                listing.nameSumsByDirectory().keySet().stream()
-                    .noneMatch(other -> other.startsWith(path + "/")))
-        .distinct()
-        .toList();
+    Path input = Path.of(listing.paths().getFirst());
+    for (Map.Entry<String, DiskParts> entry : disks.entrySet()) {
+      String disk = entry.getKey();
+      DiskParts current = currentDisks.get(disk);
+      // A new mount hides parts of the disk that has its mount point.
+      Predicate<DiskChange> affectsDisk =
+          change ->
+              change.affectsPath(input)
+                  && (coversDisk(change, disk)
+                      || disk.equals(DiskParts.findDisk(disks.keySet(), change.path())));
+      if ((current == null || current.nameSum() != entry.getValue().nameSum())
+          && hasChange(listing.workerId(), startMillis, affectsDisk)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Returns whether a changed mount point is at or above {@code directory}. */
-  private boolean isLost(String workerId, long startMillis, String directory) {
-    Path path = Path.of(directory).normalize();
-    return hasChange(
-        workerId,
-        startMillis,
-        change -> path.startsWith(change.path()) && change.affectsPath(path));
+  /**
+   * Returns a lost disk of {@code listing} in whose place {@code current} may have files that the
+   * mount was hiding, or null. Such files predate the listing, unlike restored or corrected parts.
+   */
+  @Nullable String findDiskWithExposedFiles(
+      SourceIdentity.Listing listing, long startMillis, SourceIdentity.Listing current) {
+    for (Map.Entry<String, DiskParts> entry : listing.partsByDisk().entrySet()) {
+      String disk = entry.getKey();
+      String currentDisk = DiskParts.findDisk(current.partsByDisk().keySet(), disk);
+      DiskParts parts = current.partsByDisk().get(currentDisk);
+      if (parts != null
+          && parts.mountId() != entry.getValue().mountId()
+          && parts.oldestChangeMillis() < entry.getValue().listingMillis()
+          && !parts.matchesMountAndNames(listing.partsByDisk().get(currentDisk))
+          && !current.digest().matchesFiles(listing.digest())
+          && hasChange(listing.workerId(), startMillis, change -> coversDisk(change, disk))) {
+        return disk;
+      }
+    }
+    return null;
+  }
+
+  private static boolean coversDisk(DiskChange change, String disk) {
+    Path path = Path.of(disk);
+    return path.startsWith(change.path()) && change.affectsPath(path);
   }
 
   private boolean hasChange(String workerId, long startMillis, Predicate<DiskChange> isRelevant) {
@@ -122,6 +131,16 @@ public final class PartLossTable {
         || listChanges(worker, Long.MAX_VALUE).stream()
             .filter(change -> change.timeMillis() >= startMillis)
             .anyMatch(isRelevant);
+  }
+
+  /** Keeps the removal of {@code worker}, which joins again with {@code directoryId}. */
+  void retainRemoval(WorkerEntry worker, long directoryId, LogTime time) {
+    DiskChange.Cause cause =
+        directoryId == worker.registration().directoryId()
+            ? DiskChange.Cause.MOUNT
+            : DiskChange.Cause.EMPTY_DIRECTORY;
+    changesByWorkerId.put(
+        worker.getId(), List.of(new DiskChange(cause, "/", List.of(), time.wallMillis())));
   }
 
   void retainLoss(WorkerEntry worker, LogTime time) {

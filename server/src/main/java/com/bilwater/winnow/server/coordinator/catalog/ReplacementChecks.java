@@ -173,13 +173,22 @@ final class ReplacementChecks {
   }
 
   private static @Nullable Reason compareParts(Input earlier, Input current, PartLossTable losses) {
-    List<SourceIdentity.Listing> lostListings = listLostListings(earlier, current, losses);
     // A separate directory needs no lost worker. In the same tree, a new export cannot be
     // distinguished from the remaining parts under new names.
-    if (lostListings.size() < earlier.source().minCopyCount()
-        || earlier.source().partNameSum() == current.source().partNameSum()
-        || !(containsInput(earlier, current) || containsInput(current, earlier))) {
+    if (!containsInput(earlier, current) && !containsInput(current, earlier)) {
       return null;
+    }
+    Map<String, SourceIdentity.Listing> currentListings = new HashMap<>();
+    current
+        .source()
+        .listings()
+        .forEach(listing -> currentListings.put(listing.workerId(), listing));
+    Reason exposure = findExposedFiles(earlier, currentListings, losses);
+    List<SourceIdentity.Listing> lostListings = listLostListings(earlier, currentListings, losses);
+    if (exposure != null
+        || lostListings.size() < earlier.source().minCopyCount()
+        || earlier.source().partNameSum() == current.source().partNameSum()) {
+      return exposure;
     }
     Map<Integer, Long> earlierCounts = countPartHashes(earlier);
     Map<Integer, Long> currentCounts = countPartHashes(current);
@@ -225,19 +234,39 @@ final class ReplacementChecks {
     return null;
   }
 
+  private static @Nullable Reason findExposedFiles(
+      Input earlier, Map<String, SourceIdentity.Listing> currentListings, PartLossTable losses) {
+    for (SourceIdentity.Listing listing : earlier.source().listings()) {
+      SourceIdentity.Listing current = currentListings.get(listing.workerId());
+      String disk =
+          current == null
+              ? null
+              : losses.findDiskWithExposedFiles(listing, earlier.startTime().wallMillis(), current);
+      if (disk != null) {
+        return new Reason(
+            ErrorCode.INPUT_INCOMPLETE,
+            ("Worker %s has lost the mount at %s, from which job %d of this request id read parts,"
+                    + " and the files in their place may be older ones that it was hiding. Mount it"
+                    + " again, pass the exact --min-records of a complete main input, or use a new"
+                    + " request id")
+                .formatted(listing.workerId(), disk, earlier.jobId()));
+      }
+    }
+    return null;
+  }
+
   /** Omits a worker whose files were also listed by one of its machine that has lost none. */
   private static List<SourceIdentity.Listing> listLostListings(
-      Input earlier, Input current, PartLossTable losses) {
+      Input earlier, Map<String, SourceIdentity.Listing> currentListings, PartLossTable losses) {
     record MachineFiles(@Nullable String machineId, FileSetDigest digest) {}
     List<SourceIdentity.Listing> lostListings = new ArrayList<>();
     Set<MachineFiles> intactFiles = new HashSet<>();
-    Map<String, Map<String, Long>> sumsByWorkerId = new HashMap<>();
-    for (SourceIdentity.Listing listing : current.source().listings()) {
-      sumsByWorkerId.put(listing.workerId(), listing.nameSumsByDirectory());
-    }
     for (SourceIdentity.Listing listing : earlier.source().listings()) {
-      Map<String, Long> currentSums = sumsByWorkerId.getOrDefault(listing.workerId(), Map.of());
-      if (losses.lacksLostParts(listing, earlier.startTime().wallMillis(), currentSums)) {
+      SourceIdentity.Listing current = currentListings.get(listing.workerId());
+      if (losses.lacksLostParts(
+          listing,
+          earlier.startTime().wallMillis(),
+          current == null ? Map.of() : current.partsByDisk())) {
         lostListings.add(listing);
       } else if (listing.machineId() != null) {
         intactFiles.add(new MachineFiles(listing.machineId(), listing.digest()));

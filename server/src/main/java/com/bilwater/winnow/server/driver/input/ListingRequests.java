@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.Holder;
 import com.bilwater.winnow.protocol.message.ListingMessage;
@@ -57,7 +58,8 @@ final class ListingRequests {
         WorkerState worker,
         List<InputFile> files,
         @Nullable MarkerIdentity marker,
-        List<String> linkTargets);
+        List<String> linkTargets,
+        Map<String, DiskParts> partsByDisk);
   }
 
   /** A worker that has not listed its parts. */
@@ -271,7 +273,12 @@ final class ListingRequests {
     if (answer.listing() != null) {
       FileListing listing = RecordCodec.decode(FileListing.class, answer.listing());
       if (listing.mountVersion() == worker.getInfo().mountVersion()) {
-        finishRequest(worker, listing.decompressFiles(), listing.marker(), listing.linkTargets());
+        finishRequest(
+            worker,
+            listing.decompressFiles(),
+            listing.marker(),
+            listing.linkTargets(),
+            listing.partsByDisk());
       } else {
         // The view lacks the disk changes that may have preceded this listing.
         request.nextCallMillis = context.getTimeMillis() + CALL_RETRY_MILLIS;
@@ -282,7 +289,7 @@ final class ListingRequests {
     } else if (failure == null) {
       request.maxByteCount = Math.max(request.maxByteCount, answer.byteCount());
     } else if (failure.code() == ErrorCode.INPUT_NOT_FOUND) {
-      finishRequest(worker, List.of(), null, List.of());
+      finishRequest(worker, List.of(), null, List.of(), Map.of());
     } else {
       recordFailure(worker, request, failure);
     }
@@ -293,12 +300,13 @@ final class ListingRequests {
       WorkerState worker,
       List<InputFile> files,
       @Nullable MarkerIdentity marker,
-      List<String> linkTargets) {
+      List<String> linkTargets,
+      Map<String, DiskParts> partsByDisk) {
     requests.remove(worker);
     if (!query.work().reload()) {
       context.recordProgress();
     }
-    consumer.addParts(worker, files, marker, linkTargets);
+    consumer.addParts(worker, files, marker, linkTargets, partsByDisk);
   }
 
   /** Retries as often and for as long as a task would. */

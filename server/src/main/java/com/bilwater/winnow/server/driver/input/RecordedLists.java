@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.protocol.message.DiskParts;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,5 +18,8 @@ record RecordedLists(Map<String, WorkerList> listsByWorkerId) {
   record Name(String location) {}
 
   record WorkerList(
-      List<InputFile> files, @Nullable MarkerIdentity marker, List<String> linkTargets) {}
+      List<InputFile> files,
+      @Nullable MarkerIdentity marker,
+      List<String> linkTargets,
+      Map<String, DiskParts> partsByDisk) {}
 }

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
@@ -84,6 +85,7 @@ final class WorkerPartListing {
   private final Set<WorkerState> skippedWorkers = new LinkedHashSet<>();
   private final Set<String> unprovenWorkerIds = new TreeSet<>();
   private final Map<String, RecordedLists.WorkerList> recordedLists = new TreeMap<>();
+  private final Map<String, Map<String, DiskParts>> disksByWorkerId = new HashMap<>();
   private long recordedListingBytes;
   private @Nullable CopyComparison comparison;
   private @Nullable SourceIdentity identity;
@@ -137,7 +139,11 @@ final class WorkerPartListing {
       WorkerState worker,
       List<InputFile> files,
       @Nullable MarkerIdentity marker,
-      List<String> linkTargets) {
+      List<String> linkTargets,
+      Map<String, DiskParts> partsByDisk) {
+    if (!partsByDisk.isEmpty()) {
+      disksByWorkerId.put(worker.getInfo().id(), partsByDisk);
+    }
     table.addFiles(worker, files, marker);
     evidence.addList(worker.getInfo().id(), worker.getInfo().diskChanges(), files, linkTargets);
     markers.addWorkerMarker(worker.getInfo(), marker);
@@ -146,7 +152,8 @@ final class WorkerPartListing {
       recordedListingBytes += InputFile.getListingBytes(files);
       if (recordedListingBytes <= RecordedLists.MAX_LISTING_BYTES) {
         recordedLists.put(
-            worker.getInfo().id(), new RecordedLists.WorkerList(files, marker, linkTargets));
+            worker.getInfo().id(),
+            new RecordedLists.WorkerList(files, marker, linkTargets, partsByDisk));
       }
     }
   }
@@ -175,7 +182,8 @@ final class WorkerPartListing {
           && workers.isMember(worker)
           && !isProvenRedundant(worker)
           && evidence.isLoggedList(worker.getInfo().id(), list.files())) {
-        requests.finishRequest(worker, list.files(), list.marker(), list.linkTargets());
+        requests.finishRequest(
+            worker, list.files(), list.marker(), list.linkTargets(), list.partsByDisk());
         added = true;
       }
     }
@@ -286,7 +294,6 @@ final class WorkerPartListing {
     Map<String, FileSetDigest> digestsByWorkerId = new TreeMap<>();
     int minCopyCount = Integer.MAX_VALUE;
     Map<String, List<Integer>> nameHashesByWorkerId = new HashMap<>();
-    Map<String, List<InputFile>> filesByWorkerId = new HashMap<>();
     Map<String, String> machineIdsByWorkerId = new HashMap<>();
     long partNameSum = 0;
     for (SourcePart part : parts) {
@@ -301,9 +308,6 @@ final class WorkerPartListing {
       for (WorkerState holder : part.holders()) {
         WorkerInfo worker = holder.getInfo();
         machineIdsByWorkerId.put(worker.id(), worker.machineId());
-        if (parts.size() <= SourceIdentity.MAX_HASHED_PART_COUNT) {
-          filesByWorkerId.computeIfAbsent(worker.id(), _ -> new ArrayList<>()).add(part.file());
-        }
       }
       minCopyCount = Math.min(minCopyCount, part.holders().size());
       // The workers of one machine usually see the same file.
@@ -329,8 +333,7 @@ final class WorkerPartListing {
                         entry.getValue(),
                         evidence.listPaths(entry.getKey()),
                         nameHashesByWorkerId.getOrDefault(entry.getKey(), List.of()),
-                        SourceIdentity.sumNamesByDirectory(
-                            filesByWorkerId.getOrDefault(entry.getKey(), List.of())),
+                        disksByWorkerId.getOrDefault(entry.getKey(), Map.of()),
                         machineIdsByWorkerId.get(entry.getKey())))
             .toList(),
         false,

@@ -12,7 +12,6 @@ import com.bilwater.winnow.core.memory.HeapUse;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
-import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.runtime.NodeRuntime;
@@ -24,13 +23,12 @@ import com.bilwater.winnow.stores.source.InputStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs one worker's listing tasks, and bounds the heap that they take together. The drivers of all
@@ -89,15 +87,22 @@ final class InputLister {
         maxBytes -> {
           TableStore tables = new TableStore(store, request.selection());
           List<InputFile> files = tables.listFiles(request.location(), maxBytes);
-          long changeMillis = request.partKeysRequired() ? ChangeTimes.findLatestMillis(files) : 0;
+          long schemaDigest = TableSnapshot.computeSchemaDigest(tables.getSnapshot());
+          if (!request.partKeysRequired()) {
+            return new TaskMessage.InputDigest(
+                FileSetDigest.ofFiles(addChangeTimes(files)),
+                new long[0],
+                NodeRuntime.getCurrent().getWallTimeMillis(),
+                schemaDigest);
+          }
+          long changeMillis = ChangeTimes.findLatestMillis(files);
+          DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().identity());
           return new TaskMessage.InputDigest(
-              FileSetDigest.ofFiles(files.stream().map(ChangeTimes::addToVersion).toList()),
-              request.partKeysRequired()
-                  ? files.stream().mapToLong(FileSetDigest::computePartKey).toArray()
-                  : new long[0],
+              FileSetDigest.ofFiles(collector.addFiles(files, true)),
+              files.stream().mapToLong(FileSetDigest::computePartKey).toArray(),
               NodeRuntime.getCurrent().getWallTimeMillis() - changeMillis,
-              TableSnapshot.computeSchemaDigest(tables.getSnapshot()),
-              request.partKeysRequired() ? SourceIdentity.sumNamesByDirectory(files) : Map.of());
+              schemaDigest,
+              collector.getPartsByDisk());
         });
   }
 
@@ -161,12 +166,13 @@ final class InputLister {
         FileListing.class,
         work.location().startsWith(WorkerPartMode.SCHEME)
             ? listWorkerParts(work, maxListingBytes)
-            : listFiles(work, maxListingBytes, _ -> {}));
+            : listFiles(work, maxListingBytes, InputLister::addChangeTimes));
   }
 
   /** Also says which disks the listing has seen, because an absent path may be on a lost one. */
   private FileListing listWorkerParts(TaskWork.ListInput work, long maxListingBytes) {
     int mountVersion = disks.refreshMounts();
+    DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().identity());
     PathCover linkTargets = new PathCover(MAX_LINK_TARGET_COUNT);
     CallTarget target = new CallTarget(work.location());
     BiConsumer<Path, Path> linkListener =
@@ -186,7 +192,10 @@ final class InputLister {
                       listFiles(
                           work,
                           maxListingBytes,
-                          files -> disks.recordParts(files, linkTargets.listPaths())));
+                          files -> {
+                            disks.recordParts(files, linkTargets.listPaths());
+                            return collector.addFiles(files, !linkTargets.listPaths().isEmpty());
+                          }));
     } catch (WinnowException failure) {
       if (failure.getCode() != ErrorCode.INPUT_NOT_FOUND) {
         throw failure;
@@ -195,11 +204,19 @@ final class InputLister {
     }
     // A change during the listing makes the driver discard it.
     return listing.withDisks(
-        linkTargets.listPaths(), disks.refreshMounts() == mountVersion ? mountVersion : -1);
+        linkTargets.listPaths(),
+        disks.refreshMounts() == mountVersion ? mountVersion : -1,
+        collector.getPartsByDisk());
+  }
+
+  private static List<InputFile> addChangeTimes(List<InputFile> files) {
+    return files.stream().map(ChangeTimes::addToVersion).toList();
   }
 
   private FileListing listFiles(
-      TaskWork.ListInput work, long maxListingBytes, Consumer<List<InputFile>> fileListener) {
+      TaskWork.ListInput work,
+      long maxListingBytes,
+      UnaryOperator<List<InputFile>> changeTimeReader) {
     TableStore tables = new TableStore(store, work.selection());
     ExportLister.Export export =
         ScopedValue.where(TableFormats.RELOAD, work.reload())
@@ -207,8 +224,7 @@ final class InputLister {
                 () ->
                     ExportLister.listExport(
                         tables, work.location(), maxListingBytes, work.requirement()));
-    fileListener.accept(export.files());
-    List<InputFile> files = export.files().stream().map(ChangeTimes::addToVersion).toList();
+    List<InputFile> files = changeTimeReader.apply(export.files());
     if (work.changeTimeSum() != null
         && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))) {
       throw new WinnowException(

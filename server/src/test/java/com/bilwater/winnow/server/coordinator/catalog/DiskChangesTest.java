@@ -2,13 +2,13 @@ package com.bilwater.winnow.server.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -20,20 +20,22 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskChangesTest {
   private static final DiskIdentity DISKS = createDisks(5, "/data", 7);
 
   private final Catalog catalog = new Catalog();
   private long incarnation;
+  private long changeMillis;
 
   @Test
   void recordsNothingForANewWorkerOrARestart() {
@@ -141,67 +143,61 @@ class DiskChangesTest {
 
   @Test
   void explainsNoMissingPartOfAnotherDisk() {
-    var intact = new DiskIdentity.Mount("/data/disk2", 6, false);
-    registerWorker(
-        1,
-        9,
-        new DiskIdentity(
-            5,
-            Map.of(
-                "/data/disk1",
-                new DiskIdentity.Mount("/data/disk1", 7, false),
-                "/data/disk2",
-                intact)));
-    registerWorker(
-        1,
-        9,
-        new DiskIdentity(
-            5,
-            Map.of(
-                "/data/disk1",
-                new DiskIdentity.Mount("/data/disk1", 8, false),
-                "/data/disk2",
-                intact)));
-    Map<String, Long> recorded = Map.of("/data/", 1L, "/data/disk1/", 3L, "/data/disk2/", 2L);
-    List<String> paths = List.of("/data");
+    registerMounts(Map.of("/data/disk1", 7L, "/data/disk2", 6L));
+    var recorded = listParts("/data/a", "/data/disk1/b", "/data/disk2/c", "/data/disk2/d");
+    registerMounts(Map.of("/data/disk1", 8L, "/data/disk2", 6L));
 
-    assertThat(explainsSums(paths, recorded, Map.of("/data/", 1L, "/data/disk2/", 2L))).isTrue();
-    assertThat(explainsSums(paths, recorded, Map.of("/data/", 1L, "/data/disk2/", 1L))).isFalse();
-    assertThat(explainsSums(paths, recorded, Map.of("/data/disk2/", 2L))).isFalse();
-    // The lost disk has returned.
-    assertThat(
-            explainsSums(
-                paths, recorded, Map.of("/data/", 1L, "/data/disk1/", 3L, "/data/disk2/", 1L)))
-        .isFalse();
-    assertThat(
-            explainsSums(
-                paths, recorded, Map.of("/data/", 1L, "/data/disk1/", 2L, "/data/disk2/", 2L)))
-        .isFalse();
-    // The input's only subdirectory contains both mounts.
-    assertThat(explainsSums(List.of("/"), recorded, Map.of("/data/", 1L, "/data/disk2/", 1L)))
-        .isFalse();
+    assertThat(explainsParts(recorded, "/data/a", "/data/disk2/c", "/data/disk2/d")).isTrue();
+    assertThat(explainsParts(recorded, "/data/a", "/data/disk2/c")).isFalse();
+    assertThat(explainsParts(recorded, "/data/a")).isFalse();
+    assertThat(explainsParts(recorded, "/data/disk2/c", "/data/disk2/d")).isFalse();
   }
 
   @Test
-  void explainsOnlyWholeDirectoriesOfAWorkerThatHasRejoined() {
-    registerWorker(1, 9, DISKS);
-    applyRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
-    registerWorker(2, 0, DISKS);
-    Map<String, Long> recorded = Map.of("/data/", 2L);
+  void explainsNoMissingPartOfADiskThatHasReturned() {
+    registerMounts(Map.of("/data/disk1", 7L));
+    var recorded = listParts("/data/a", "/data/disk1/b", "/data/disk1/c");
+    registerMounts(Map.of());
+    assertThat(explainsParts(recorded, "/data/a")).isTrue();
 
-    assertThat(explainsSums(List.of("/data"), recorded, Map.of())).isTrue();
-    assertThat(explainsSums(List.of("/data"), recorded, Map.of("/data/", 1L))).isFalse();
+    registerMounts(Map.of("/data/disk1", 7L));
+
+    assertThat(explainsParts(recorded, "/data/disk1/b", "/data/disk1/c")).isFalse();
+    assertThat(explainsParts(recorded, "/data/a", "/data/disk1/b")).isFalse();
+    assertThat(explainsParts(recorded, "/data/a")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void explainsOnlyTheWholeDisksOfAWorkerThatHasRejoinedWithAnotherDirectory(
+      long directoryId, boolean expected) {
+    registerMounts(Map.of());
+    var recorded = listParts("/data/a", "/data/other/b");
+    applyRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
+    registerWorker(directoryId, 0, getDisks());
+
+    assertThat(explainsParts(recorded)).isEqualTo(expected);
+    assertThat(explainsParts(recorded, "/data/a")).isFalse();
+  }
+
+  @Test
+  void explainsOnlyTheLossOfAllPartsOfAnEarlierRelease() {
+    registerMounts(Map.of("/data/disk1", 7L));
+    registerMounts(Map.of());
+    var recorded = new SourceIdentity.Listing("a", FileSetDigest.EMPTY);
+
+    assertThat(explainsParts(recorded)).isTrue();
+    assertThat(explainsParts(recorded, "/data/a")).isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({"/data/b, ACCEPTED", "/data/a, REFUSED"})
   void acceptsAReplacementWithoutAPartOnlyIfItsDiskWasNotLost(
       String deletedPart, JobState expected) {
-    registerWorker(
-        1, 9, new DiskIdentity(5, Map.of("/data/a", new DiskIdentity.Mount("/data/a", 7, false))));
+    registerMounts(Map.of("/data/a", 7L));
     acceptParts("first", List.of("/data/a", "/data/b"));
-    registerWorker(
-        1, 9, new DiskIdentity(5, Map.of("/data/a", new DiskIdentity.Mount("/data/a", 8, false))));
+    registerMounts(Map.of("/data/a", 8L));
+    changeMillis = incarnation;
     applyRecord(new CatalogRecord.ConfirmWorkers());
 
     JobEntry replacement =
@@ -213,33 +209,84 @@ class DiskChangesTest {
   @ParameterizedTest
   @CsvSource({"/data/a", "/data/other/a"})
   void refusesAReplacementWithoutAnUnmountedPartFile(String mountedPart) {
-    registerFileMount(mountedPart, mountedPart);
+    registerMounts(Map.of(mountedPart, 7L));
     acceptFiles("first", List.of(mountedPart, "/data/b"));
-    registerFileMount(mountedPart, "/");
+    registerMounts(Map.of());
 
     assertThat(acceptFiles("second", List.of("/data/b")).getState()).isEqualTo(JobState.REFUSED);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/data/a, /data/a, false, REFUSED",
+    "/data/a, /data/a, true, ACCEPTED",
+    "/data/disk, /data/disk/a, false, REFUSED",
+    "/data/disk, /data/disk/a, true, ACCEPTED",
+    "/data, /data/a, false, REFUSED",
+    "/data, /data/a, true, ACCEPTED"
+  })
+  void acceptsAFileInPlaceOfAnUnmountedPartOnlyIfItWasWrittenLater(
+      String mountPoint, String part, boolean writtenLater, JobState expected) {
+    registerMounts(Map.of(mountPoint, 7L));
+    acceptFiles("first", List.of(part));
+    registerMounts(Map.of());
+    changeMillis = writtenLater ? incarnation : -1;
+
+    assertThat(acceptFiles("second", List.of(part)).getState()).isEqualTo(expected);
+  }
+
+  @Test
+  void acceptsACorrectionBesideOldPartsOnADiskThatHasReturned() {
+    registerMounts(Map.of("/data", 7L));
+    acceptFiles("first", List.of("/data/a", "/data/b"));
+    registerMounts(Map.of());
+    registerMounts(Map.of("/data", 7L));
+    changeMillis = -1;
+
+    assertThat(acceptFiles("second", List.of("/data/a", "/data/b")).getState())
+        .isEqualTo(JobState.ACCEPTED);
+  }
+
   @Test
   void explainsOnlyTheUnmountedPartFileOfADirectory() {
-    registerFileMount("/data/a", "/data/a");
-    registerFileMount("/data/a", "/");
-    List<String> paths = List.of("/data");
-    Map<String, Long> recorded = sumNames(List.of("/data/a", "/data/b"));
+    registerMounts(Map.of("/data/a", 7L));
+    var recorded = listParts("/data/a", "/data/b");
+    registerMounts(Map.of());
 
-    assertThat(explainsSums(paths, recorded, sumNames(List.of("/data/b")))).isTrue();
-    assertThat(explainsSums(paths, recorded, sumNames(List.of("/data/a")))).isFalse();
-    assertThat(explainsSums(paths, recorded, Map.of())).isFalse();
+    assertThat(explainsParts(recorded, "/data/b")).isTrue();
+    assertThat(explainsParts(recorded, "/data/a")).isFalse();
+    assertThat(explainsParts(recorded, "/data/a", "/data/b")).isFalse();
+    assertThat(explainsParts(recorded)).isFalse();
   }
 
-  private void registerFileMount(String path, String mountPoint) {
-    var mount = new DiskIdentity.Mount(mountPoint, mountPoint.length(), false);
-    registerWorker(1, 9, new DiskIdentity(5, Map.of(path, mount)));
+  /** The input root /data is on the root file system, unless it is a mount point. */
+  private void registerMounts(Map<String, Long> birthMillisByMountPoint) {
+    Map<String, DiskIdentity.Mount> mounts = new HashMap<>();
+    mounts.put("/data", new DiskIdentity.Mount("/", 3, true));
+    birthMillisByMountPoint.forEach(
+        (path, birthMillis) -> mounts.put(path, new DiskIdentity.Mount(path, birthMillis, false)));
+    registerWorker(1, 9, new DiskIdentity(5, mounts));
   }
 
-  private static Map<String, Long> sumNames(List<String> paths) {
-    return SourceIdentity.sumNamesByDirectory(
-        paths.stream().map(path -> new InputFile(path, 1, "")).toList());
+  private DiskIdentity getDisks() {
+    return catalog.getWorkers().findWorker("a").registration().disks();
+  }
+
+  private SourceIdentity.Listing listParts(String... paths) {
+    Map<String, DiskParts> partsByDisk = new HashMap<>();
+    for (String path : paths) {
+      partsByDisk.merge(
+          getDisks().findDisk(path),
+          new DiskParts(getDisks().identifyMount(path), path.hashCode(), changeMillis, incarnation),
+          DiskParts::addParts);
+    }
+    return new SourceIdentity.Listing(
+        "a",
+        new FileSetDigest(paths.length, List.of(paths).hashCode(), changeMillis),
+        List.of("/data"),
+        Stream.of(paths).map(String::hashCode).toList(),
+        partsByDisk,
+        "machine");
   }
 
   /** Replaces the latest job with one that lists one part in each of {@code directories}. */
@@ -256,14 +303,7 @@ class DiskChangesTest {
     applyRecord(new CatalogRecord.SubmitJob(request, 1, null, null));
     JobLease lease = new JobLease(catalog.getLastJobId(), 1);
     applyRecord(new CatalogRecord.AssignDriver(lease, new WorkerProcess("a", 1), "assigned"));
-    var listing =
-        new SourceIdentity.Listing(
-            "a",
-            FileSetDigest.EMPTY,
-            List.of("/data"),
-            paths.stream().map(String::hashCode).toList(),
-            sumNames(paths),
-            "machine");
+    var listing = listParts(paths.toArray(String[]::new));
     var source = new SourceIdentity(List.of(listing), false, 1, Set.of(), 0, paths.hashCode());
     CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(lease);
     applyRecord(
@@ -280,25 +320,27 @@ class DiskChangesTest {
     return catalog.getJob(lease.jobId());
   }
 
-  private boolean explainsSums(
-      List<String> paths, Map<String, Long> recordedSums, Map<String, Long> currentSums) {
-    var listing =
-        new SourceIdentity.Listing(
-            "a", FileSetDigest.EMPTY, paths, List.of(), recordedSums, "machine");
-    return catalog.getPartLosses().explainsMissingParts(listing, 0, currentSums);
+  private boolean explainsParts(SourceIdentity.Listing recorded, String... currentPaths) {
+    return catalog
+        .getPartLosses()
+        .explainsMissingParts(recorded, 0, listParts(currentPaths).partsByDisk());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A listing does not tell which parts a link leads to",
-      withExceptions = AssertionError.class)
   void explainsNoMissingPartBehindALinkToAnotherDisk() {
-    registerWorker(1, 9, DISKS);
-    registerWorker(1, 9, createDisks(5, "/data", 8));
-    List<String> paths = List.of("/input", "/data/edges", "/intact/edges");
-    Map<String, Long> recorded = Map.of("/input/disk1/", 3L, "/input/disk2/", 2L);
+    registerMounts(Map.of("/data/disk1", 7L, "/data/disk2", 6L));
+    var recorded =
+        new SourceIdentity.Listing(
+            "a",
+            FileSetDigest.EMPTY,
+            List.of("/input", "/data/disk1", "/data/disk2"),
+            List.of(),
+            listParts("/data/disk1/a", "/data/disk2/b", "/data/disk2/c").partsByDisk(),
+            "machine");
+    registerMounts(Map.of("/data/disk2", 6L));
 
-    assertThat(explainsSums(paths, recorded, Map.of("/input/disk2/", 1L))).isFalse();
+    assertThat(explainsParts(recorded, "/data/disk2/b", "/data/disk2/c")).isTrue();
+    assertThat(explainsParts(recorded, "/data/disk2/b")).isFalse();
   }
 
   private boolean hasLostParts(String... paths) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.WorkerPartMode;
-import com.bilwater.winnow.protocol.message.SourceIdentity;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,8 +33,6 @@ class PartHashTest {
   @Test
   void omitsAnEmptyFile() {
     assertThat(hashPart(0, WorkerPartMode.VERIFY)).isEmpty();
-    assertThat(SourceIdentity.sumNamesByDirectory(List.of(new InputFile("/input/part.csv", 0, ""))))
-        .isEmpty();
   }
 
   private static List<Long> hashDistinctPart(String version) {

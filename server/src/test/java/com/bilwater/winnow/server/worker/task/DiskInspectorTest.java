@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -147,6 +150,49 @@ class DiskInspectorTest {
 
       assertThat(listing.linkTargets()).containsExactly(directory + "/disk/edges");
       assertThat(listing.mountVersion()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void groupsTheNonEmptyPartsByTheDisksOfTheirRealPaths() throws IOException {
+    Path input = Files.createDirectory(directory.resolve("input"));
+    for (String name : List.of("disk1", "disk2", "disk3")) {
+      Files.createDirectory(directory.resolve(name));
+      mountDisk(name, "ext4");
+    }
+    mountDisk("input/mounted.csv", "ext4");
+    Files.createSymbolicLink(input.resolve("linked"), directory.resolve("disk1"));
+    Files.createSymbolicLink(input.resolve("linked.csv"), directory.resolve("disk2/part.csv"));
+    Files.createSymbolicLink(
+        input.resolve("empty.csv"), Files.createFile(directory.resolve("disk3/part.csv")));
+    for (String name :
+        List.of(
+            "disk1/a.csv", "disk1/b.csv", "disk2/part.csv", "input/mounted.csv", "input/c.csv")) {
+      Files.writeString(directory.resolve(name), "1,2\n");
+    }
+    startWorker(directory);
+    String location = "worker://" + input;
+    var work = new TaskWork.ListInput(location, 10_000, null, null, false, FileSelection.ALL);
+    try (var calls = new InputCallExecutor(1, 0)) {
+      var lister =
+          new InputLister(InputStores.createUnrestricted(Map.of()), calls, inspector, 64 << 20);
+
+      for (Map<String, DiskParts> partsByDisk :
+          List.of(
+              RecordCodec.decode(FileListing.class, lister.listInput(work, () -> false))
+                  .partsByDisk(),
+              lister.digestInput(new TaskMessage.DigestInput(location, true)).partsByDisk())) {
+        assertThat(partsByDisk)
+            .containsOnlyKeys(
+                directory.toString(),
+                directory + "/disk1",
+                directory + "/disk2",
+                input + "/mounted.csv");
+        assertThat(partsByDisk.get(directory + "/disk1").nameSum())
+            .isEqualTo(
+                MarkerIdentity.hashText(input + "/linked/a.csv")
+                    + MarkerIdentity.hashText(input + "/linked/b.csv"));
+      }
     }
   }
 
