@@ -7,6 +7,8 @@ import com.bilwater.winnow.cli.output.BatchOutput;
 import com.bilwater.winnow.cli.output.JobOutcome;
 import com.bilwater.winnow.client.JobReplacement;
 import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.BatchRun;
@@ -84,7 +86,14 @@ final class BatchJob {
       }
       return new JobOutcome(spec, status, null);
     } catch (IOException | UncheckedIOException | WinnowException e) {
-      return new JobOutcome(spec, lastStatus, Failures.getReason(e));
+      Reason error = Failures.getReason(e);
+      return new JobOutcome(
+          spec,
+          lastStatus,
+          error,
+          earlierJob != null && error.code() == ErrorCode.REQUEST_ID_CONFLICT
+              ? earlierJob.id()
+              : null);
     }
   }
 

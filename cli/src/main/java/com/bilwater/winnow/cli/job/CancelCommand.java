@@ -11,7 +11,10 @@ import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,9 +56,13 @@ public final class CancelCommand implements Callable<Integer> {
   /** Repeats until none is active, because a client that declared no run may keep submitting. */
   private static List<JobStatus> cancelJobs(WinnowClient client, String requestId)
       throws InterruptedException {
+    // A pending replacement has an empty request id, and is no longer listed once it has ended.
+    Set<String> replacementIds = new LinkedHashSet<>();
+    addPendingReplacements(client.listJobs(requestId), replacementIds);
     client.cancelBatch(requestId);
     while (true) {
-      List<JobStatus> jobs = client.listJobs(requestId);
+      List<JobStatus> jobs = new ArrayList<>(client.listJobs(requestId));
+      addPendingReplacements(jobs, replacementIds);
       if (jobs.isEmpty()
           && client.listBatches().stream().noneMatch(batch -> batch.id().equals(requestId))) {
         throw new WinnowException(
@@ -67,11 +74,19 @@ public final class CancelCommand implements Callable<Integer> {
               .filter(job -> !job.state().isTerminal() && job.state() != JobState.EXPORTING)
               .toList();
       if (activeJobs.isEmpty()) {
+        jobs.forEach(job -> replacementIds.remove(job.id()));
+        for (String replacementId : replacementIds) {
+          jobs.add(client.getJob(replacementId));
+        }
         return jobs;
       }
       for (JobStatus job : activeJobs) {
         client.cancelJob(job.id());
       }
     }
+  }
+
+  private static void addPendingReplacements(List<JobStatus> jobs, Set<String> jobIds) {
+    jobs.stream().filter(job -> job.requestId().isEmpty()).map(JobStatus::id).forEach(jobIds::add);
   }
 }

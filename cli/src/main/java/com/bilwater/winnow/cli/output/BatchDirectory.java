@@ -42,6 +42,11 @@ public final class BatchDirectory implements BatchOutput {
   private final Map<String, String> versionsByFile = new ConcurrentHashMap<>();
   private final Map<String, List<OutputManifest.Table>> tablesByJobName = new HashMap<>();
 
+  private final Map<String, String> earlierJobIdsByName = new HashMap<>();
+
+  /** The files that this batch has moved to {@code _previous}, the primary table first. */
+  private final Map<String, List<Path>> savedFilesByJobName = new ConcurrentHashMap<>();
+
   /** The jobs whose initial centers may be links to their earlier files, and those files. */
   private final Map<String, List<Path>> possibleCentersByJobName = new ConcurrentHashMap<>();
 
@@ -139,7 +144,12 @@ public final class BatchDirectory implements BatchOutput {
     lock = OutputLock.lockDirectory(Files.createDirectories(path));
     OutputManifest manifest = OutputManifest.readManifest(manifestFile);
     writtenFiles.loadFiles(manifest);
-    manifest.jobs().forEach(entry -> tablesByJobName.put(entry.name(), entry.listTables()));
+    for (OutputManifest.Entry entry : manifest.jobs()) {
+      tablesByJobName.put(entry.name(), entry.listTables());
+      if (entry.id() != null) {
+        earlierJobIdsByName.put(entry.name(), entry.id());
+      }
+    }
     previous.saveFiles(List.of(manifestFile));
     for (JobSpec job : jobs) {
       restoreRenamedFiles(job);
@@ -190,7 +200,9 @@ public final class BatchDirectory implements BatchOutput {
   }
 
   private void saveEarlierFiles(JobSpec job) throws IOException {
-    previous.saveFiles(listEarlierFiles(job));
+    List<Path> files = listEarlierFiles(job);
+    savedFilesByJobName.put(job.name(), files.stream().filter(Files::isRegularFile).toList());
+    previous.saveFiles(files);
     recordResultVersion(job);
   }
 
@@ -248,9 +260,24 @@ public final class BatchDirectory implements BatchOutput {
       List<JobOutcome> outcomes = new ArrayList<>();
       for (JobOutcome outcome : jobOutcomes) {
         outcomes.add(verifyFiles(outcome));
+        restoreRetainedResult(outcome);
       }
       writeManifest(requestId, outcomes);
       return outcomes;
+    }
+  }
+
+  /** Takes back the saved result of a job that still has its request id and its input. */
+  private void restoreRetainedResult(JobOutcome outcome) throws IOException {
+    String name = outcome.spec().name();
+    String jobId = outcome.retainedJobId();
+    if (jobId != null && jobId.equals(earlierJobIdsByName.get(name))) {
+      for (Path file : savedFilesByJobName.getOrDefault(name, List.of()).reversed()) {
+        if (name.equals(writtenFiles.findJobName(previous.getSavedFile(file)))
+            && Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+          Files.move(previous.getSavedFile(file), file);
+        }
+      }
     }
   }
 

@@ -16,10 +16,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status the last status received, if any
  * @param error why the client could not submit the job, follow it or download its result
+ * @param retainedJobId the job that {@code --retry-failed} has kept because its input is unchanged,
+ *     although {@code spec} has other options
  */
-public record JobOutcome(JobSpec spec, @Nullable JobStatus status, @Nullable Reason error) {
+public record JobOutcome(
+    JobSpec spec,
+    @Nullable JobStatus status,
+    @Nullable Reason error,
+    @Nullable String retainedJobId) {
   /** Stands for the job's state when the client failed; the job itself may still succeed. */
   private static final String ERROR_STATE = "ERROR";
+
+  public JobOutcome(JobSpec spec, @Nullable JobStatus status, @Nullable Reason error) {
+    this(spec, status, error, null);
+  }
 
   JobOutcome withError(Reason reason) {
     return new JobOutcome(spec, status, reason);

@@ -161,7 +161,7 @@ public record OutputManifest(
       }
       entries.add(
           new Entry(
-              status == null ? null : status.id(),
+              status == null ? outcome.retainedJobId() : status.id(),
               job.name(),
               job.type(),
               outcome.getState(),

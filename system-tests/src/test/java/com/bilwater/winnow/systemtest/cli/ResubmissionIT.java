@@ -8,6 +8,7 @@ import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
@@ -520,9 +521,6 @@ class ResubmissionIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A batch moves earlier results to _previous before it submits its jobs",
-      withExceptions = AssertionError.class)
   void refusedBatchRetryKeepsTheEarlierLocalResult() throws Exception {
     writePart(0, "1,2,5");
     Path manifest = directory.resolve(name + ".json");
@@ -538,9 +536,45 @@ class ResubmissionIT {
     String expectedContent = Files.readString(result);
 
     Files.writeString(manifest, manifestTemplate.formatted(name, 2));
-    assertThat(runOnCluster(1, batch).readStdout()).contains("REQUEST_ID_CONFLICT");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(runOnCluster(1, batch).readStdout()).contains("REQUEST_ID_CONFLICT");
+      assertThat(result).hasContent(expectedContent);
+    }
 
-    assertThat(result).hasContent(expectedContent);
+    // The result of an input that has since changed must not pass for that of the correction.
+    writePart(1, "2,3,invalid");
+    runOnCluster(3, batch);
+    assertThat(result).doesNotExist();
+    assertThat(result.resolveSibling("_previous/forest.csv")).hasContent(expectedContent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"''", "/forest"})
+  void cancelListsThePendingReplacement(String suffix) throws Exception {
+    writePart(0, "1,2,5");
+    String requestId = name + "/forest";
+    String firstId =
+        runJob(
+            "run msf --name forest --input %s --output %1$s.csv --request-id %s"
+                .formatted(name, requestId));
+    Map<String, Object> job =
+        Map.of(
+            "type",
+            "msf",
+            "name",
+            "forest",
+            "input",
+            getLocation("") + "-next",
+            "wait_for_input_seconds",
+            600);
+    Map<String, Object> request =
+        Map.of("request_id", requestId, "replaced_job_id", firstId, "job", job);
+    String secondId = getJobId(sendRequest("POST", "/v1/jobs", ApiJson.GSON.toJson(request)));
+
+    assertThat(
+            runOnCluster(0, "cancel --request-id " + name + suffix).readJson(JobList.class).jobs())
+        .extracting(status -> status.id() + " " + status.state())
+        .containsExactly(firstId + " SUCCEEDED", secondId + " CANCELLED");
   }
 
   @Test
