@@ -125,12 +125,12 @@ public final class BatchTable {
             removeNames(entry.removedNames(), name::equals)));
   }
 
-  /** An unknown run is cancelled if only a cancelled one can have been evicted. */
+  /** An unknown run is cancelled if a cancelled one can have been evicted. */
   private static boolean isRunCancelled(BatchEntry entry, String runId) {
     int index = entry.runIds().indexOf(runId);
     return index >= 0
         ? index < entry.cancelledRunCount()
-        : entry.cancelledRunCount() == MAX_RUN_COUNT && countUncancelledRuns(entry) < MAX_RUN_COUNT;
+        : entry.cancelledRunCount() == MAX_RUN_COUNT;
   }
 
   private static int countUncancelledRuns(BatchEntry entry) {

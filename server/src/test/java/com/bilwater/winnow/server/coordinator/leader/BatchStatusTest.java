@@ -218,15 +218,13 @@ class BatchStatusTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An evicted run may belong to either full list",
-      withExceptions = AssertionError.class)
   void cancellationStopsAnEvictedRunAfterManyLaterRuns() {
     IntStream.range(0, 40).forEach(run -> startRun("night", "earlier" + run, "x"));
     cluster.commitRecord(new CatalogRecord.CancelBatch("night", 1));
     IntStream.range(0, 40).forEach(run -> startRun("night", "later" + run, "x"));
 
-    assertThat(submitJob("night", "earlier0", "x")).isNotNull();
+    assertThat(submitJob("night", "earlier0", "x")).returns(ErrorCode.CANCELLED, Reason::code);
+    assertThat(submitJob("night", "later8", "x")).isNull();
   }
 
   @Test
