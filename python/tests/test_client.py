@@ -469,7 +469,7 @@ class ClientTest(unittest.TestCase):
                 self.assertRaisesRegex(WinnowError, "injected"),
             ):
                 client.submit_job("msf", "s3://bucket/edges", request_id="own", retry_failed=True, previous=self.directory / name)
-        self.assertEqual([request.get("side_input_result_job_id") for request in submissions], ["6", None, "6"])
+        self.assertEqual([request.get("side_input_result_job_id") for request in submissions], ["6", "", "6"])
 
     def test_retry_names_the_result_of_an_incomplete_export(self) -> None:
         table = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).hexdigest(), "byte_count": len(RESULT), "segment_byte_counts": []}

@@ -288,7 +288,7 @@ class Client:
                 names = list(files)
             if names:
                 return _describe_evidence(job_id, names)
-        return {}
+        return {"side_input_result_job_id": ""}
 
     def _contains_table(self, job_id: str, table: Table, side_files: list[Path]) -> bool:
         """The digest of table is that of its CSV form, so only Parquet needs a download."""

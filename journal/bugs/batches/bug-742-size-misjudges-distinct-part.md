@@ -12,4 +12,4 @@
 
 **Second fix.** A new part with the lost one's name and size still passed for it. The second hash now covers the modification time too, and a name suffices only on the worker that has lost it. The first attempt hashed the whole version, which includes the inode, so a part that was restored with `cp -p` was refused. Only the run on real processes showed that. `JobReplacementTest.identifiesALostDistinctPartByItsWorkerOrByItsVersion` has the cases.
 
-**Cost.** A part that is restored on another worker with a new modification time, or is then read in another mode (bug 751), needs a seal or the exact `--min-records`. Only a checksum of the contents could tell it from a new part.
+**Cost.** A part that is restored on another worker with a new modification time needs a seal or the exact `--min-records`. Only a checksum of the contents could tell it from a new part.

@@ -8,4 +8,8 @@
 
 **Fix.** The reference names `replaced_job_id`, and states what a detach ends. A detach itself is unchanged, because programs for release 4.0.0 use it.
 
-**Tests.** None for the text. On real processes, the steps that it now gives are refused with that worker missing.
+A detach frees the id on request, so it equals the new request id that every refusal offers as a remedy.
+
+**Second fix.** An HTTP client that ignored `earlier_results` could start from the result that it discarded. A replacement with a local `previous` or `initial_centers` is now refused unless it has `side_input_result_job_id`, which is empty if the file is no such result.
+
+**Tests.** `JobReplacementTest.rejectsALocalPreviousResultThatTheClientHasNotCompared`. On real processes, the steps that the reference gives are refused with that worker missing.

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param batchRunId the {@link BatchRun} whose cancellation prevents the creation of this job
  * @param submissionId equal in the retries of one submission, which skip the comparison of the
  *     input
- * @param sideInputResultJobId the job whose result the client has written over a side input
+ * @param sideInputResultJobId the job whose result the client has written over a side input; empty
+ *     if the client has compared the files and found none
  * @param filesWithheld whether the client has input files that {@code upload} lacks
  * @param overwrittenSideInputs the names of the side inputs that are the result of {@code
  *     sideInputResultJobId}; empty for all
@@ -100,7 +101,7 @@ public record SubmitRequest(
         upload,
         batchRunId,
         submissionId,
-        overwrittenNames.isEmpty() ? null : jobId,
+        overwrittenNames.isEmpty() ? "" : jobId,
         filesWithheld,
         overwrittenNames,
         absentNames,

@@ -63,6 +63,17 @@ final class ReplacementChecks {
           return describeOverwrite(output, owner, name, location);
         }
       }
+      if (request.sideInputResultJobId() == null
+          && JobSpec.isEarlierResult(name)
+          && !location.contains("://")
+          && !history.outputs().isEmpty()) {
+        return new Reason(
+            ErrorCode.INVALID_PARAMETER,
+            ("side_input_result_job_id is absent, but only the client can tell whether %s is the"
+                    + " result of job %d or one of its earlier_results. Set it to the id of the job"
+                    + " whose result that file is, or to \"\" if it is none of them")
+                .formatted(location, owner.id()));
+      }
     }
     return null;
   }
@@ -211,7 +222,8 @@ final class ReplacementChecks {
       boolean complete = namesKnown;
       for (int index = 0; complete && index < hashes.size(); index += hashesPerPart) {
         // The name of a distinct part identifies it only on its own worker or machine.
-        int hash = hashes.get(index + hashesPerPart - 1);
+        // Without that mode, a name identifies the one distinct part that had it.
+        int hash = hashes.get(current.distinct() ? index + hashesPerPart - 1 : index);
         complete =
             ownHashes.contains(hashes.get(index))
                 || machineHashes.contains(hashes.get(index))

@@ -43,7 +43,8 @@ class JobReplacementTest {
 
   private SubmitRequest createRequest(String submissionId, long replacedJobId) {
     return new SubmitRequest(REQUEST_ID, spec, null, null, submissionId, false)
-        .withReplacedJob(Long.toString(replacedJobId));
+        .withReplacedJob(Long.toString(replacedJobId))
+        .withEvidence("", List.of(), List.of());
   }
 
   private long submitJob(String submissionId, long replacedJobId) {
@@ -557,6 +558,42 @@ class JobReplacementTest {
     acceptDistinctParts(secondId, parts);
 
     assertThat(getOwnerId()).isEqualTo(expectedAccepted ? secondId : firstId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a12 d34, a11 c13, true", "a12 d14, a11, false"})
+  void identifiesALostDistinctPartByAUniqueNameInAnotherMode(
+      String distinctParts, String parts, boolean expectedAccepted) {
+    JobSpec original = spec;
+    spec =
+        spec.toBuilder()
+            .inputOptions(spec.inputOptions().toBuilder().workerParts("distinct").build())
+            .build();
+    long firstId = submitJob("first", 0);
+    acceptDistinctParts(firstId, distinctParts);
+    publishResult(firstId);
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.REMOVED));
+    spec = original;
+    long secondId = submitJob("second", firstId);
+
+    acceptJob(secondId, parts, "1");
+
+    assertThat(getOwnerId()).isEqualTo(expectedAccepted ? secondId : firstId);
+  }
+
+  @Test
+  void rejectsALocalPreviousResultThatTheClientHasNotCompared() {
+    long firstId = acceptFirstJob();
+    publishResult(firstId);
+    spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
+    SubmitRequest request =
+        new SubmitRequest(REQUEST_ID, spec, null).withReplacedJob(Long.toString(firstId));
+
+    assertThat(harness.catalog.findRejection(request))
+        .asString()
+        .contains("side_input_result_job_id is absent");
+    assertThat(harness.catalog.findRejection(request.withEvidence("", List.of(), List.of())))
+        .isNull();
   }
 
   private void acceptDistinctParts(long jobId, String parts) {
