@@ -15,6 +15,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,7 +127,8 @@ class ExportReplicaTest extends ScriptedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void usesTheMachineOfAStoppedWorkerOnlyForASecondReplica(boolean hasInput) {
-    assertSecondReplicaBesideStoppedWorker(hasInput, worker -> cluster.restartWorker(worker));
+    assertSecondReplicaBesideStoppedWorker(
+        hasInput, hasInput ? worker -> cluster.restartWorker(worker) : null);
   }
 
   @Test
@@ -134,6 +136,7 @@ class ExportReplicaTest extends ScriptedScenario {
     assertSecondReplicaBesideStoppedWorker(
         true,
         worker -> {
+          assertThat(runCheck().underReplicatedJobIds()).containsExactly("1");
           worker.disk.restoreSnapshot(List.of());
           faults.setWorkerMode(worker, WorkerEntry.Mode.REMOVED);
         });
@@ -144,11 +147,11 @@ class ExportReplicaTest extends ScriptedScenario {
       value = "The files of the stopped worker fill the cap of the only other machine",
       withExceptions = AssertionError.class)
   void addsASecondReplicaWhileAWorkerWithInputStaysStopped() {
-    assertSecondReplicaBesideStoppedWorker(true, _ -> {});
+    assertSecondReplicaBesideStoppedWorker(true, null);
   }
 
   private void assertSecondReplicaBesideStoppedWorker(
-      boolean hasInput, Consumer<SimulatedWorker> releaseInput) {
+      boolean hasInput, @Nullable Consumer<SimulatedWorker> releaseInput) {
     startCluster(4, 2, LARGE_DISK_BYTES);
     cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? 600_000 : 0;
     submitJob(new JobShape(1, 4, 16, 10, false, 8), 300_000, 0.99);
@@ -182,7 +185,7 @@ class ExportReplicaTest extends ScriptedScenario {
     assertThat(getHolders(block)).noneMatch(isNeighbor);
 
     killMachine(machineIds.get(1));
-    if (hasInput) {
+    if (releaseInput != null) {
       // Its input exhausts the machine's share of the cap, which outranks a second replica.
       assertThat(getHolders(block)).noneMatch(isNeighbor);
       releaseInput.accept(stoppedWorker);
