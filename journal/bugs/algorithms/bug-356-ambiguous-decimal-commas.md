@@ -1,4 +1,4 @@
-# Bug 356: `verify` rejects saved centers with ambiguous decimal commas (open)
+# Bug 356: `verify` rejects saved centers with ambiguous decimal commas
 
 **Found by** a model tester, in the check of the fix of bug 349.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The detection of inputs takes such a comma for a possible thousands separator.
 
-**Partial fix.** The message names the value. `ResultFileTest.reportsTheUnreadableValueOfSavedCenters` failed first.
+**First fix.** The message names the value. `ResultFileTest.reportsTheUnreadableValueOfSavedCenters` failed first.
 
-**Open.** The file is still rejected, so the tester's script exits with 1. The first fix of bug 335 accepted it, but caused bug 349. `readsSavedCentersWithThreeDecimalsAfterAComma` is expected to fail.
+**Fix (K57).** A result has no thousands separators, so a table that the detected dialect cannot read is read with a decimal comma. Assignments are parsed before their dialect is chosen, as centers were.
+
+**Tests.** `readsSavedCentersWithThreeDecimalsAfterAComma` was expected to fail. `readsSavedCentersWithALateDecimalComma` and two cases of `readsAssignmentsThatASpreadsheetSaved` are new.
+The test of the message now has `1,125,000`, which neither mark reads.
+
+**Cost.** `verify` parses a table of assignments twice.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A result table, whose columns are selected by index. */
 final class ResultFile {
@@ -55,7 +56,7 @@ final class ResultFile {
       return parser.apply(new ResultFile(store, location, idType));
     } catch (InvalidResultException | WinnowException failure) {
       try {
-        return parser.apply(new ResultFile(store, location, ResultFile::detectHeader));
+        return readSavedTable(store, location, parser);
       } catch (InvalidResultException | WinnowException detectedFailure) {
         // A header that does not split at commas has another delimiter.
         throw new ResultFile(store, location, idType).getNames().size() == 1
@@ -65,20 +66,37 @@ final class ResultFile {
     }
   }
 
-  private static ResultHeader detectHeader(InputReader reader, List<InputFile> files) {
-    int columnCount = detectLayout(reader, files, 2).selection().fieldNames().size();
-    InputLayout layout = detectLayout(reader, files, columnCount);
+  /** A result has no thousands separators, so any comma in a number may be a decimal mark. */
+  private static <T> T readSavedTable(
+      InputStore store, String location, Function<ResultFile, T> parser) {
+    try {
+      return parser.apply(
+          new ResultFile(store, location, (reader, files) -> detectHeader(reader, files, null)));
+    } catch (WinnowException failure) {
+      try {
+        return parser.apply(
+            new ResultFile(store, location, (reader, files) -> detectHeader(reader, files, "comma")));
+      } catch (WinnowException _) {
+        throw failure;
+      }
+    }
+  }
+
+  private static ResultHeader detectHeader(
+      InputReader reader, List<InputFile> files, @Nullable String decimalMark) {
+    int columnCount = detectLayout(reader, files, 2, decimalMark).selection().fieldNames().size();
+    InputLayout layout = detectLayout(reader, files, columnCount, decimalMark);
     return new ResultHeader(layout.selection().fieldNames(), layout.text(), layout.signature());
   }
 
   private static InputLayout detectLayout(
-      InputReader reader, List<InputFile> files, int columnCount) {
+      InputReader reader, List<InputFile> files, int columnCount, @Nullable String decimalMark) {
     List<String> columns =
         IntStream.rangeClosed(2, columnCount).mapToObj(Integer::toString).toList();
     return reader.inspectInput(
         files,
         InputShape.POINTS,
-        InputOptions.builder().header(true).metric("euclidean").columns(columns).build());
+        InputOptions.builder().header(true).metric("euclidean").columns(columns).decimalMark(decimalMark).build());
   }
 
   List<String> getNames() {

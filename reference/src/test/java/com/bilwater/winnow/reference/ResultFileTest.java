@@ -2,7 +2,6 @@ package com.bilwater.winnow.reference;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.data.Column;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every table that {@link CsvWriter} writes is read back unchanged. */
 class ResultFileTest {
@@ -156,32 +154,41 @@ class ResultFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The detection of inputs takes that comma for a possible thousands separator",
-      withExceptions = AssertionError.class)
   void readsSavedCentersWithThreeDecimalsAfterAComma() throws IOException {
     Path file =
         Files.writeString(directory.resolve("result.csv"), "center;x;point_count\n0;1,125;9\n");
     InputSchema schema =
         new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
 
-    assertThatCode(() -> CenterTable.readTable(store, file.toString(), schema, false))
-        .doesNotThrowAnyException();
+    assertThat(CenterTable.readTable(store, file.toString(), schema, false).coordinates())
+        .isDeepEqualTo(new double[][] {{1.125}});
+  }
+
+  @Test
+  void readsSavedCentersWithALateDecimalComma() throws IOException {
+    StringBuilder text = new StringBuilder("center;x;point_count\n");
+    IntStream.range(0, 100_000).forEach(center -> text.append(center).append(";5;9\n"));
+    Path file = Files.writeString(directory.resolve("result.csv"), text + "100000;6,5;9\n");
+    InputSchema schema =
+        new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
+
+    assertThat(CenterTable.readTable(store, file.toString(), schema, false).coordinates()[0])
+        .endsWith(5, 6.5);
   }
 
   @Test
   void reportsTheUnreadableValueOfSavedCenters() throws IOException {
     Path file =
-        Files.writeString(directory.resolve("result.csv"), "center;x;point_count\n0;1,125;9\n");
+        Files.writeString(directory.resolve("result.csv"), "center;x;point_count\n0;1,125,000;9\n");
     InputSchema schema =
         new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
 
     assertThatThrownBy(() -> CenterTable.readTable(store, file.toString(), schema, false))
-        .hasMessageContaining("1,125");
+        .hasMessageContaining("1,125,000");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"row;center;distance\n0;3;6,5\n", "row\tcenter\tdistance\n0\t3\t6.5\n"})
+  @ValueSource(strings = {"row;center;distance\n0;3;6,5\n", "row\tcenter\tdistance\n0\t3\t6.5\n", "row;center;distance\n0;3;6,500\n", "row,center,distance\n0,3,\"6,5\"\n"})
   void readsAssignmentsThatASpreadsheetSaved(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("result.assignments.csv"), text);
     InputSchema schema =
