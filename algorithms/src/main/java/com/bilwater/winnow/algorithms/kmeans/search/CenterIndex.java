@@ -18,6 +18,7 @@ public final class CenterIndex {
 
   private final PointSet centers;
   private final TaskMemory memory;
+  private final DistinctPoints distinctCenters;
   private final @Nullable GridCells cells;
   private final @Nullable FloatCenters floatCenters;
   private @Nullable PointTree tree;
@@ -33,11 +34,12 @@ public final class CenterIndex {
     int dimensionCount = centers.getDimensionCount();
     int count = centers.getCount();
     memory = context.reserveMemory(getRequiredBytes(count) + optionalBytes).getMemory();
+    distinctCenters = new DistinctPoints(memory, centers);
     boolean dense = dimensionCount > CenterGrid.MAX_DIMENSION_COUNT;
     cells =
         dense || count == 0 || optionalBytes < GridCells.getMinBytes(count)
             ? null
-            : new GridCells(memory, centers, geographic, optionalBytes);
+            : new GridCells(memory, centers, distinctCenters, geographic, optionalBytes);
     floatCenters =
         count > 0
                 && FloatCenters.isSuitable(dimensionCount, count)
@@ -48,7 +50,7 @@ public final class CenterIndex {
 
   /** Returns the memory of a tree, which is built when a row needs it. */
   public static long getRequiredBytes(int centerCount) {
-    return PointTree.getRequiredBytes(centerCount) + TaskMemory.ALIGNMENT_BYTES;
+    return PointTree.getRequiredBytes(centerCount) + DistinctPoints.getRequiredBytes(centerCount) + TaskMemory.ALIGNMENT_BYTES;
   }
 
   /** Returns the further memory that makes searches faster. */
@@ -72,7 +74,7 @@ public final class CenterIndex {
 
   private synchronized PointTree getTree(TaskContext context) {
     if (tree == null) {
-      tree = new PointTree(context.withMemory(memory), centers);
+      tree = new PointTree(context.withMemory(memory), centers, distinctCenters::containsPoint);
     }
     return tree;
   }

@@ -49,7 +49,7 @@ final class GridCells {
   private final AtomicInteger poolLength;
 
   /** Creates the root cell in {@code maxBytes}, which is at least {@link #getMinBytes}. */
-  GridCells(TaskMemory memory, PointSet centers, boolean geographic, long maxBytes) {
+  GridCells(TaskMemory memory, PointSet centers, DistinctPoints distinctCenters, boolean geographic, long maxBytes) {
     frame = GridFrame.create(centers, geographic);
     int dimensionCount = frame.origin().length;
     tableDepth =
@@ -62,11 +62,14 @@ final class GridCells {
     packable = PackedCenters.canPack(centers);
     int slotCount = 1 << (tableDepth * dimensionCount);
     int root = slotCount * INTS_PER_SLOT;
+    int memberCount = 0;
     for (int index = 0; index < centers.getCount(); index++) {
-      pool.set((long) root + HEADER_LENGTH + index, index);
+      if (distinctCenters.containsPoint(index)) {
+        pool.set((long) root + HEADER_LENGTH + memberCount++, index);
+      }
     }
-    poolLength = new AtomicInteger(root + getListLength(centers.getCount()));
-    publishSlots(0, slotCount, completeList(root, centers.getCount(), 0));
+    poolLength = new AtomicInteger(root + getListLength(memberCount));
+    publishSlots(0, slotCount, completeList(root, memberCount, 0));
   }
 
   /** Returns the size of a grid that has only its root cell. */

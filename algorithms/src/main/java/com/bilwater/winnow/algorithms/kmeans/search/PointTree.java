@@ -6,6 +6,7 @@ import com.bilwater.winnow.algorithms.kmeans.points.KeyedIndexes;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
+import java.util.function.IntPredicate;
 
 /**
  * A k-d tree over a {@link PointSet}, for exact searches in any dimension. Ties go to the lowest
@@ -47,6 +48,11 @@ public final class PointTree {
   private int leafCount;
 
   public PointTree(TaskContext context, PointSet points) {
+    this(context, points, _ -> true);
+  }
+
+  /** Creates a tree of the points whose indexes {@code filter} accepts. */
+  PointTree(TaskContext context, PointSet points, IntPredicate filter) {
     this.points = points;
     int count = points.getCount();
     leafCount = getLeafCount(count);
@@ -58,9 +64,11 @@ public final class PointTree {
     inverseWeights = DoubleArray.allocate(memory, "tree weights", 2L * leafCount);
 
     for (int index = 0; index < count; index++) {
-      order.setEntry(index, 0, index);
+      if (filter.test(index)) {
+        order.setEntry(pointCount++, 0, index);
+      }
     }
-    pointCount = count;
+    leafCount = getLeafCount(pointCount);
     buildNodes(context);
   }
 

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.kmeans.search;
 
 import com.bilwater.winnow.algorithms.kmeans.points.DoubleArray;
+import com.bilwater.winnow.algorithms.kmeans.points.IntArray;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -23,12 +24,40 @@ public final class SubsetTree {
   /** The largest reach below each node, or {@link #ABSENT} if it has no member. */
   private final DoubleArray nodeReaches;
 
+  /** The lowest index below each node if all its points have one position, or else NOT_FOUND. */
+  private final IntArray firstRepeats;
+
   /** Creates an empty subset of {@code points}. */
   public SubsetTree(TaskContext context, PointSet points) {
     this.points = points;
     tree = new PointTree(context, points);
     pointReaches = allocateReaches(context, points.getCount());
     nodeReaches = allocateReaches(context, 2L * tree.getLeafCount());
+    firstRepeats = IntArray.allocate(context.getMemory(), "repeats", 2L * tree.getLeafCount());
+    double[] point = new double[points.getDimensionCount()];
+    for (int node = 2 * tree.getLeafCount() - 1; node > 0; node--) {
+      firstRepeats.set(node, findFirstRepeat(node, point));
+    }
+  }
+
+  private int findFirstRepeat(int node, double[] point) {
+    if (node < tree.getLeafCount()) {
+      return mergeRepeats(firstRepeats.get(2L * node), firstRepeats.get(2L * node + 1), point);
+    }
+    int from = tree.getBoundary(node, 0);
+    int first = points.getCount() == 0 ? PointTree.NOT_FOUND : tree.getIndex(from);
+    for (int position = from + 1; position < tree.getBoundary(node, 1); position++) {
+      first = mergeRepeats(first, tree.getIndex(position), point);
+    }
+    return first;
+  }
+
+  private int mergeRepeats(int index, int otherIndex, double[] point) {
+    int first = Math.min(index, otherIndex);
+    return first != PointTree.NOT_FOUND
+            && points.comparePoint(index, points.getPoint(otherIndex, point)) == 0
+        ? first
+        : PointTree.NOT_FOUND;
   }
 
   private static DoubleArray allocateReaches(TaskContext context, long count) {
@@ -41,7 +70,8 @@ public final class SubsetTree {
 
   public static long getRequiredBytes(int pointCount) {
     return PointTree.getRequiredBytes(pointCount)
-        + 2 * TaskMemory.alignSize((pointCount + 2L) * Double.BYTES);
+        + 2 * TaskMemory.alignSize((pointCount + 2L) * Double.BYTES)
+        + TaskMemory.alignSize((pointCount / 2 + 2L) * Integer.BYTES);
   }
 
   /**
@@ -77,12 +107,12 @@ public final class SubsetTree {
 
   /** Returns a search for one thread. Several may run at once while the subset does not change. */
   public Search createSearch(int resultCount) {
-    return createSearch(resultCount, IntUnaryOperator.identity());
+    return new Search(resultCount, IntUnaryOperator.identity(), true);
   }
 
   /** Returns a search whose ties go to the member with the lowest {@code tieKey}. */
   public Search createSearch(int resultCount, IntUnaryOperator tieKey) {
-    return new Search(resultCount, tieKey);
+    return new Search(resultCount, tieKey, false);
   }
 
   /** The state of one query at a time. */
@@ -91,11 +121,13 @@ public final class SubsetTree {
     private final int[] indexes;
     private final double[] distances;
     private final IntUnaryOperator tieKey;
+    private final boolean ordersByIndex;
     private int excludedIndex;
     private @Nullable IntConsumer visitor;
 
-    private Search(int resultCount, IntUnaryOperator tieKey) {
+    private Search(int resultCount, IntUnaryOperator tieKey, boolean ordersByIndex) {
       this.tieKey = tieKey;
+      this.ordersByIndex = ordersByIndex;
       indexes = new int[resultCount];
       distances = new double[resultCount];
     }
@@ -130,6 +162,11 @@ public final class SubsetTree {
     }
 
     private void searchNode(double[] query, int node, double minDistance) {
+      int first = firstRepeats.get(node);
+      if (first != PointTree.NOT_FOUND && visitor == null && ordersByIndex) {
+        searchRepeats(query, node, points.computeSquaredDistance(first, query));
+        return;
+      }
       if (node >= tree.getLeafCount()) {
         searchLeaf(query, tree.getBoundary(node, 0), tree.getBoundary(node, 1));
         return;
@@ -148,6 +185,21 @@ public final class SubsetTree {
         }
       }
       squaredGaps[dimension] = previousGap;
+    }
+
+    /** Searches points at one position. No bound on distances prunes them, but their order does. */
+    private void searchRepeats(double[] query, int node, double distance) {
+      if (nodeReaches.get(node) == ABSENT
+          || !precedesResult(firstRepeats.get(node), distance, indexes.length - 1)) {
+        return;
+      }
+      if (node >= tree.getLeafCount()) {
+        searchLeaf(query, tree.getBoundary(node, 0), tree.getBoundary(node, 1));
+        return;
+      }
+      int child = 2 * node + (firstRepeats.get(2L * node) == firstRepeats.get(node) ? 0 : 1);
+      searchRepeats(query, child, distance);
+      searchRepeats(query, child ^ 1, distance);
     }
 
     private void searchLeaf(double[] query, int from, int to) {

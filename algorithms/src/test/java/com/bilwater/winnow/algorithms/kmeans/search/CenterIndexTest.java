@@ -4,6 +4,9 @@ import static com.bilwater.winnow.algorithms.kmeans.PointShape.sliceRows;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.bilwater.winnow.core.round.DelegatingTaskContext;
+import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.algorithms.kmeans.PointShape;
 import com.bilwater.winnow.algorithms.kmeans.SequentialKMeans;
 import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
@@ -75,6 +78,41 @@ class CenterIndexTest {
         assertArrayEquals(distances, batch.squaredDistances, label);
       }
     }
+  }
+
+  /** The search checks for a cancellation at each row that the grid leaves to the tree. */
+  @Test
+  void gridResolvesRowsAmongRepeatedCenters() {
+    double[][] positions = PointShape.CITIES.createPoints(20, 2, 0);
+    double[][] centers = new double[2][10_000];
+    for (int axis = 0; axis < centers.length; axis++) {
+      double[] column = positions[axis];
+      Arrays.setAll(centers[axis], center -> column[center % column.length]);
+    }
+    PointBatch batch = new PointBatch(sliceRows(centers, 77, QUERY_COUNT), new double[QUERY_COUNT]);
+    batch.rowCount = QUERY_COUNT;
+    int[] expected = searchExhaustively(batch, centers);
+    assertNearestCenters(expected, centers, batch, 0);
+
+    try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(8 << 20, 1)) {
+      TaskContext withoutTree =
+          new DelegatingTaskContext(context) {
+            @Override
+            public TaskContext withMemory(TaskMemory memory) {
+              return context.withMemory(memory);
+            }
+
+            @Override
+            public void checkCancellation() {
+              throw new AssertionError("The grid has left a row to the tree");
+            }
+          };
+      new CenterIndex(context, PointShape.copyPoints(context, centers), false, 4 << 20)
+          .createSearch(withoutTree)
+          .findNearest(batch);
+    }
+
+    assertArrayEquals(expected, batch.nearestCenters);
   }
 
   @Test
