@@ -6,14 +6,15 @@
 
 **Cause.** The plan counted 8 bytes per value, but pages pack integers.
 
-**Fix.** Row numbers and cluster indexes count with the bytes that their range needs. So do the vertex ids of a forest and of its components, as those of a matching did.
+**Fix.** Cluster indexes count with the bytes that their range needs. So do the vertex ids of a forest and of its components, as those of a matching did.
 
-**Limits.** The plan is still an upper bound, because admission cannot know how well distances and weights compress. It is about 1.6 times the real size here,
-so a job whose third machine has between the two is refused, although 2.0.0 ran it. Integer row ids count with 8 bytes.
+**Limits.** The plan is still an upper bound, because admission cannot know how well distances and weights compress. A job whose third machine has room between the real and the planned size
+is refused, although 2.0.0 ran it. Integer row ids count with 8 bytes.
 
 **Tests.** `KMeansPlannerTest.plansAssignmentsAtTheirPackedSize` and `MsfPlannerTest.plansTheResultWithPackedIds` failed without the fix.
 
 **Script.** It exits with 0: the job succeeds.
 
-**Still open.** `KMeansPlannerTest.plansNoBytesForConsecutiveRowNumbers` is expected to fail. Counting no bytes for row numbers was considered, and on paper gives 1.2 times the real size.
-But a page that spans two input runs stores them at up to their full width, and the planner does not know the runs. A plan that is too low would bring back bug 258.
+**Row numbers (K47).** Consecutive numbers take no bits, but a page that spanned two input runs stored them at up to their full width. `AssignmentTable` now ends a page at each gap, and the plan counts no bytes for them.
+A run then adds at most one page header, which the loose bound on headers covers. In `AssignmentPageTest`, the plan is 1.26 times the encoded pages of 200,000 rows.
+`plansAssignmentsAtTheirPackedSize` has the upper limit of the test that was expected to fail, and no longer demands bytes for row numbers.

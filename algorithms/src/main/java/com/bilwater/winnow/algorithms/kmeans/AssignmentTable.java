@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 final class AssignmentTable {
   private final PointSpace space;
   private final RowWriter writer;
+  private long nextRow;
 
   AssignmentTable(TaskContext context, PointSpace space, int pageRows) {
     this.space = space;
@@ -50,6 +51,11 @@ final class AssignmentTable {
   void writeRows(PointReader reader) {
     PointBatch batch = reader.getBatch();
     long firstRow = reader.getFirstRow();
+    if (space.idType() == null && firstRow != nextRow) {
+      // The plan counts no bytes for row numbers, which holds if those of a page are consecutive.
+      writer.flushRows();
+    }
+    nextRow = firstRow + batch.rowCount;
     int idColumn = space.getInputColumnCount() - 1;
     for (int row = 0; row < batch.rowCount; row++) {
       if (space.idType() == ColumnType.STRING) {

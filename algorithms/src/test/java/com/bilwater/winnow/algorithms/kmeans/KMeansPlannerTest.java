@@ -33,7 +33,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KMeansPlannerTest {
   private static final Pattern MEMORY_REMEDY = Pattern.compile("--task-memory (\\d+)([km])");
@@ -86,23 +85,10 @@ class KMeansPlannerTest {
 
     JobPlan plan = admitJob(spec, rowCount, 2, createLimits(3, TLS_WORKER_TASK_BYTES, 1));
 
-    // The bit widths of a row number, a cluster index and an incompressible distance.
-    long packedBytes = rowCount * (21 + 5 + 64) / Byte.SIZE;
+    // The bit widths of a cluster index and an incompressible distance.
+    long packedBytes = rowCount * (5 + 64) / Byte.SIZE;
     assertTrue(plan.resultBytes() >= packedBytes, plan.toString());
     assertTrue(plan.resultBytes() <= 1.25 * packedBytes, plan.toString());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The plan ignores the delta encoding of row numbers",
-      withExceptions = AssertionError.class)
-  void plansNoBytesForConsecutiveRowNumbers() {
-    long rowCount = 1_200_000;
-
-    JobPlan plan =
-        admitJob(createSpec(20, 0, true), rowCount, 2, createLimits(3, TLS_WORKER_TASK_BYTES, 1));
-
-    assertTrue(plan.resultBytes() <= 1.25 * rowCount * (5 + 64) / Byte.SIZE, plan.toString());
   }
 
   @Test

@@ -162,14 +162,14 @@ public final class KMeansPlanner {
   }
 
   /**
-   * Returns the size of the assignment table's bit-packed pages, without the text of string ids.
+   * Returns the size of the assignment table's bit-packed pages, without the text of string ids. Row numbers are consecutive in each page, so their differences take no bits.
    */
   private long boundAssignmentBytes() {
     long rowCount = schedule.rowCount();
     ColumnType idType = schedule.space().idType();
     int idBytes = idType == ColumnType.STRING ? Short.BYTES : Long.BYTES;
     int rowBytes =
-        (idType == null ? TaskContext.getPackedBytes(rowCount) : idBytes)
+        (idType == null ? 0 : idBytes)
             + TaskContext.getPackedBytes(centerCount)
             + Double.BYTES;
     int columnCount = 1 + KMeansParameters.ASSIGNMENT_VALUES.size();
