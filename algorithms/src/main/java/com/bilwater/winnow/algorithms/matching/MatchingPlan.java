@@ -4,6 +4,7 @@ import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.algorithms.changes.LinkSearch;
 import com.bilwater.winnow.algorithms.graph.DerivedInput;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
+import com.bilwater.winnow.algorithms.graph.UncountedRound;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -59,6 +60,8 @@ final class MatchingPlan {
 
   /** The rounds of the greedy matching. */
   private final int roundLimit;
+
+  private final int uncountedRoundCount;
 
   private final @Nullable WeightWindows weightWindows;
 
@@ -117,6 +120,7 @@ final class MatchingPlan {
         options.maximizesPairs() || (search != null && weightWindows == null) ? 1 : 0;
 
     roundLimit = Math.min(spec.maxRounds(), MAX_WINDOW_COUNT) - addedRoundCount;
+    uncountedRoundCount = UncountedRound.countRounds(spec);
     loadLimit =
         Math.max(
             limits.taskMemoryBytes() / EdgeBuffer.getEdgeBytes(graph.getBufferDomain()),
@@ -265,6 +269,11 @@ final class MatchingPlan {
 
   int getRoundLimit() {
     return roundLimit;
+  }
+
+  /** Returns how many rounds of the limit only ranks may use, which keeps the result unchanged. */
+  int getUncountedRoundCount() {
+    return uncountedRoundCount;
   }
 
   MatchingOptions getOptions() {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.algorithms.changes.ChangeOptions;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
+import com.bilwater.winnow.algorithms.graph.UncountedRound;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Ipv4Addresses;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -34,7 +36,7 @@ import java.util.stream.Collectors;
  * addresses, nothing else is needed. Otherwise the first round also shuffles the distinct names,
  * those of side inputs included, by hash and compares those with equal hashes byte by byte, and one
  * more round replaces the values of each INT64 result column with their names. Among n names, two
- * collide with probability n^2 / 2^64. That costs another round, never a wrong result.
+ * collide with probability n^2 / 2^64. That costs another round, beyond max_rounds if the job has none to spare, but never a wrong result.
  *
  * <p>The wrapped algorithm has one input reader open at a time, unless each has a buffer of {@link
  * TaskContext#MIN_READ_BUFFER_BYTES}.
@@ -278,23 +280,23 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
               ids);
       return statistics.schema().hasStringIds() ? new AddressProgram(program) : program;
     }
+    JobSpec restartSpec = getGraphSpec(spec, true);
+    Predicate<ClusterLimits> hasSpareRound =
+        planLimits ->
+            restartSpec.maxRounds() > 0
+                && Admission.findPlan(
+                        graphAlgorithm, restartSpec, graphStatistics, getGraphLimits(planLimits))
+                    .isPresent();
     return new NamedVertexProgram(
         planLimits -> planDictionary(spec, statistics, planLimits),
         limits,
         graphAlgorithm.createProgram(
             getGraphSpec(spec, false), graphStatistics, graphLimits, input, sideRuns),
-        () -> {
-          planGraphRounds(spec, statistics, limits, true);
-          return graphAlgorithm.createProgram(
-              getGraphSpec(spec, true), graphStatistics, graphLimits, input, sideRuns);
-        },
-        newLimits ->
-            Admission.findPlan(
-                    graphAlgorithm,
-                    getGraphSpec(spec, true),
-                    graphStatistics,
-                    getGraphLimits(newLimits))
-                .isPresent(),
+        () ->
+            graphAlgorithm.createProgram(
+                hasSpareRound.test(limits) ? restartSpec : UncountedRound.addRound(restartSpec),
+                graphStatistics, graphLimits, input, sideRuns),
+        newLimits -> hasSpareRound.test(newLimits) || !hasSpareRound.test(limits),
         input,
         Objects.requireNonNull(runsByIsBinding.get(true)),
         SideNames.countNames(statistics) == 0 ? List.of() : sideRuns,

@@ -174,6 +174,11 @@ final class NamedVertexProgram implements JobProgram {
     return collidingNames.isEmpty() || admitsRestart.test(limits);
   }
 
+  @Override
+  public int countDiscardedRounds() {
+    return collidingNames.isEmpty() ? 0 : 1;
+  }
+
   private Step finishFirstRound(StageOutput mapOutput, StageOutput reduceOutput) {
     dictionaryBuilt = true;
     StageOutput dictionary =

@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
@@ -322,18 +325,59 @@ class NamedVertexAlgorithmTest {
     assertEquals(2, runEncoded(FOREST.withMaxRounds(2), 63, input).rounds().size());
   }
 
+  /** Runs an admitted job on an engine that allows one round beyond its limit. */
+  private static JobOutcome runWithCollision(
+      JobSpec spec, int hashBits, LoadedInput input, ClusterLimits limits) {
+    Algorithm algorithm =
+        new DelegatingAlgorithm(createAlgorithm(spec, hashBits)) {
+          @Override
+          public JobProgram createProgram(
+              JobSpec engineSpec,
+              InputStatistics statistics,
+              ClusterLimits programLimits,
+              List<Run> rows,
+              List<Run> sideInput) {
+            return super.createProgram(spec, statistics, programLimits, rows, sideInput);
+          }
+        };
+    var _ = Admission.admitJob(algorithm, spec, input.statistics(), limits);
+    return InProcessEngine.runWithReplans(
+        algorithm, spec.withMaxRounds(spec.maxRounds() + 1), input, limits, List.of());
+  }
+
   @Test
-  void collisionWithoutASpareRoundFailsWithAReason() {
+  void collisionWithoutASpareRoundRepeatsTheFirstRound() {
     JobSpec spec = FOREST.withMaxRounds(2);
-    Algorithm algorithm = createAlgorithm(spec, 1);
     LoadedInput input = LoadedInput.encodeStringIds(createInput(300, 100), spec.seed(), 1, 2);
-    JobPlan plan = Admission.admitJob(algorithm, spec, input.statistics(), EVERYDAY);
-    WinnowException failure =
-        assertThrows(
-            WinnowException.class,
-            () -> InProcessEngine.runPlan(algorithm, spec, input, plan, EVERYDAY, 1));
-    assertEquals(ErrorCode.ROUND_LIMIT_EXCEEDED, failure.getCode());
-    assertTrue(failure.getMessage().contains("--seed"), failure.getMessage());
+
+    JobOutcome outcome =
+runWithCollision(spec, 1, input, EVERYDAY);
+
+    assertEquals(3, outcome.rounds().size());
+    assertEquals(runLoaded(FOREST, 1, input, EVERYDAY, 1).tables(), outcome.tables());
+  }
+
+  /** The edges of each source precede those of the next, so the weight order shrinks slowly. */
+  @Test
+  void matchingAfterACollisionIsIndependentOfASpareRound() {
+    SplittableRandom random = new SplittableRandom(1);
+    int edgeCount = 600_000;
+    JobInput edges =
+        JobInput.createEdges(
+            IntStream.range(0, edgeCount).mapToObj(row -> "s" + row / 200).toArray(String[]::new),
+            random.ints(edgeCount, 0, 9000).mapToObj(id -> "t" + id).toArray(String[]::new),
+            IntStream.range(0, edgeCount).asDoubleStream().toArray());
+    JobSpec spec = createSpec("matching", 1, Map.of()).withMaxRounds(5);
+    LoadedInput input = LoadedInput.encodeStringIds(edges, spec.seed(), 23, 3);
+
+    JobOutcome spare = runWithCollision(spec, 23, input, EVERYDAY);
+    JobOutcome tight =
+        runWithCollision(spec, 23, input, createLimits(16, 4 << 20, 0.75));
+
+    assertEquals(5, spare.rounds().size());
+    assertEquals("false", spare.metrics().labels().get("exact_weight_order"));
+    assertEquals(spare.tables(), tight.tables());
+    assertEquals(6, tight.rounds().size());
   }
 
   @Test

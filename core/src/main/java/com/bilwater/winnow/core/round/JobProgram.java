@@ -43,6 +43,11 @@ public interface JobProgram {
     return true;
   }
 
+  /** Returns how many finished rounds were discarded, and so may exceed the job's round limit. */
+  default int countDiscardedRounds() {
+    return 0;
+  }
+
   /**
    * Returns whether each remaining round scans the input in about the time of the previous one, and
    * {@link #replanRounds} always succeeds. The engine then plans again for workers that join.

@@ -72,6 +72,22 @@ class TemporaryClusterIT {
   }
 
   @Test
+  void repeatsARoundAfterACollisionWithoutASpareRound() throws Exception {
+    // Both names have the same hash for seed 1.
+    Files.writeString(
+        directory.resolve("edges.csv"),
+        "source,target,weight\nn000000000000000,oslo,1\nn0070998jkQqhj3C,oslo,2\n");
+    CommandRunner runner = CommandRunner.create(directory);
+    String command = "run msf --input edges.csv --output forest.csv --workers 2 --seed 1";
+
+    runner.runWinnow(0, command + " --max-rounds 2");
+
+    assertThat(Files.readAllLines(directory.resolve("forest.csv")))
+        .hasSize(3)
+        .anyMatch(row -> row.contains("n0070998jkQqhj3C"));
+  }
+
+  @Test
   void writesExampleNightToS3() throws Exception {
     try (MockS3Server server = new MockS3Server()) {
       Map<String, String> digestsByName = new HashMap<>();

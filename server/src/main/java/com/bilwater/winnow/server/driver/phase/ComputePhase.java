@@ -296,7 +296,7 @@ final class ComputePhase implements Phase {
   }
 
   private void startRound(Step.Round plan) {
-    if (roundCount == maxRounds) {
+    if (roundCount - program.countDiscardedRounds() == maxRounds) {
       throw new WinnowException(
           ErrorCode.ROUND_LIMIT_EXCEEDED,
           "The job did not finish within --max-rounds " + maxRounds);

@@ -1,0 +1,22 @@
+package com.bilwater.winnow.algorithms.graph;
+
+import com.bilwater.winnow.core.job.JobSpec;
+
+/**
+ * Gives a wrapped algorithm one more round that does not change its result. Whether a job needs it
+ * depends on the cluster.
+ */
+public final class UncountedRound {
+  /** No job can set this parameter, because no algorithm declares it. */
+  private static final String PARAMETER = "uncounted_round";
+
+  private UncountedRound() {}
+
+  public static JobSpec addRound(JobSpec spec) {
+    return spec.withMaxRounds(spec.maxRounds() + 1).toBuilder().parameter(PARAMETER, "true").build();
+  }
+
+  public static int countRounds(JobSpec spec) {
+    return spec.parameters().containsKey(PARAMETER) ? 1 : 0;
+  }
+}
