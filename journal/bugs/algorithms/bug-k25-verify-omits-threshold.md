@@ -15,6 +15,9 @@ No checker measured the previous sites. The checkers read inputs with the job's 
 `ThresholdChecker` compares the gain with a lower bound on what the threshold requires. [Previous results](../../previous-results.md) has the method.
 The readers stay shared: a second reader of every format would have to repeat each detection rule, and could still share its mistakes. The tutorial now states that limit.
 
+No library of the distribution can stand in. Gson parses only JSON, `parquet-format-structures` only footers and page headers, and none parses CSV. DuckDB reads all three, but it is a test dependency of 85 MB beside 45 MB of all other jars,
+and would need Winnow's detected columns and dialect, which is where a valid reading and a wrong one differ. So the build compares the readers with it instead: `IndependentReaderTest` has 20,000 rows in eight formats and dialects, and found no difference.
+
 ## Tests
 
 `PreviousResultTest.checksTheGainOfReplacedSites` and `acceptsAReplacementForLessOverflow`.

@@ -37,8 +37,9 @@ final class AssignmentReader {
             idType,
             file -> {
               file.requireNames(List.of(idName, "center", "distance"));
-              FileInput rows = file.selectColumns(
-                  List.of(ColumnType.FLOAT64, ColumnType.FLOAT64, idType), List.of(1, 2, 0));
+              FileInput rows =
+                  file.selectColumns(
+                      List.of(ColumnType.FLOAT64, ColumnType.FLOAT64, idType), List.of(1, 2, 0));
               // Any row may show that the table has another dialect.
               for (int split = 0; split < rows.getSplitCount(); split++) {
                 rows.readSplit(split, _ -> {});

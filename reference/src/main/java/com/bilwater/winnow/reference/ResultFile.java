@@ -75,7 +75,8 @@ final class ResultFile {
     } catch (WinnowException failure) {
       try {
         return parser.apply(
-            new ResultFile(store, location, (reader, files) -> detectHeader(reader, files, "comma")));
+            new ResultFile(
+                store, location, (reader, files) -> detectHeader(reader, files, "comma")));
       } catch (WinnowException _) {
         throw failure;
       }
@@ -96,7 +97,12 @@ final class ResultFile {
     return reader.inspectInput(
         files,
         InputShape.POINTS,
-        InputOptions.builder().header(true).metric("euclidean").columns(columns).decimalMark(decimalMark).build());
+        InputOptions.builder()
+            .header(true)
+            .metric("euclidean")
+            .columns(columns)
+            .decimalMark(decimalMark)
+            .build());
   }
 
   List<String> getNames() {

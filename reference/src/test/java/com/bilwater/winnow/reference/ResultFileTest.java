@@ -188,7 +188,13 @@ class ResultFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"row;center;distance\n0;3;6,5\n", "row\tcenter\tdistance\n0\t3\t6.5\n", "row;center;distance\n0;3;6,500\n", "row,center,distance\n0,3,\"6,5\"\n"})
+  @ValueSource(
+      strings = {
+        "row;center;distance\n0;3;6,5\n",
+        "row\tcenter\tdistance\n0\t3\t6.5\n",
+        "row;center;distance\n0;3;6,500\n",
+        "row,center,distance\n0,3,\"6,5\"\n"
+      })
   void readsAssignmentsThatASpreadsheetSaved(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("result.assignments.csv"), text);
     InputSchema schema =

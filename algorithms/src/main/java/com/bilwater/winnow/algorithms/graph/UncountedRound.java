@@ -13,7 +13,9 @@ public final class UncountedRound {
   private UncountedRound() {}
 
   public static JobSpec addRound(JobSpec spec) {
-    return spec.withMaxRounds(spec.maxRounds() + 1).toBuilder().parameter(PARAMETER, "true").build();
+    return spec.withMaxRounds(spec.maxRounds() + 1).toBuilder()
+        .parameter(PARAMETER, "true")
+        .build();
   }
 
   public static int countRounds(JobSpec spec) {

@@ -131,7 +131,8 @@ final class WindowSequence {
     }
     if (end < 1
         && !Objects.requireNonNull(weights)
-            .continuesByWeight(liveSampleCount, unmatchedCount, roundCount - plan.getUncountedRoundCount())) {
+            .continuesByWeight(
+                liveSampleCount, unmatchedCount, roundCount - plan.getUncountedRoundCount())) {
       estimatedLiveEdges = liveSampleCount / weights.getSampleRate();
       ranks = plan.planRanks(unmatchedCount, weights.boundLiveEdges(liveSampleCount), roundCount);
     }

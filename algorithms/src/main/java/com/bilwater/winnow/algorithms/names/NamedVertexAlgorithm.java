@@ -36,7 +36,8 @@ import java.util.stream.Collectors;
  * addresses, nothing else is needed. Otherwise the first round also shuffles the distinct names,
  * those of side inputs included, by hash and compares those with equal hashes byte by byte, and one
  * more round replaces the values of each INT64 result column with their names. Among n names, two
- * collide with probability n^2 / 2^64. That costs another round, beyond max_rounds if the job has none to spare, but never a wrong result.
+ * collide with probability n^2 / 2^64. That costs another round, beyond max_rounds if the job has
+ * none to spare, but never a wrong result.
  *
  * <p>The wrapped algorithm has one input reader open at a time, unless each has a buffer of {@link
  * TaskContext#MIN_READ_BUFFER_BYTES}.
@@ -295,7 +296,10 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         () ->
             graphAlgorithm.createProgram(
                 hasSpareRound.test(limits) ? restartSpec : UncountedRound.addRound(restartSpec),
-                graphStatistics, graphLimits, input, sideRuns),
+                graphStatistics,
+                graphLimits,
+                input,
+                sideRuns),
         newLimits -> hasSpareRound.test(newLimits) || !hasSpareRound.test(limits),
         input,
         Objects.requireNonNull(runsByIsBinding.get(true)),

@@ -7,9 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.bilwater.winnow.core.round.DelegatingAlgorithm;
-import com.bilwater.winnow.core.round.JobProgram;
-import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
@@ -26,6 +23,9 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.OmittedRows;
@@ -350,8 +350,7 @@ class NamedVertexAlgorithmTest {
     JobSpec spec = FOREST.withMaxRounds(2);
     LoadedInput input = LoadedInput.encodeStringIds(createInput(300, 100), spec.seed(), 1, 2);
 
-    JobOutcome outcome =
-runWithCollision(spec, 1, input, EVERYDAY);
+    JobOutcome outcome = runWithCollision(spec, 1, input, EVERYDAY);
 
     assertEquals(3, outcome.rounds().size());
     assertEquals(runLoaded(FOREST, 1, input, EVERYDAY, 1).tables(), outcome.tables());
@@ -371,8 +370,7 @@ runWithCollision(spec, 1, input, EVERYDAY);
     LoadedInput input = LoadedInput.encodeStringIds(edges, spec.seed(), 23, 3);
 
     JobOutcome spare = runWithCollision(spec, 23, input, EVERYDAY);
-    JobOutcome tight =
-        runWithCollision(spec, 23, input, createLimits(16, 4 << 20, 0.75));
+    JobOutcome tight = runWithCollision(spec, 23, input, createLimits(16, 4 << 20, 0.75));
 
     assertEquals(5, spare.rounds().size());
     assertEquals("false", spare.metrics().labels().get("exact_weight_order"));

@@ -162,16 +162,15 @@ public final class KMeansPlanner {
   }
 
   /**
-   * Returns the size of the assignment table's bit-packed pages, without the text of string ids. Row numbers are consecutive in each page, so their differences take no bits.
+   * Returns the size of the assignment table's bit-packed pages, without the text of string ids.
+   * Row numbers are consecutive in each page, so their differences take no bits.
    */
   private long boundAssignmentBytes() {
     long rowCount = schedule.rowCount();
     ColumnType idType = schedule.space().idType();
     int idBytes = idType == ColumnType.STRING ? Short.BYTES : Long.BYTES;
     int rowBytes =
-        (idType == null ? 0 : idBytes)
-            + TaskContext.getPackedBytes(centerCount)
-            + Double.BYTES;
+        (idType == null ? 0 : idBytes) + TaskContext.getPackedBytes(centerCount) + Double.BYTES;
     int columnCount = 1 + KMeansParameters.ASSIGNMENT_VALUES.size();
     long pageCount = rowCount / planAssignment(Phase.MEASURE, 0, false).scanBuffers().batchRows();
     // The bound on page headers is loose, so it may not exceed the table's share of diskBytes.

@@ -50,7 +50,9 @@ public final class CenterIndex {
 
   /** Returns the memory of a tree, which is built when a row needs it. */
   public static long getRequiredBytes(int centerCount) {
-    return PointTree.getRequiredBytes(centerCount) + DistinctPoints.getRequiredBytes(centerCount) + TaskMemory.ALIGNMENT_BYTES;
+    return PointTree.getRequiredBytes(centerCount)
+        + DistinctPoints.getRequiredBytes(centerCount)
+        + TaskMemory.ALIGNMENT_BYTES;
   }
 
   /** Returns the further memory that makes searches faster. */

@@ -49,7 +49,12 @@ final class GridCells {
   private final AtomicInteger poolLength;
 
   /** Creates the root cell in {@code maxBytes}, which is at least {@link #getMinBytes}. */
-  GridCells(TaskMemory memory, PointSet centers, DistinctPoints distinctCenters, boolean geographic, long maxBytes) {
+  GridCells(
+      TaskMemory memory,
+      PointSet centers,
+      DistinctPoints distinctCenters,
+      boolean geographic,
+      long maxBytes) {
     frame = GridFrame.create(centers, geographic);
     int dimensionCount = frame.origin().length;
     tableDepth =

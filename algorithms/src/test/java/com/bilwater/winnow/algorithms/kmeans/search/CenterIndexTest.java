@@ -4,15 +4,15 @@ import static com.bilwater.winnow.algorithms.kmeans.PointShape.sliceRows;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.bilwater.winnow.core.round.DelegatingTaskContext;
-import com.bilwater.winnow.core.round.TaskContext;
-import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.algorithms.kmeans.PointShape;
 import com.bilwater.winnow.algorithms.kmeans.SequentialKMeans;
 import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
 import com.bilwater.winnow.algorithms.kmeans.points.Sphere;
 import com.bilwater.winnow.algorithms.testing.CheckedTaskContext;
+import com.bilwater.winnow.core.round.DelegatingTaskContext;
+import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -27,7 +27,10 @@ class SubsetTreeTest {
       PointSet points = PointShape.copyPoints(context, columns);
       SubsetTree tree = new SubsetTree(context, points);
       List<Integer> members =
-          IntStream.range(0, pointCount).filter(_ -> random.nextDouble() < memberShare).boxed().toList();
+          IntStream.range(0, pointCount)
+              .filter(_ -> random.nextDouble() < memberShare)
+              .boxed()
+              .toList();
       members.forEach(index -> tree.setReach(index, 0));
       SubsetTree.Search search = tree.createSearch(3);
 
@@ -40,7 +43,9 @@ class SubsetTreeTest {
             .containsExactlyElementsOf(
                 members.stream()
                     .filter(index -> index != excluded)
-                    .sorted(Comparator.comparingDouble(index -> points.computeSquaredDistance(index, query)))
+                    .sorted(
+                        Comparator.comparingDouble(
+                            index -> points.computeSquaredDistance(index, query)))
                     .limit(3)
                     .toList());
       }
