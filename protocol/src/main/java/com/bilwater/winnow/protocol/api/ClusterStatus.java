@@ -11,7 +11,7 @@ public record ClusterStatus(
    *
    * @param role {@code coordinator} or {@code worker}
    * @param state UP, CATCHING_UP, DEGRADED, DRAINING, DRAINED or DOWN
-   * @param reason why the node is DEGRADED, or a fault of a worker that stays in use
+   * @param reason why the node is DEGRADED, a fault of a worker that stays in use, or the workers for which the leader waits
    * @param credentialsId a fingerprint of the credentials that it has loaded; empty if unknown
    * @param zone empty if not configured
    */
@@ -33,5 +33,9 @@ public record ClusterStatus(
       double heartbeatAgeSeconds,
       @Nullable String reason,
       String credentialsId,
-      String zone) {}
+      String zone) {
+    public Node withReason(String newReason) {
+      return new Node(id, role, state, leader, pid, dataDirectory, address, machineId, rack, version, memoryBytes, peakResidentBytes, storedBytes, freeDiskBytes, heartbeatAgeSeconds, newReason, credentialsId, zone);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.error.Reason;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,12 @@ public sealed interface MembershipMessage extends Message {
    * has accepted their loss. The worker discards its jobs, stores the id and registers again.
    */
   record JoinCatalog(long catalogId) implements MembershipMessage {}
+
+  /**
+   * The reply to a registration of a process that was removed. It stores the version, because a
+   * catalog from before the removal would count it.
+   */
+  record Removed(Reason reason, long catalogVersion, long upgradeId) implements MembershipMessage {}
 
   /**
    * Reports liveness and load. A failure reply makes the worker register again.

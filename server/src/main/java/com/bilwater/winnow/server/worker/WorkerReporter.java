@@ -144,6 +144,12 @@ final class WorkerReporter implements MembershipAgent.Participant {
   }
 
   @Override
+  public void applyRemoval(MembershipMessage.Removed reply) {
+    catalogPosition.advanceVersion(reply.catalogVersion(), reply.upgradeId(), startedWithBlocks);
+    catalogPosition.requireVersion(reply.catalogVersion());
+  }
+
+  @Override
   public void joinCatalog(long catalogId) throws IOException, InterruptedException {
     collector.discardJobs();
     catalogPosition.writeCatalogId(catalogId);

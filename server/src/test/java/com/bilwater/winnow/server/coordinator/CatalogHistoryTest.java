@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose data is of different histories of the catalog stop, and delete nothing. */
 @Timeout(120)
@@ -301,18 +300,20 @@ class CatalogHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the error of a submission names the missing registrations",
-      withExceptions = AssertionError.class)
   void readinessShowsThatSubmissionsWaitForARegistration() throws Exception {
     try (var cluster = new CoordinatorCluster(directory, 1, false)) {
       cluster.sendAcknowledged(createRegistration(cluster, 0));
       cluster.stopNodes();
       cluster.startNode(0, SettingsOverrides.NONE, null);
-      cluster.callApi("GET", "/v1/cluster", "", 200);
 
+      assertThat(cluster.callApi("GET", "/v1/cluster", "", 200).body()).contains("must register");
       assertThat(cluster.sendRequest(0, "GET", "/ready", "", null).body())
           .contains("must register");
+
+      cluster.sendAcknowledged(createRegistration(cluster, 0));
+      assertThat(cluster.callApi("GET", "/v1/cluster", "", 200).body())
+          .doesNotContain("must register");
+      assertThat(cluster.sendRequest(0, "GET", "/ready", "", null).body()).isEqualTo("ready\n");
     }
   }
 

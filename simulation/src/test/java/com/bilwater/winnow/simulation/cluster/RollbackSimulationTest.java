@@ -3,6 +3,7 @@ package com.bilwater.winnow.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -27,7 +28,6 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All coordinators restart from old disks, which lack a job that the workers have run. */
 class RollbackSimulationTest {
@@ -35,6 +35,8 @@ class RollbackSimulationTest {
       ClusterSimulationTest.generateEdges(100, 2, 200);
   private static final JobSpec SPEC =
       JobSpec.builder("msf", SimulatedCluster.INPUT_DIRECTORY).build();
+  private static final JobSpec WAITING_SPEC =
+      JobSpec.builder("msf", SimulatedCluster.INPUT_DIRECTORY).waitForInput(Duration.ofHours(1)).build();
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_RESTART_DELAY_MILLIS = 2000;
   private static final int REJECTED_SUBMISSION_COUNT = 50;
@@ -143,7 +145,6 @@ class RollbackSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("A catalog from before a removal counts the removed workers")
   void removedWorkersDoNotHideALoss() {
     Seeds.runSeeds(
         1,
@@ -163,7 +164,6 @@ class RollbackSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("An empty worker counts toward the majority of a restart")
   void emptiedWorkersDoNotHideALoss() {
     Seeds.runSeeds(
         1,
@@ -179,6 +179,146 @@ class RollbackSimulationTest {
           restartCluster(cluster, entryCount, workers.subList(3, 4));
 
           assertThat(submitJob(cluster, "new").isSuccessful()).isFalse();
+
+          // The emptied worker has registered and stored a version by now.
+          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(3, 4));
+          assertThat(submitJob(cluster, "new").getText()).contains("must register");
+
+          changeMode(cluster, "remove", workers.subList(3, 4));
+          submitJob(cluster, "new").parseBody(JobStatus.class);
+        });
+  }
+
+  @Test
+  void emptiedWorkersCountIfNoneIsMissingAndAtLaterRestarts() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = cluster.getWorkers();
+          for (WorkerHost worker : workers) {
+            worker.getMachine().losePower();
+            worker.getMachine().getDisk().deleteFiles(SimulatedCluster.DATA_DIRECTORY);
+          }
+          restartCluster(cluster, cluster.getConsensus().countEntries(), List.of());
+          submitJob(cluster, "emptied").parseBody(JobStatus.class);
+
+          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(0, 1));
+
+          submitJob(cluster, "later").parseBody(JobStatus.class);
+        });
+  }
+
+  @Test
+  void workersThatLearnOfTheirRemovalRevealALoss() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          int entryCount = cluster.getConsensus().countEntries();
+          List<WorkerHost> removedWorkers = cluster.getWorkers().subList(0, 3);
+          removedWorkers.forEach(worker -> worker.getProcess().pause());
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          changeMode(cluster, "remove", removedWorkers);
+          submitJob(cluster, "lost").parseBody(JobStatus.class);
+          removedWorkers.forEach(worker -> worker.getProcess().resume());
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+
+          restartCluster(cluster, entryCount, cluster.getWorkers().subList(3, 4));
+
+          assertThat(submitJob(cluster, "new").getText()).contains("have lost data");
+        });
+  }
+
+  @Test
+  void aRemovalKeepsTheQuorumWhileEnoughWorkersAreUp() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = cluster.getWorkers();
+          workers.subList(0, 2).forEach(worker -> worker.getMachine().losePower());
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          workers.get(2).getMachine().getDisk().setHung(true);
+          changeMode(cluster, "remove", workers.subList(0, 2));
+
+          // The first three workers are a majority of the earlier catalog.
+          assertThat(submitJob(cluster, "unwitnessed").isSuccessful()).isFalse();
+
+          workers.get(2).getMachine().getDisk().setHung(false);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+          workers.get(2).getMachine().losePower();
+          submitJob(cluster, "witnessed").parseBody(JobStatus.class);
+        });
+  }
+
+  /** Most of 5 workers, or most witnesses of 20, are down when a job is reported as cancelled. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, LARGE_WORKER_COUNT})
+  void detectsTheLossOfAChangeThatIsReportedWhileMostWitnessesAreDown(int workerCount) {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = new SimulatedCluster(simulation, workerCount, INPUTS);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(65));
+          List<WorkerHost> witnesses =
+              listStoringWorkers(cluster, () -> cluster.runJob("kept", SPEC));
+          String jobId =
+              cluster
+                  .getClient()
+                  .callLeader("POST", "/v1/jobs", new SubmitRequest("waiting", WAITING_SPEC, null))
+                  .parseBody(JobStatus.class)
+                  .id();
+          witnesses.subList(0, 3).forEach(worker -> worker.getMachine().losePower());
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(65));
+          int entryCount = cluster.getConsensus().countEntries();
+          List<WorkerHost> storingWorkers =
+              listStoringWorkers(
+                  cluster,
+                  () -> {
+                    JobStatus status =
+                        cluster
+                            .getClient()
+                            .callLeader("POST", "/v1/jobs/" + jobId + "/cancel", null)
+                            .parseBody(JobStatus.class);
+                    cluster.getNodes().forEach(node -> node.getMachine().losePower());
+                    assertThat(status.state()).isEqualTo(JobState.CANCELLED);
+                    return status;
+                  });
+
+          restartCluster(cluster, entryCount, storingWorkers);
+          assertThat(submitJob(cluster, "new").getText()).contains("must register");
+
+          storingWorkers.forEach(WorkerHost::startProcess);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+          assertThat(submitJob(cluster, "new").getText()).contains("have lost data");
+        });
+  }
+
+  /**
+   * The limit in docs/guarantees.md. The catalog and the disks that start are those from before the
+   * outage, so they equal those of a cluster that has lost one worker, which must continue.
+   */
+  @Test
+  void onlyASurvivorRevealsARollbackToBeforeTheLossOfMostWorkers() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> lostWorkers = cluster.getWorkers().subList(0, 3);
+          WorkerHost survivor = cluster.getWorkers().get(3);
+          lostWorkers.forEach(worker -> worker.getMachine().losePower());
+          int entryCount = cluster.getConsensus().countEntries();
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          changeMode(cluster, "remove", lostWorkers);
+          submitJob(cluster, "lost").parseBody(JobStatus.class);
+
+          restartCluster(cluster, entryCount, List.of(survivor));
+          submitJob(cluster, "new").parseBody(JobStatus.class);
+
+          survivor.startProcess();
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
+          assertThat(submitJob(cluster, "later").getText()).contains("have lost data");
         });
   }
 

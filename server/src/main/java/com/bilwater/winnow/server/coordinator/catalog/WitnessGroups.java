@@ -1,8 +1,10 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -12,11 +14,12 @@ import java.util.stream.Stream;
  *
  * @param witnessIds the members that store each version at once
  * @param inactiveIds the members outside the third group: those that are draining, or have been
- *     down since another worker joined
+ *     down since another worker joined or since most were down
+ * @param directoryIds the data directory of each member, which has the versions that it has stored
  */
 public record WitnessGroups(
-    List<String> witnessIds, List<String> memberIds, List<String> inactiveIds) {
-  public static final WitnessGroups NONE = new WitnessGroups(List.of(), List.of(), List.of());
+    List<String> witnessIds, List<String> memberIds, List<String> inactiveIds, Map<String, Long> directoryIds) {
+  public static final WitnessGroups NONE = new WitnessGroups(List.of(), List.of(), List.of(), Map.of());
 
   /**
    * The latest change of a catalog's groups. A rollback can restore the previous groups, so the
@@ -38,11 +41,31 @@ public record WitnessGroups(
     UnaryOperator<List<String>> filter =
         ids -> ids.stream().filter(id -> !id.equals(workerId)).toList();
     return new WitnessGroups(
-        filter.apply(witnessIds), filter.apply(memberIds), filter.apply(inactiveIds));
+        filter.apply(witnessIds), filter.apply(memberIds), filter.apply(inactiveIds), directoryIds);
+  }
+
+  /** Returns whether {@code other} differs at most in its {@link #directoryIds}. */
+  boolean hasSameWorkers(WitnessGroups other) {
+    return witnessIds.equals(other.witnessIds)
+        && memberIds.equals(other.memberIds)
+        && inactiveIds.equals(other.inactiveIds);
+  }
+
+  /** Returns these groups with only the {@code active} members in the third, unless there is none. */
+  public WitnessGroups retainActive(Predicate<String> active) {
+    List<String> excludedIds = memberIds.stream().filter(active.negate()).toList();
+    return excludedIds.equals(memberIds)
+        ? this
+        : new WitnessGroups(witnessIds, memberIds, excludedIds, directoryIds);
   }
 
   /** Returns the witnesses, the members and the active members, without removed or empty ones. */
   public List<List<WorkerEntry>> listGroups(WorkerTable workers) {
+    return listGroups(workers, worker -> worker.mode() != WorkerEntry.Mode.REMOVED);
+  }
+
+  /** Like {@link #listGroups(WorkerTable)}, with the workers that are {@code included}. */
+  public List<List<WorkerEntry>> listGroups(WorkerTable workers, Predicate<WorkerEntry> included) {
     Set<String> excludedIds = Set.copyOf(inactiveIds);
     return Stream.of(
             witnessIds.stream(),
@@ -51,7 +74,7 @@ public record WitnessGroups(
         .map(
             ids ->
                 ids.map(id -> Objects.requireNonNull(workers.findWorker(id)))
-                    .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+                    .filter(included)
                     .toList())
         .filter(group -> !group.isEmpty())
         .toList();

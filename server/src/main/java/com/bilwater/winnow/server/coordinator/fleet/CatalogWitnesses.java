@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -51,6 +53,8 @@ public final class CatalogWitnesses {
     boolean joined =
         !current.memberIds().isEmpty() && !Set.copyOf(current.memberIds()).containsAll(memberIds);
     Set<String> inactiveIds = Set.copyOf(current.inactiveIds());
+    Map<String, Long> directoryIds = new TreeMap<>();
+    members.forEach(worker -> directoryIds.put(worker.getId(), worker.registration().directoryId()));
     return new WitnessGroups(
         selectWitnesses(catalog.getWorkers()).stream().sorted().toList(),
         memberIds,
@@ -60,14 +64,13 @@ public final class CatalogWitnesses {
                     worker.mode() == WorkerEntry.Mode.DRAINING
                         || (worker.down() && (joined || inactiveIds.contains(worker.getId()))))
             .map(WorkerEntry::getId)
-            .toList());
+            .toList(), directoryIds);
   }
 
-  /** Lists the catalog's current groups, or those that it should have if they have no worker. */
-  public static List<List<WorkerEntry>> listCurrentGroups(Catalog catalog) {
-    List<List<WorkerEntry>> groups =
-        catalog.getWitnessTransition().current().listGroups(catalog.getWorkers());
-    return groups.isEmpty() ? selectGroups(catalog).listGroups(catalog.getWorkers()) : groups;
+  /** Returns the catalog's current groups, or those that it should have if they have no worker. */
+  public static WitnessGroups getCurrentGroups(Catalog catalog) {
+    WitnessGroups groups = catalog.getWitnessTransition().current();
+    return groups.listGroups(catalog.getWorkers()).isEmpty() ? selectGroups(catalog) : groups;
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -33,6 +34,10 @@ public final class WitnessQuorum {
       "run 'winnow cluster remove WORKER' for those that are gone. A removed worker can hide a"
           + " rollback, so start it again only while submissions are confirmed";
   private static final long RETRY_DELAY_MILLIS = 100;
+
+  /** Bounds the leader's work while every reply of a large fleet wakes every waiting reader. */
+  private static final int POLLED_WORKERS_PER_MILLI = 100;
+
   private static final int MAX_NAMED_WORKER_COUNT = 10;
 
   /** The calls to one worker. {@code callMillis} is the start of the latest. */
@@ -57,6 +62,7 @@ public final class WitnessQuorum {
   private boolean advanceDue;
 
   private long requestedVersion;
+  private long nextPollMillis = Long.MIN_VALUE;
 
   /** A rollback to any catalog before this version is revealed. */
   private long storedVersion;
@@ -82,11 +88,12 @@ public final class WitnessQuorum {
     if (!advanceDue || !pollTransition()) {
       return;
     }
-    // A transition that cannot complete would only make a restart wait for more workers.
+    // While most workers are down, only the others can store a change, or confirm a submission
+    // after a removal. The transition that makes a restart wait for them completes later.
     WitnessGroups groups =
         isAnyHalfLive(currentGroups)
             ? CatalogWitnesses.selectGroups(catalog)
-            : transition.current();
+            : transition.current().retainActive(this::isActive);
     advanceDue =
         !groups.equals(transition.current()) || !transition.previous().equals(WitnessGroups.NONE);
     if (advanceDue) {
@@ -95,28 +102,45 @@ public final class WitnessQuorum {
     }
   }
 
+  private boolean isActive(String workerId) {
+    WorkerEntry worker = Objects.requireNonNull(catalog.getWorkers().findWorker(workerId));
+    return !worker.down() && !detector.isLate(worker);
+  }
+
   /**
-   * Returns whether half of the witnesses have stored {@code version}, or cannot do so promptly.
-   * Otherwise it starts the calls that are due, and the caller repeats it after each event.
+   * Returns whether half of a group have stored {@code version}, or else every worker that can do so
+   * promptly. Otherwise it starts the calls that are due, and the caller repeats it after each event.
    */
   public boolean pollWitnesses(long version) {
     updateGroups();
     if (version <= storedVersion) {
       return true;
     }
-    boolean stored = pollGroups(currentGroups, version, false);
-    if (pollTransition()) {
-      storedVersion = stored ? version : storedVersion;
-    } else if (areWitnessesResponsive(previousGroups)) {
+    if (environment.getTimeMillis() < nextPollMillis) {
       return false;
     }
-    return stored || !areWitnessesResponsive(currentGroups);
+    boolean stored = pollGroups(currentGroups, version);
+    if (pollTransition()) {
+      storedVersion = stored ? version : storedVersion;
+    } else if (previousGroups.stream().anyMatch(group -> isHalf(group, this::isResponsive))) {
+      return false;
+    }
+    if (stored || areWitnessesResponsive(currentGroups)) {
+      return stored;
+    }
+    List<WorkerEntry> members = getLargestGroup(currentGroups);
+    if (members.stream()
+        .noneMatch(worker -> isResponsive(worker) && getCalls(worker).storedVersion < version)) {
+      return true;
+    }
+    nextPollMillis = environment.getTimeMillis() + members.size() / POLLED_WORKERS_PER_MILLI;
+    return false;
   }
 
-  /** Like {@link #pollWitnesses}, but only a stored {@code version} counts, on any group. */
+  /** Like {@link #pollWitnesses}, but only half of a group counts. */
   public boolean pollQuorum(long version) {
     updateGroups();
-    if (version > storedVersion && pollGroups(currentGroups, version, true) && pollTransition()) {
+    if (version > storedVersion && pollGroups(currentGroups, version) && pollTransition()) {
       storedVersion = Math.max(storedVersion, version);
     }
     return version <= storedVersion;
@@ -146,7 +170,7 @@ public final class WitnessQuorum {
   /** Returns whether a rollback to a catalog with earlier groups is revealed. */
   private boolean pollTransition() {
     if (storedVersion < transition.version()
-        && pollGroups(previousGroups, transition.version(), true)) {
+        && pollGroups(previousGroups, transition.version())) {
       storedVersion = transition.version();
     }
     return storedVersion >= transition.version();
@@ -161,9 +185,13 @@ public final class WitnessQuorum {
     return isHalf(groups.getFirst(), this::isResponsive);
   }
 
+  private static List<WorkerEntry> getLargestGroup(List<List<WorkerEntry>> groups) {
+    return Collections.max(groups, Comparator.comparingInt(List::size));
+  }
+
   private static WinnowException createUnavailable(
       List<List<WorkerEntry>> groups, String state, Predicate<WorkerEntry> missing) {
-    List<WorkerEntry> members = Collections.max(groups, Comparator.comparingInt(List::size));
+    List<WorkerEntry> members = getLargestGroup(groups);
     List<String> ids = members.stream().filter(missing).map(WorkerEntry::getId).toList();
     return new WinnowException(
         ErrorCode.CLUSTER_UNAVAILABLE,
@@ -179,15 +207,15 @@ public final class WitnessQuorum {
   }
 
   /**
-   * Returns whether half of the witnesses have stored {@code version}, or with {@code fallback}
-   * half of another group. It calls the other groups only while the witnesses are unresponsive.
+   * Returns whether half of a group have stored {@code version}. It calls more than the witnesses
+   * only while those are unresponsive.
    */
-  private boolean pollGroups(List<List<WorkerEntry>> groups, long version, boolean fallback) {
+  private boolean pollGroups(List<List<WorkerEntry>> groups, long version) {
     if (groups.isEmpty()) {
       return true;
     }
     List<List<WorkerEntry>> polledGroups =
-        fallback && !areWitnessesResponsive(groups) ? groups : groups.subList(0, 1);
+        areWitnessesResponsive(groups) ? groups.subList(0, 1) : groups;
     if (polledGroups.stream()
         .anyMatch(group -> isHalf(group, worker -> getCalls(worker).storedVersion >= version))) {
       return true;
@@ -241,13 +269,19 @@ public final class WitnessQuorum {
     return 2 * group.stream().filter(condition).count() >= group.size();
   }
 
+  /** An older catalog counts removed workers, so they lower the quorum only if it needs that. */
+  private List<List<WorkerEntry>> listQuorumGroups(WitnessGroups groups) {
+    List<List<WorkerEntry>> completeGroups = groups.listGroups(catalog.getWorkers(), _ -> true);
+    return isAnyHalfLive(completeGroups) ? completeGroups : groups.listGroups(catalog.getWorkers());
+  }
+
   private void updateGroups() {
     if (tableVersion != catalog.getWorkers().getVersion()
         || !transition.equals(catalog.getWitnessTransition())) {
       tableVersion = catalog.getWorkers().getVersion();
       transition = catalog.getWitnessTransition();
-      previousGroups = transition.previous().listGroups(catalog.getWorkers());
-      currentGroups = CatalogWitnesses.listCurrentGroups(catalog);
+      previousGroups = listQuorumGroups(transition.previous());
+      currentGroups = listQuorumGroups(CatalogWitnesses.getCurrentGroups(catalog));
       advanceDue = true;
     }
   }

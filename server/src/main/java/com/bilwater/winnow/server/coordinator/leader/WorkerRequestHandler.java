@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
@@ -99,7 +100,10 @@ final class WorkerRequestHandler {
       }
       case MembershipMessage.RegisterWorker registration -> {
         validateRegistration(registration);
-
+        if (isRemovedProcess(registration.worker())) {
+          onReply.accept(createRemoved(registration.worker()));
+          return;
+        }
         identities.checkRegistration(
             registration.worker(),
             () ->
@@ -159,17 +163,23 @@ final class WorkerRequestHandler {
           "Worker %s has version %s but the coordinators have %s; the major versions must be equal"
               .formatted(info.id(), registration.version(), settings.version()));
     }
-    WorkerEntry previous = catalog.getWorkers().findWorker(info.id());
-    if (previous == null) {
-      return;
-    }
-    if (previous.mode() == WorkerEntry.Mode.REMOVED
-        && previous.getProcess().incarnation() == info.incarnation()) {
-      throw new WinnowException(
-          ErrorCode.CLUSTER_UNAVAILABLE,
-          "Worker %s was removed from the cluster; stop it, or restart it to join again"
-              .formatted(info.id()));
-    }
+  }
+
+  private boolean isRemovedProcess(WorkerInfo worker) {
+    WorkerEntry previous = catalog.getWorkers().findWorker(worker.id());
+    return previous != null
+        && previous.mode() == WorkerEntry.Mode.REMOVED
+        && previous.getProcess().incarnation() == worker.incarnation();
+  }
+
+  private Message createRemoved(WorkerInfo worker) {
+    return new MembershipMessage.Removed(
+        new Reason(
+            ErrorCode.CLUSTER_UNAVAILABLE,
+            "Worker %s was removed from the cluster; stop it, or restart it to join again"
+                .formatted(worker.id())),
+        catalog.getVersions().lastVersion(),
+        catalog.getUpgradeId());
   }
 
   private static String getMajorVersion(String version) {

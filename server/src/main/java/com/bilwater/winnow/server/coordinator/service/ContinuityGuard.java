@@ -133,7 +133,7 @@ final class ContinuityGuard {
             checkRegistration(registration, NodeRuntime.getCurrent().getTimeNanos());
         // A rejected worker must not count, because its evidence expires once it has stopped.
         if (reply.filter(Message.Failure.class::isInstance).isEmpty()) {
-          quorum.recordRegistration(registration.worker().id());
+          quorum.recordRegistration(registration);
         }
         yield reply;
       }
@@ -315,20 +315,28 @@ final class ContinuityGuard {
     if (current.isPresent()) {
       throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, current.get().message());
     }
-    if (!quorum.isReached()) {
-      Set<String> missingIds = quorum.listBlockingIds();
-      throw new WinnowException(
-          ErrorCode.CLUSTER_UNAVAILABLE,
-          ("After a restart, most of the %d listed workers must register, and most of their"
-                  + " witnesses and of the active ones, because only they can"
-                  + " show that the coordinators lack data. %d have not, among them %s."
-                  + " Start them, or %s")
-              .formatted(
-                  quorum.getListedCount(),
-                  missingIds.size(),
-                  missingIds.stream().sorted().limit(MAX_NAMED_WORKER_COUNT).toList(),
-                  WitnessQuorum.REMOVAL_ADVICE));
+    Optional<String> wait = describeRegistrationWait();
+    if (wait.isPresent()) {
+      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, wait.get());
     }
+  }
+
+  /** Names the missing workers, until the {@link RegistrationQuorum} is reached. */
+  Optional<String> describeRegistrationWait() {
+    if (quorum.isReached()) {
+      return Optional.empty();
+    }
+    Set<String> missingIds = quorum.listBlockingIds();
+    return Optional.of(
+        ("Submissions are refused. After a restart, most of the %d listed workers must register"
+                + " with their data, and most of their witnesses and of the active ones, because"
+                + " only they can show that the coordinators lack data. %d have not, among them"
+                + " %s. Start them, or %s")
+            .formatted(
+                quorum.getListedCount(),
+                missingIds.size(),
+                missingIds.stream().sorted().limit(MAX_NAMED_WORKER_COUNT).toList(),
+                WitnessQuorum.REMOVAL_ADVICE));
   }
 
   /** Returns the record that accepts the loss which workers have shown, and forgets that loss. */

@@ -151,7 +151,7 @@ public final class CoordinatorService implements AutoCloseable {
 
   /**
    * Like {@link #callLeader}, and the state includes every change acknowledged before this call.
-   * The witnesses store that state's version first, unless most of them cannot.
+   * Workers store that state's version first; see {@link WitnessQuorum#pollWitnesses}.
    */
   public <T> T readLinearizable(Function<Leader, T> query) {
     T result = readAsLeader(query);
@@ -297,6 +297,18 @@ public final class CoordinatorService implements AutoCloseable {
   public boolean isLossDetected() {
     synchronized (catalog) {
       return continuity.isLossDetected();
+    }
+  }
+
+  /** Returns whether submissions wait for workers to register. It never blocks. */
+  public boolean isAwaitingRegistrations() {
+    return !registrationQuorum.wasReached();
+  }
+
+  /** Names the workers for which {@link #isAwaitingRegistrations} holds. */
+  public Optional<String> describeRegistrationWait() {
+    synchronized (catalog) {
+      return continuity.describeRegistrationWait();
     }
   }
 

@@ -1,13 +1,16 @@
 package com.bilwater.winnow.server.coordinator.service;
 
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.WitnessGroups;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tracks whether most listed workers, and most of each of the {@link WitnessGroups}, have compared
  * their data with the catalog since the latest possible rollback. Only a worker's registration can
- * show that most coordinators have old disks.
+ * show that most coordinators have old disks. A worker that has lost its stored versions shows
+ * nothing, so it counts only once no worker of its group is missing.
  *
  * <p>The result lasts for one {@link CatalogHistory#getGenerationId}, and the coordinators pass it
  * to each other, so a failover does not repeat the wait. The caller holds the catalog's monitor.
@@ -25,15 +29,25 @@ final class RegistrationQuorum {
   private final Set<String> listedIds = new HashSet<>();
   private final Set<String> pendingIds = new HashSet<>();
   private List<List<WorkerEntry>> groups = List.of();
-  private long generationId;
+  private final Set<String> emptiedIds = new HashSet<>();
+  private Map<String, Long> directoryIds = Map.of();
+  private volatile long generationId;
   private volatile long reachedGenerationId;
 
   RegistrationQuorum(Catalog catalog) {
     this.catalog = catalog;
   }
 
-  void recordRegistration(String workerId) {
+  void recordRegistration(MembershipMessage.RegisterWorker registration) {
     updateGeneration();
+    String workerId = registration.worker().id();
+    long directoryId = directoryIds.getOrDefault(workerId, 0L);
+    // A listed worker that has joined another catalog has discarded its version of this one.
+    if ((directoryId != 0 && directoryId != registration.directoryId())
+        || (registration.catalogId() != 0
+            && registration.catalogId() != catalog.getHistory().catalogId())) {
+      emptiedIds.add(workerId);
+    }
     pendingIds.remove(workerId);
     updateState();
   }
@@ -63,30 +77,39 @@ final class RegistrationQuorum {
     }
   }
 
-  /** Returns the missing ones of all workers, or else of a group, if they are half or more. */
+  /**
+   * Returns the missing ones of all workers, or else of a group, if they and the emptied ones are
+   * half or more.
+   */
   Set<String> listBlockingIds() {
-    Set<String> missingIds = getMissingIds();
-    if (2 * missingIds.size() >= listedIds.size()) {
-      return missingIds;
+    updateMembers();
+    Set<String> blockingIds = findBlockingIds(listedIds);
+    for (int index = 0; blockingIds.isEmpty() && index < groups.size(); index++) {
+      blockingIds =
+          findBlockingIds(
+              groups.get(index).stream().map(WorkerEntry::getId).filter(listedIds::contains).toList());
     }
-    for (List<WorkerEntry> group : groups) {
-      List<String> groupIds =
-          group.stream().map(WorkerEntry::getId).filter(listedIds::contains).toList();
-      Set<String> missingGroupIds =
-          groupIds.stream().filter(missingIds::contains).collect(Collectors.toSet());
-      if (!missingGroupIds.isEmpty() && 2 * missingGroupIds.size() >= groupIds.size()) {
-        return missingGroupIds;
-      }
-    }
-    return Set.of();
+    return blockingIds;
+  }
+
+  private Set<String> findBlockingIds(Collection<String> groupIds) {
+    long silentCount =
+        groupIds.stream().filter(id -> pendingIds.contains(id) || emptiedIds.contains(id)).count();
+    return 2 * silentCount >= groupIds.size()
+        ? groupIds.stream().filter(pendingIds::contains).collect(Collectors.toSet())
+        : Set.of();
   }
 
   /** Returns the listed workers that have neither registered nor been removed. */
   Set<String> getMissingIds() {
+    updateMembers();
+    return Collections.unmodifiableSet(pendingIds);
+  }
+
+  private void updateMembers() {
     updateGeneration();
     listedIds.removeIf(id -> !isMember(catalog.getWorkers().findWorker(id)));
     pendingIds.retainAll(listedIds);
-    return Collections.unmodifiableSet(pendingIds);
   }
 
   int getListedCount() {
@@ -96,6 +119,11 @@ final class RegistrationQuorum {
   /** Returns the latest generation for which {@link #isReached} held. It needs no monitor. */
   long getReachedGenerationId() {
     return reachedGenerationId;
+  }
+
+  /** Returns the latest result of {@link #isReached}. It needs no monitor. */
+  boolean wasReached() {
+    return reachedGenerationId == generationId;
   }
 
   /** Records the {@link #getReachedGenerationId} of another coordinator. */
@@ -114,7 +142,10 @@ final class RegistrationQuorum {
           .forEach(worker -> listedIds.add(worker.getId()));
       pendingIds.clear();
       pendingIds.addAll(listedIds);
-      groups = CatalogWitnesses.listCurrentGroups(catalog);
+      emptiedIds.clear();
+      WitnessGroups current = CatalogWitnesses.getCurrentGroups(catalog);
+      groups = current.listGroups(catalog.getWorkers());
+      directoryIds = current.directoryIds();
     }
   }
 

@@ -60,6 +60,8 @@ public final class MembershipAgent implements AutoCloseable {
     /** Runs before {@link MembershipAgent#awaitRegistration} returns. */
     default void applyRegistration(MembershipMessage.Registered reply) {}
 
+    default void applyRemoval(MembershipMessage.Removed reply) {}
+
     /** Follows a promotion of the credentials. It runs after each accepted heartbeat. */
     default void refreshCredentials(CoordinatorClient coordinators) {}
 
@@ -251,9 +253,11 @@ public final class MembershipAgent implements AutoCloseable {
     }
     Message reply = coordinators.callLeader(registration);
     if (reply instanceof Message.Failure(Reason reason)) {
-      LOG.warn("Registration was rejected with {}: {}", reason.code(), reason.message());
-      rejection = reason;
-      return Timeouts.REJECTION_RETRY_MILLIS;
+      return recordRejection(reason);
+    }
+    if (reply instanceof MembershipMessage.Removed removal) {
+      participant.applyRemoval(removal);
+      return recordRejection(removal.reason());
     }
     if (reply instanceof MembershipMessage.JoinCatalog(long catalogId)) {
       LOG.info("Joining catalog {}", Long.toHexString(catalogId));
@@ -274,6 +278,12 @@ public final class MembershipAgent implements AutoCloseable {
     // The catalog may be a new one, whose versions are unrelated to this view's.
     view = current == null ? null : new VersionedView(0, current.cluster());
     return 0;
+  }
+
+  private long recordRejection(Reason reason) {
+    LOG.warn("Registration was rejected with {}: {}", reason.code(), reason.message());
+    rejection = reason;
+    return Timeouts.REJECTION_RETRY_MILLIS;
   }
 
   /** Returns the delay before the next request, in milliseconds. */

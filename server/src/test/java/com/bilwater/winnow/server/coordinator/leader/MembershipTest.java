@@ -234,9 +234,10 @@ class MembershipTest {
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
     assertEquals(
         WorkerInfo.State.REMOVED, cluster.catalog.getWorkers().findWorker("a").getInfo().state());
-    assertEquals(
-        ErrorCode.CLUSTER_UNAVAILABLE,
-        cluster.sendRejected(cluster.catalog.getWorkers().findWorker("a").registration()));
+    var removal =
+        (MembershipMessage.Removed)
+            cluster.sendRequest(cluster.catalog.getWorkers().findWorker("a").registration());
+    assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, removal.reason().code());
     assertEquals(List.of("UP", "UP"), cluster.getWorkerStates());
     assertEquals(0, cluster.leader.getFleet().countUnderReplicatedBlocks());
     cluster.startWorker("a");
