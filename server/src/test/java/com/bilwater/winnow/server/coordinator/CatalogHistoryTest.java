@@ -345,10 +345,13 @@ class CatalogHistoryTest {
       long catalogId = getCatalogId(cluster);
       Message commit = createFailure(jobId);
 
-      assertThat(cluster.callNodePort(0, Message.ForCatalog.wrapRequest(catalogId + 1, commit)))
-          .hasFieldOrPropertyWithValue("reason.code", ErrorCode.STALE_EPOCH);
-      assertThat(cluster.callNodePort(0, Message.ForCatalog.wrapRequest(0, commit)))
-          .hasFieldOrPropertyWithValue("reason.code", ErrorCode.CLUSTER_UNAVAILABLE);
+      for (long otherId : List.of(0L, catalogId + 1)) {
+        assertThat(cluster.callNodePort(0, Message.ForCatalog.wrapRequest(otherId, commit)))
+            .hasFieldOrPropertyWithValue("reason.code", ErrorCode.STALE_EPOCH);
+        Message download = new CatalogMessage.GetResult(jobId);
+        assertThat(cluster.callNodePort(0, Message.ForCatalog.wrapRequest(otherId, download)))
+            .hasFieldOrPropertyWithValue("reason.code", ErrorCode.CLUSTER_UNAVAILABLE);
+      }
 
       assertThat(getJob(cluster, jobId).state()).isEqualTo(JobState.LOADING);
       cluster.sendAcknowledged(Message.ForCatalog.wrapRequest(catalogId, commit));

@@ -221,8 +221,11 @@ final class ContinuityGuard {
     String message =
         "The worker has catalog %x, but the coordinators have catalog %x"
             .formatted(bound.catalogId(), catalogId);
-    // An empty worker has no catalog until it registers, so its client must retry.
-    ErrorCode code = bound.catalogId() == 0 ? ErrorCode.CLUSTER_UNAVAILABLE : ErrorCode.STALE_EPOCH;
+    // A download's client must retry, because the worker may be about to join this catalog.
+    ErrorCode code =
+        Message.ForCatalog.unwrapRequest(request) instanceof CatalogMessage.GetResult
+            ? ErrorCode.CLUSTER_UNAVAILABLE
+            : ErrorCode.STALE_EPOCH;
     return Optional.of(new Message.Failure(new Reason(code, message)));
   }
 
