@@ -176,7 +176,7 @@ public final class WitnessQuorum {
     return storedVersion >= transition.version();
   }
 
-  private static boolean isAnyHalfLive(List<List<WorkerEntry>> groups) {
+  public static boolean isAnyHalfLive(List<List<WorkerEntry>> groups) {
     return groups.isEmpty()
         || groups.stream().anyMatch(group -> isHalf(group, worker -> !worker.down()));
   }

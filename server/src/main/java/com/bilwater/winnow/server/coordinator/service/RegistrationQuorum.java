@@ -6,6 +6,8 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.WitnessGroups;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
+import com.bilwater.winnow.server.coordinator.fleet.WitnessQuorum;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -144,7 +146,11 @@ final class RegistrationQuorum {
       pendingIds.addAll(listedIds);
       emptiedIds.clear();
       WitnessGroups current = CatalogWitnesses.getCurrentGroups(catalog);
-      groups = current.listGroups(catalog.getWorkers());
+      groups = new ArrayList<>(current.listGroups(catalog.getWorkers()));
+      // The catalog can precede the transition that makes the survivors the active group.
+      if (!WitnessQuorum.isAnyHalfLive(groups)) {
+        groups.addAll(current.listGroups(catalog.getWorkers(), worker -> !worker.down()));
+      }
       directoryIds = current.directoryIds();
     }
   }

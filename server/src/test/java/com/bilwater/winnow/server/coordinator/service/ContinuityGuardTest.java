@@ -185,6 +185,22 @@ class ContinuityGuardTest {
     guard.requireNoLoss();
   }
 
+  @Test
+  void awaitsTheSurvivorsOfACatalogThatHasJustMarkedMostWorkersDown() {
+    restartWithWorkers("a", "b", "c", "d");
+    for (String workerId : List.of("a", "b", "c")) {
+      catalog.applyRecord(
+          new CatalogRecord.MarkWorkerDown(catalog.getWorkers().findWorker(workerId).getProcess()),
+          new LogTime(1_000, 1_000));
+    }
+    resumeCatalog(3, 0);
+    ContinuityGuard guard = createGuard(3, 0);
+
+    registerWorkers(guard, "a", "b", "c");
+
+    assertThatThrownBy(guard::requireNoLoss).hasMessageContaining("[d]");
+  }
+
   private void restartWithWorkers(String... workerIds) {
     resumeCatalog(1, 0);
     catalog.applyRecord(
