@@ -52,3 +52,5 @@ An emptied worker counts toward a restart's majority like one that has rolled ba
 
 **Cost.** A join or a drain adds two log entries with the workers' ids, and one fsync on each witness. Concurrent joins share them. The snapshot's header has one more component.
 If most of a small cluster's workers die within about 100 ms of a join, submissions wait for them or their removal.
+
+The fixes of [843](bug-843-removed-workers-hide-rollback.md) and [1061](bug-1061-change-without-witnesses.md) have since narrowed what remains.

@@ -11,7 +11,8 @@ public record ClusterStatus(
    *
    * @param role {@code coordinator} or {@code worker}
    * @param state UP, CATCHING_UP, DEGRADED, DRAINING, DRAINED or DOWN
-   * @param reason why the node is DEGRADED, a fault of a worker that stays in use, or the workers for which the leader waits
+   * @param reason why the node is DEGRADED, a fault of a worker that stays in use, or the workers
+   *     for which the leader waits
    * @param credentialsId a fingerprint of the credentials that it has loaded; empty if unknown
    * @param zone empty if not configured
    */
@@ -35,7 +36,25 @@ public record ClusterStatus(
       String credentialsId,
       String zone) {
     public Node withReason(String newReason) {
-      return new Node(id, role, state, leader, pid, dataDirectory, address, machineId, rack, version, memoryBytes, peakResidentBytes, storedBytes, freeDiskBytes, heartbeatAgeSeconds, newReason, credentialsId, zone);
+      return new Node(
+          id,
+          role,
+          state,
+          leader,
+          pid,
+          dataDirectory,
+          address,
+          machineId,
+          rack,
+          version,
+          memoryBytes,
+          peakResidentBytes,
+          storedBytes,
+          freeDiskBytes,
+          heartbeatAgeSeconds,
+          newReason,
+          credentialsId,
+          zone);
     }
   }
 }

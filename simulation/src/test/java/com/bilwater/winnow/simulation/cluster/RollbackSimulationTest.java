@@ -36,7 +36,9 @@ class RollbackSimulationTest {
   private static final JobSpec SPEC =
       JobSpec.builder("msf", SimulatedCluster.INPUT_DIRECTORY).build();
   private static final JobSpec WAITING_SPEC =
-      JobSpec.builder("msf", SimulatedCluster.INPUT_DIRECTORY).waitForInput(Duration.ofHours(1)).build();
+      JobSpec.builder("msf", SimulatedCluster.INPUT_DIRECTORY)
+          .waitForInput(Duration.ofHours(1))
+          .build();
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_RESTART_DELAY_MILLIS = 2000;
   private static final int REJECTED_SUBMISSION_COUNT = 50;

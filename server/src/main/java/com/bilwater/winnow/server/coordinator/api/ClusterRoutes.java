@@ -32,7 +32,11 @@ final class ClusterRoutes {
   void getStatus(HttpCall call) throws IOException {
     List<ClusterStatus.Node> coordinators =
         peers.listCoordinators().stream()
-            .map(node -> node.leader() && node.reason() == null ? service.describeRegistrationWait().map(node::withReason).orElse(node) : node)
+            .map(
+                node ->
+                    node.leader() && node.reason() == null
+                        ? service.describeRegistrationWait().map(node::withReason).orElse(node)
+                        : node)
             .toList();
     JsonBodies.sendListing(
         call, () -> readStatus(coordinators, _ -> true), status -> status.nodes().size());

@@ -43,9 +43,12 @@ final class MonitoringRoutes {
   void getReadiness(HttpCall call) throws IOException {
     if (isReady()) {
       // The requests that end the wait need this coordinator, so the status stays 200.
-      call.sendText(200, service.isAwaitingRegistrations()
-          ? "ready, but workers must register before a submission; 'winnow cluster status' names them\n"
-          : "ready\n");
+      call.sendText(
+          200,
+          service.isAwaitingRegistrations()
+              ? "ready, but workers must register before a submission; 'winnow cluster status'"
+                  + " names them\n"
+              : "ready\n");
     } else {
       call.sendText(503, log.findDiskProblem().orElseGet(log::describeOutage) + "\n");
     }

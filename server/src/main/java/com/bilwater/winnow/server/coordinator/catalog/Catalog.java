@@ -309,7 +309,8 @@ public final class Catalog {
       return;
     }
     WitnessGroups current = witnessTransition.current();
-    WitnessGroups previous = current.hasSameWorkers(advance.groups()) ? WitnessGroups.NONE : current;
+    WitnessGroups previous =
+        current.hasSameWorkers(advance.groups()) ? WitnessGroups.NONE : current;
     // The first groups get no version, which would bind the directories of an upgraded cluster.
     if (!previous.equals(WitnessGroups.NONE)) {
       versions = versions.countChange();

@@ -18,8 +18,12 @@ import java.util.stream.Stream;
  * @param directoryIds the data directory of each member, which has the versions that it has stored
  */
 public record WitnessGroups(
-    List<String> witnessIds, List<String> memberIds, List<String> inactiveIds, Map<String, Long> directoryIds) {
-  public static final WitnessGroups NONE = new WitnessGroups(List.of(), List.of(), List.of(), Map.of());
+    List<String> witnessIds,
+    List<String> memberIds,
+    List<String> inactiveIds,
+    Map<String, Long> directoryIds) {
+  public static final WitnessGroups NONE =
+      new WitnessGroups(List.of(), List.of(), List.of(), Map.of());
 
   /**
    * The latest change of a catalog's groups. A rollback can restore the previous groups, so the
@@ -51,7 +55,9 @@ public record WitnessGroups(
         && inactiveIds.equals(other.inactiveIds);
   }
 
-  /** Returns these groups with only the {@code active} members in the third, unless there is none. */
+  /**
+   * Returns these groups with only the {@code active} members in the third, unless there is none.
+   */
   public WitnessGroups retainActive(Predicate<String> active) {
     List<String> excludedIds = memberIds.stream().filter(active.negate()).toList();
     return excludedIds.equals(memberIds)

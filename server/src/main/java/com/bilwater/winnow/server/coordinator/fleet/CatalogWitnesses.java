@@ -54,7 +54,8 @@ public final class CatalogWitnesses {
         !current.memberIds().isEmpty() && !Set.copyOf(current.memberIds()).containsAll(memberIds);
     Set<String> inactiveIds = Set.copyOf(current.inactiveIds());
     Map<String, Long> directoryIds = new TreeMap<>();
-    members.forEach(worker -> directoryIds.put(worker.getId(), worker.registration().directoryId()));
+    members.forEach(
+        worker -> directoryIds.put(worker.getId(), worker.registration().directoryId()));
     return new WitnessGroups(
         selectWitnesses(catalog.getWorkers()).stream().sorted().toList(),
         memberIds,
@@ -64,7 +65,8 @@ public final class CatalogWitnesses {
                     worker.mode() == WorkerEntry.Mode.DRAINING
                         || (worker.down() && (joined || inactiveIds.contains(worker.getId()))))
             .map(WorkerEntry::getId)
-            .toList(), directoryIds);
+            .toList(),
+        directoryIds);
   }
 
   /** Returns the catalog's current groups, or those that it should have if they have no worker. */

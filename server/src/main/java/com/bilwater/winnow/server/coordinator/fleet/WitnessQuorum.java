@@ -108,8 +108,9 @@ public final class WitnessQuorum {
   }
 
   /**
-   * Returns whether half of a group have stored {@code version}, or else every worker that can do so
-   * promptly. Otherwise it starts the calls that are due, and the caller repeats it after each event.
+   * Returns whether half of a group have stored {@code version}, or else every worker that can do
+   * so promptly. Otherwise it starts the calls that are due, and the caller repeats it after each
+   * event.
    */
   public boolean pollWitnesses(long version) {
     updateGroups();
@@ -169,8 +170,7 @@ public final class WitnessQuorum {
 
   /** Returns whether a rollback to a catalog with earlier groups is revealed. */
   private boolean pollTransition() {
-    if (storedVersion < transition.version()
-        && pollGroups(previousGroups, transition.version())) {
+    if (storedVersion < transition.version() && pollGroups(previousGroups, transition.version())) {
       storedVersion = transition.version();
     }
     return storedVersion >= transition.version();

@@ -89,7 +89,10 @@ final class RegistrationQuorum {
     for (int index = 0; blockingIds.isEmpty() && index < groups.size(); index++) {
       blockingIds =
           findBlockingIds(
-              groups.get(index).stream().map(WorkerEntry::getId).filter(listedIds::contains).toList());
+              groups.get(index).stream()
+                  .map(WorkerEntry::getId)
+                  .filter(listedIds::contains)
+                  .toList());
     }
     return blockingIds;
   }
