@@ -120,6 +120,19 @@ final class ReplacementChecks {
   private static @Nullable Reason findOverwrite(
       RequestHistory history, Input input, JobEntry owner, JobEntry job) {
     FileSetDigest files = input.source().listings().getFirst().digest();
+    for (RequestHistory.RecoveredInput recovered : history.recoveredInputs()) {
+      // A batch renames such a file after a failure, which changes only its change time.
+      if (recovered.location().equals(input.location())
+          && (recovered.files() == null || recovered.files().hashSum() != files.hashSum())) {
+        return new Reason(
+            ErrorCode.INPUT_CHANGED,
+            ("Job %d may have overwritten %s with a result that the recovered catalog lacks, so"
+                 + " this job could start from that result. If it has, keep that result, or set"
+                 + " '%s' to a copy of the correct file under a new name. If not, use a new request"
+                 + " id")
+                .formatted(recovered.jobId(), input.location(), input.name()));
+      }
+    }
     // The submission has checked the files of the first offer, and no later ones.
     FileSetDigest offer = job.submission().origin().offeredSideDigests().get(input.name());
     if (hasAcceptedFiles(history, files) || (offer != null && offer.matchesFiles(files))) {

@@ -1,11 +1,15 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
+import com.bilwater.winnow.stores.listing.InputSelection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * has the id stores the history of its predecessors, so no other job's entry is needed. The history
  * moves in the log entry that moves the id, and ends when the id becomes free.
  */
-public record RequestHistory(List<Input> inputs, List<Output> outputs) {
-  static final RequestHistory EMPTY = new RequestHistory(List.of(), List.of());
+public record RequestHistory(
+    List<Input> inputs, List<Output> outputs, List<RecoveredInput> recoveredInputs) {
+  static final RequestHistory EMPTY = new RequestHistory(List.of(), List.of(), List.of());
 
   /** Bounds the locations of each input, whose listings grow with the workers and parts. */
   private static final int MAX_LOCATION_COUNT = 8;
@@ -77,11 +82,22 @@ public record RequestHistory(List<Input> inputs, List<Output> outputs) {
   public record Output(
       long jobId, JobStatus.Table table, @Nullable String location, boolean succeeded) {}
 
+  /**
+   * A side input that its job may have overwritten with a result whose log entry a recovery of the
+   * catalog has lost.
+   *
+   * @param location see {@link #normalizeLocation}
+   * @param files what the job has read there; null if its acceptance is lost too
+   */
+  public record RecoveredInput(long jobId, String location, @Nullable FileSetDigest files) {}
+
   /** Returns the history of the request id that {@code owner} has, including that job. */
   static RequestHistory ofOwner(JobEntry owner) {
     RequestHistory earlier = owner.submission().origin().history();
     List<Input> inputs = new ArrayList<>(earlier.inputs);
+    List<RecoveredInput> recoveredInputs = new ArrayList<>(earlier.recoveredInputs);
     for (Input input : listInputs(owner)) {
+      recoveredInputs.removeIf(recovered -> recovered.location.equals(input.location));
       inputs.removeIf(input::hasSameLocation);
       addEntry(inputs, input, other -> other.name.equals(input.name), MAX_LOCATION_COUNT);
     }
@@ -96,7 +112,40 @@ public record RequestHistory(List<Input> inputs, List<Output> outputs) {
               owner.getState() == JobState.SUCCEEDED);
       addEntry(outputs, output, _ -> true, MAX_OUTPUT_COUNT);
     }
-    return new RequestHistory(List.copyOf(inputs), List.copyOf(outputs));
+    for (RecoveredInput input : listRecoveredInputs(owner)) {
+      addEntry(recoveredInputs, input, _ -> true, MAX_LOCATION_COUNT);
+    }
+    return new RequestHistory(
+        List.copyOf(inputs), List.copyOf(outputs), List.copyOf(recoveredInputs));
+  }
+
+  /** Only the client knows a local output, so any local file may have been one. */
+  private static List<RecoveredInput> listRecoveredInputs(JobEntry job) {
+    Reason reason = job.getReason();
+    if (reason == null
+        || reason.code() != ErrorCode.CATALOG_RECOVERED
+        || job.getPublishedResult() != null) {
+      return List.of();
+    }
+    JobSpec spec = job.submission().spec();
+    String output = spec.output();
+    List<RecoveredInput> inputs = new ArrayList<>();
+    spec.getSideInputs()
+        .forEach(
+            (name, location) -> {
+              SourceIdentity source = job.submission().origin().sideSources().get(name);
+              if (JobSpec.isEarlierResult(name)
+                  && (output == null
+                      ? !location.contains("://")
+                      : InputSelection.canSelect(location, output))) {
+                inputs.add(
+                    new RecoveredInput(
+                        job.id(),
+                        normalizeLocation(location),
+                        source == null ? null : source.listings().getFirst().digest()));
+              }
+            });
+    return inputs;
   }
 
   /** Returns what a client compares with the local side inputs of a replacement. */
