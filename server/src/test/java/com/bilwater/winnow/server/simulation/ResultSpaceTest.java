@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,27 @@ class ResultSpaceTest extends ScriptedScenario {
 
     cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
     waitUntil("the drain ends", () -> !listStates().contains("DRAINING"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void inputOfAnotherJobLeavesRoomForAResult(int machineCount) {
+    startCluster(machineCount, 1, 16 * DISK_BYTES);
+    cluster.getWorkers().stream()
+        .skip(2)
+        .forEach(worker -> worker.disk.capacityBytes = DISK_BYTES / 4);
+    loop.advanceTime(2000);
+    delayTasks(task -> task.samplePercent() == 1, 5 * HostedDriver.SETTINGS.waitTimeoutMillis());
+    submitJob(new JobShape(1, 1, 1, 1, false, 8), 30_000_000, 1);
+    waitForAcceptance();
+    loop.advanceTime(30_000);
+
+    submitJob(new JobShape(1, 8, 16, 100, false, 8), 4_000_000, 1);
+    waitForAcceptance();
+    loop.runUntil(() -> getEntry().isFinished(), 2 * HostedDriver.SETTINGS.waitTimeoutMillis());
+
+    assertThat(getEntry().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(cluster.catalog.getJob(1).isFinished()).isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.output;
 
+import com.bilwater.winnow.protocol.message.WriteGrant;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.WorkerDisk;
@@ -8,10 +9,13 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves replicas off full disks while a block lacks a machine for its next replica.
+ * Moves replicas off full disks while a block lacks a machine for its next replica, and off the
+ * disks that other jobs need.
  *
  * <p>If the job fits the disks and such a block fits nowhere, the free space is on the machines
  * that already hold the block. Those take other blocks from the full disks, about as many bytes as
@@ -62,7 +66,10 @@ public final class DiskRebalancer {
         }
         Replica source =
             replicator.canCopyBlock(block, target)
-                ? findSource(block, target, targetMachines)
+                ? findSource(
+                    block,
+                    target,
+                    holder -> holder.disk.isFull() && !targetMachines.contains(holder.getMachine()))
                 : null;
         if (source != null) {
           moves.add(new Move(block, source, replicator.copyBlock(block, target)));
@@ -72,17 +79,43 @@ public final class DiskRebalancer {
     }
   }
 
-  /** Returns a movable replica of {@code block} on a full disk outside {@code targetMachines}. */
+  /** Moves the accepted input from {@code sources} to disks with over twice their free space. */
+  public void startMovesFrom(Set<WorkerState> sources) {
+    if (sources.isEmpty() || !moves.isEmpty()) {
+      return;
+    }
+    for (WorkerState target : workers.getRing()) {
+      if (sources.contains(target) || target.disk.isFull()) {
+        continue;
+      }
+      for (Block block : blocks.getBlocks()) {
+        Replica source =
+            block.accepted && replicator.canCopyBlock(block, target)
+                ? findSource(
+                    block,
+                    target,
+                    holder ->
+                        sources.contains(holder)
+                            && Math.max(0, holder.disk.estimateFreeBytes()) + WriteGrant.BLOCK_BYTES
+                                < target.disk.estimateFreeBytes() / 2)
+                : null;
+        if (source != null) {
+          moves.add(new Move(block, source, replicator.copyBlock(block, target)));
+        }
+      }
+    }
+  }
+
+  /** Returns a movable replica of {@code block} whose holder matches {@code filter}. */
   private @Nullable Replica findSource(
-      Block block, WorkerState target, List<MachineLedger> targetMachines) {
+      Block block, WorkerState target, Predicate<WorkerState> filter) {
     // The cap counts uploaded chunks on the machines that the upload chose.
     boolean pinned = block.isRaw() && context.assignment.maxInputFraction() < 1;
     if (block.retired || pinned || !isSettled(block, block.targetReplicaCount)) {
       return null;
     }
     return block.replicas.stream()
-        .filter(replica -> isUsable(block, replica) && replica.worker.disk.isFull())
-        .filter(replica -> !targetMachines.contains(replica.worker.getMachine()))
+        .filter(replica -> isUsable(block, replica) && filter.test(replica.worker))
         .filter(replica -> replicator.canMoveReplica(block, replica.worker, target))
         .findFirst()
         .orElse(null);

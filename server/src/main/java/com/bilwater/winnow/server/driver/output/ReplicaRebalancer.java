@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** Frees capacity under the input-fraction cap without losing a required replica. */
 public final class ReplicaRebalancer {
@@ -26,6 +27,15 @@ public final class ReplicaRebalancer {
    * Deletes the replicas that hedged copies, returning workers and rebalancing have made surplus.
    */
   public void deleteSurplusReplicas() {
+    deleteSurplusReplicas(worker -> worker.getMachine().getChargedRecords());
+  }
+
+  /** Like {@link #deleteSurplusReplicas()}, but frees the disks with the least free space. */
+  public void deleteSurplusReplicasByDiskSpace() {
+    deleteSurplusReplicas(worker -> -worker.disk.estimateFreeBytes());
+  }
+
+  private void deleteSurplusReplicas(ToLongFunction<WorkerState> getFillLevel) {
     blocks.setDeletionDeferrable(false);
     for (Block block : blocks.getBlocks()) {
       if (block.replicas.size() <= block.targetReplicaCount) {
@@ -35,7 +45,7 @@ public final class ReplicaRebalancer {
           block.replicas.stream()
               .filter(replica -> block.isConfirmed(replica) && replica.worker.isUsable())
               .map(replica -> replica.worker)
-              .sorted(Comparator.comparingLong(worker -> worker.getMachine().getChargedRecords()))
+              .sorted(Comparator.comparingLong(getFillLevel))
               .map(WorkerState::getInfo)
               .toList();
       Topology topology = placement.getTopology(block);

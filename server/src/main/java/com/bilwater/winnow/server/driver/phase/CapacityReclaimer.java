@@ -8,7 +8,9 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.policy.Timeouts;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Makes room when a block or replica fits nowhere.
@@ -23,6 +25,13 @@ public final class CapacityReclaimer {
   private static final int MIN_DISK_FAILURES = 16;
 
   private final JobServices job;
+
+  /**
+   * The workers whose full disks have left other jobs no third machine for a result. They stay
+   * listed, because a disk that is no longer full is not polled.
+   */
+  private final Set<WorkerState> contendedWorkers = new HashSet<>();
+
   private long nextReclaimMillis;
   private long nextDiskCheckMillis;
   private boolean sequential;
@@ -54,9 +63,7 @@ public final class CapacityReclaimer {
     }
   }
 
-  /**
-   * Deletes unreserved replicas even if no write of this job fails: other jobs may need the space.
-   */
+  /** Frees full disks even if no write of this job fails: other jobs may need the space. */
   private void checkFreeDiskSpace() {
     long now = job.context.getTimeMillis();
     if (now < nextDiskCheckMillis) {
@@ -64,10 +71,33 @@ public final class CapacityReclaimer {
     }
     nextDiskCheckMillis = now + WorkerDisk.FAILURE_BACKOFF_MILLIS;
     List<WorkerState> ring = job.workers.getRing();
-    if (2 * ring.stream().filter(worker -> worker.disk.isFull()).count() > ring.size()) {
-      reduceReplication();
-      job.storage.replicaRebalancer.deleteSurplusReplicas();
+    List<WorkerState> fullWorkers = ring.stream().filter(worker -> worker.disk.isFull()).toList();
+    boolean otherJobsActive = job.context.environment.getClusterView().activeJobCount() > 1;
+    boolean thirdMachineMissing =
+        otherJobsActive
+            && !fullWorkers.isEmpty()
+            && countMachinesWithSpace() < ReplicaCounts.FULL_REPLICAS;
+    if (thirdMachineMissing) {
+      contendedWorkers.addAll(fullWorkers);
+    } else if (!otherJobsActive) {
+      contendedWorkers.clear();
     }
+    boolean mostDisksFull = 2 * fullWorkers.size() > ring.size();
+    if (thirdMachineMissing || mostDisksFull) {
+      reduceReplication();
+    }
+    if (mostDisksFull || !contendedWorkers.isEmpty()) {
+      job.storage.replicaRebalancer.deleteSurplusReplicasByDiskSpace();
+      job.storage.diskRebalancer.startMovesFrom(contendedWorkers);
+    }
+  }
+
+  private long countMachinesWithSpace() {
+    return job.workers.getRing().stream()
+        .filter(worker -> worker.isRetainingReplicas() && !worker.disk.isFull())
+        .map(WorkerState::getMachine)
+        .distinct()
+        .count();
   }
 
   public void reclaimCapacity() {
