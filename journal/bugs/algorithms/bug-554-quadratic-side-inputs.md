@@ -29,3 +29,5 @@ Compute seconds of single runs on three cores of a shared machine:
 ## Cost
 
 Each index hashes its centers once and takes one more bit for each. A pool takes up to 2 more bytes per site.
+Checking every node for repeats made a job with 30,000 spread candidates 2 to 9% slower in four pairs of runs, so a pool without such a node skips the check.
+Six alternating runs then took 3.3 to 3.9 s, against 3.2 to 4.1 s before the fix, with equal digests.

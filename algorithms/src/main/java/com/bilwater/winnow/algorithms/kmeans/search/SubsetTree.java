@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ public final class SubsetTree {
   /** The lowest index below each node if all its points have one position, or else NOT_FOUND. */
   private final IntArray firstRepeats;
 
+  private final boolean hasRepeats;
+
   /** Creates an empty subset of {@code points}. */
   public SubsetTree(TaskContext context, PointSet points) {
     this.points = points;
@@ -38,6 +41,9 @@ public final class SubsetTree {
     for (int node = 2 * tree.getLeafCount() - 1; node > 0; node--) {
       firstRepeats.set(node, findFirstRepeat(node, point));
     }
+    hasRepeats =
+        IntStream.range(1, 2 * tree.getLeafCount())
+            .anyMatch(node -> firstRepeats.get(node) != PointTree.NOT_FOUND);
   }
 
   private int findFirstRepeat(int node, double[] point) {
@@ -121,13 +127,13 @@ public final class SubsetTree {
     private final int[] indexes;
     private final double[] distances;
     private final IntUnaryOperator tieKey;
-    private final boolean ordersByIndex;
+    private final boolean prunesRepeats;
     private int excludedIndex;
     private @Nullable IntConsumer visitor;
 
     private Search(int resultCount, IntUnaryOperator tieKey, boolean ordersByIndex) {
       this.tieKey = tieKey;
-      this.ordersByIndex = ordersByIndex;
+      prunesRepeats = ordersByIndex && hasRepeats;
       indexes = new int[resultCount];
       distances = new double[resultCount];
     }
@@ -162,9 +168,8 @@ public final class SubsetTree {
     }
 
     private void searchNode(double[] query, int node, double minDistance) {
-      int first = firstRepeats.get(node);
-      if (first != PointTree.NOT_FOUND && visitor == null && ordersByIndex) {
-        searchRepeats(query, node, points.computeSquaredDistance(first, query));
+      if (prunesRepeats && visitor == null && firstRepeats.get(node) != PointTree.NOT_FOUND) {
+        searchRepeats(query, node, points.computeSquaredDistance(firstRepeats.get(node), query));
         return;
       }
       if (node >= tree.getLeafCount()) {
