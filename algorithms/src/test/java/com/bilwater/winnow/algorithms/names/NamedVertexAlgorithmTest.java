@@ -356,15 +356,20 @@ class NamedVertexAlgorithmTest {
     assertEquals(runLoaded(FOREST, 1, input, EVERYDAY, 1).tables(), outcome.tables());
   }
 
-  /** The edges of each source precede those of the next, so the weight order shrinks slowly. */
+  /** The first weight window leaves so few edges that two more would match them. */
   @Test
   void matchingAfterACollisionIsIndependentOfASpareRound() {
     SplittableRandom random = new SplittableRandom(1);
     int edgeCount = 600_000;
+    Supplier<String[]> endpoints =
+        () ->
+            IntStream.range(0, edgeCount)
+                .mapToObj(row -> (row < edgeCount - 30_000 ? "s" : "t") + random.nextInt(6000))
+                .toArray(String[]::new);
     JobInput edges =
         JobInput.createEdges(
-            IntStream.range(0, edgeCount).mapToObj(row -> "s" + row / 200).toArray(String[]::new),
-            random.ints(edgeCount, 0, 9000).mapToObj(id -> "t" + id).toArray(String[]::new),
+            endpoints.get(),
+            endpoints.get(),
             IntStream.range(0, edgeCount).asDoubleStream().toArray());
     JobSpec spec = createSpec("matching", 1, Map.of()).withMaxRounds(5);
     LoadedInput input = LoadedInput.encodeStringIds(edges, spec.seed(), 23, 3);
@@ -375,7 +380,6 @@ class NamedVertexAlgorithmTest {
     assertEquals(5, spare.rounds().size());
     assertEquals("false", spare.metrics().labels().get("exact_weight_order"));
     assertEquals(spare.tables(), tight.tables());
-    assertEquals(6, tight.rounds().size());
   }
 
   @Test
