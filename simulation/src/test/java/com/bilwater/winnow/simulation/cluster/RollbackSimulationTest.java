@@ -162,6 +162,11 @@ class RollbackSimulationTest {
           restartCluster(cluster, entryCount, cluster.getWorkers().subList(3, 4));
 
           assertThat(submitJob(cluster, "new").isSuccessful()).isFalse();
+
+          // The catalog now lists the three workers as up, and the survivor as down.
+          restartCluster(
+              cluster, cluster.getConsensus().countEntries(), cluster.getWorkers().subList(3, 4));
+          assertThat(submitJob(cluster, "new").getText()).contains("must register");
         });
   }
 
