@@ -272,12 +272,13 @@ public final class InputReader {
                 .adaptOptionalColumns(layout.selection(), workspace)
             : layout.selection();
     RecordWriter writer =
-        PartitionWriter.wrapWriter(
-            file.getLocation(),
-            selection,
-            layout.schema().skipsInvalidRows()
-                ? new InvalidRowFilter(layout.schema(), target, skipConsumer)
-                : target);
+        layout.schema().skipsInvalidRows()
+            ? new InvalidRowFilter(layout.schema(), target, skipConsumer)
+            : target;
+    if (text != null && text.stringIdsUnconfirmed()) {
+      writer = new StringIdCheck(file.getLocation(), writer);
+    }
+    writer = PartitionWriter.wrapWriter(file.getLocation(), selection, writer);
     if (text == null) {
       return new ParquetReader(file, layout.rows())
           .readSplit(selection, startByte, endByte, workspace, writer);

@@ -46,6 +46,16 @@ class SideTableTest {
   }
 
   @Test
+  void readsTheOptionalColumnsOfJsonLinesFromDirectories() {
+    MemoryInput sites =
+        createPoints()
+            .addPart("/fixed=true/capacity=7/0.jsonl", "{\"id\": \"a\", \"x\": 1, \"y\": 2}\n");
+
+    assertThat(sites.readRows(sites.inspectSideInput(createPoints(POINTS), CANDIDATE_COLUMNS), 99))
+        .containsExactly(List.of(1.0, 2.0, "a", 7.0, "true"));
+  }
+
+  @Test
   void readsIdsInTheTypeOfTheMainInput() {
     assertThat(
             readTable(

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Detects the format, the delimiter, the quoting and the decimal mark of a sample. */
 final class DialectDetector {
@@ -292,23 +293,25 @@ final class DialectDetector {
     return (numberBytes << Byte.SIZE) + rowCount;
   }
 
-  /** Follows the option, else looks for a comma that cannot be a thousands separator. */
+  /**
+   * Follows the option, else looks for a comma that cannot be a thousands separator. The rows that
+   * {@code --where} rejects count only if the {@code selected} ones have no point.
+   */
   static boolean hasDecimalComma(
-      InputRequest request, List<Row> records, List<Integer> fieldIndexes) {
+      InputRequest request, List<Row> selected, List<Row> allRecords, List<Integer> fieldIndexes) {
     String option = request.options().decimalMark();
     if (option != null) {
       return option.equalsIgnoreCase("comma");
     }
-    for (Row row : records) {
-      for (int field : fieldIndexes) {
-        String text = row.getField(field);
-        if (text.contains(",")
-            && NumberParser.isNumber(text)
-            && !THOUSANDS_COMMA.matcher(text).matches()) {
-          return true;
-        }
-      }
-    }
-    return false;
+    List<Row> records =
+        streamNumbers(selected, fieldIndexes, ".").findAny().isPresent() ? selected : allRecords;
+    return !streamNumbers(records, fieldIndexes, ",").allMatch(THOUSANDS_COMMA.asMatchPredicate());
+  }
+
+  private static Stream<String> streamNumbers(
+      List<Row> records, List<Integer> fieldIndexes, String mark) {
+    return records.stream()
+        .flatMap(row -> fieldIndexes.stream().map(row::getField))
+        .filter(text -> text.contains(mark) && NumberParser.isNumber(text));
   }
 }

@@ -15,6 +15,7 @@ import com.bilwater.winnow.formats.text.ForeignFormats;
 import com.bilwater.winnow.formats.text.HeaderDetector;
 import com.bilwater.winnow.formats.text.HeaderDetector.Table;
 import com.bilwater.winnow.formats.text.JsonLines;
+import com.bilwater.winnow.formats.text.RowFilter;
 import com.bilwater.winnow.formats.text.RowParser;
 import com.bilwater.winnow.formats.text.TextDialect;
 import com.bilwater.winnow.formats.text.TextFile;
@@ -81,8 +82,7 @@ public final class TextInspector {
       Table table = JsonLines.readTable(text, sample, request);
       return table.names().isEmpty()
           ? null
-          : resolveTable(
-              sample, new TextDialect(InputFormat.JSON_LINES, ','), table, List.of(), null);
+          : resolveTable(sample, new TextDialect(InputFormat.JSON_LINES, ','), table, List.of());
     }
     if (requestedFormat == null) {
       String problem =
@@ -180,8 +180,9 @@ public final class TextInspector {
             ? Math.min(fieldCount, banner.contains("unweighted") ? 2 : 3)
             : fieldCount;
     boolean hasTextIds = format == InputFormat.COUNTED_EDGES || format == InputFormat.NETWORKX;
-    List<SourceField> fields =
-        describeFields(List.of(), fieldCount, hasTextIds ? records : List.of());
+    List<Row> typedRecords = hasTextIds ? records : List.of();
+    List<Row> selected = selectRecords(List.of(), fieldCount, dialect, typedRecords);
+    List<SourceField> fields = describeFields(List.of(), fieldCount, selected, typedRecords);
     if (format == InputFormat.DIMACS) {
       fields.set(0, new SourceField("", SourceField.Kind.TEXT, true, () -> ""));
     }
@@ -196,7 +197,12 @@ public final class TextInspector {
     }
     return new Inspection(
         selection,
-        createLayout(dialect, HeaderStyle.NONE, countLineCount, List.of()),
+        createLayout(
+            dialect,
+            HeaderStyle.NONE,
+            countLineCount,
+            List.of(),
+            hasUnconfirmedStringIds(selection, selected)),
         !records.isEmpty(),
         records.size(),
         AscendingFields.NONE,
@@ -207,7 +213,8 @@ public final class TextInspector {
       TextDialect dialect,
       HeaderStyle headerStyle,
       int titleLineCount,
-      List<List<String>> commentNames) {
+      List<List<String>> commentNames,
+      boolean stringIdsUnconfirmed) {
     return new TextLayout(
         dialect,
         headerStyle,
@@ -216,7 +223,27 @@ public final class TextInspector {
         commentNames,
         dialect.format() != InputFormat.RFC4180
             && !dialect.format().isGraphFormat()
-            && !Objects.equals(request.options().header(), false));
+            && !Objects.equals(request.options().header(), false),
+        stringIdsUnconfirmed);
+  }
+
+  private List<Row> selectRecords(
+      List<String> names, int fieldCount, TextDialect dialect, List<Row> records) {
+    return RowFilter.selectRecords(
+        location,
+        request.getRowSelection(),
+        names.isEmpty() ? Collections.nCopies(fieldCount, "") : names,
+        dialect,
+        records);
+  }
+
+  /** Returns whether the rejected rows may have decided that the ids are strings. */
+  private boolean hasUnconfirmedStringIds(ColumnSelection selection, List<Row> selected) {
+    return selection.evidence().idTypeInferred()
+        && selection.schema().hasStringIds()
+        && !request.getRowSelection().conditions().isEmpty()
+        && listStoredFields(selection, 0, 2).stream()
+            .anyMatch(field -> findFirstValue(selected, field) == null);
   }
 
   private void checkGraphBanner(InputFormat format, List<String> banner) {
@@ -251,10 +278,8 @@ public final class TextInspector {
     Table table = detector.detectTable(sample.comments());
     List<Row> records = table.records();
     TextSample.Line comment = sample.possibleRecord();
-    AmbiguityChecks checks =
-        records.isEmpty() ? null : new AmbiguityChecks(text, request, table, sample.complete());
-    if (checks != null) {
-      checks.checkTable(dialect);
+    if (!records.isEmpty()) {
+      new AmbiguityChecks(text, request, table, sample.complete()).checkTable(dialect);
     } else if (comment != null
         && !HeaderDetector.splitComment(comment.getText(), dialect, table.names().size())
             .equals(table.names())) {
@@ -266,36 +291,39 @@ public final class TextInspector {
     }
     boolean extendedLog = sample.comments().stream().anyMatch(HeaderDetector::isFieldsDirective);
     return resolveTable(
-        sample, extendedLog ? dialect.withDashAsNull() : dialect, table, commentNames, checks);
+        sample, extendedLog ? dialect.withDashAsNull() : dialect, table, commentNames);
   }
 
   private Inspection resolveTable(
-      TextSample sample,
-      TextDialect dialect,
-      Table table,
-      List<List<String>> commentNames,
-      @Nullable AmbiguityChecks checks) {
+      TextSample sample, TextDialect dialect, Table table, List<List<String>> commentNames) {
     List<Row> records = table.records();
     boolean delimited = dialect.format() != InputFormat.JSON_LINES;
     int fieldCount =
         table.names().isEmpty()
             ? TextSample.findCommonWidth(records.reversed())
             : table.names().size();
+    List<Row> selected = selectRecords(table.names(), fieldCount, dialect, records);
     ColumnResolver resolver =
         new ColumnResolver(
             location,
             request,
-            describeFields(table.names(), fieldCount, records),
+            describeFields(table.names(), fieldCount, selected, records),
             delimited && fieldCount > 1 ? " (delimiter: " + dialect.describeDelimiter() + ")" : "");
     ColumnSelection selection = resolver.resolveColumns();
     int idCount = request.isGraph() ? 2 : 0;
     List<Integer> idFields = listStoredFields(selection, 0, idCount);
-    if (checks != null) {
-      checks.checkFirstIds(idFields);
+    if (delimited && !selected.isEmpty()) {
+      Table selectedTable =
+          new Table(table.titleCount(), table.headerStyle(), table.names(), selected);
+      new AmbiguityChecks(text, request, selectedTable, sample.complete()).checkFirstIds(idFields);
     }
-    ValueChecks valueChecks = new ValueChecks(location, request, selection, records);
+    // Too few selected rows would hide a wrong role that the other rows show.
+    List<Row> roleRecords =
+        sample.complete() || selected.size() >= RoleChecks.MIN_NUMBERED_ROWS ? selected : records;
+    ValueChecks valueChecks = new ValueChecks(location, request, selection, roleRecords);
     AscendingFields ascendingFields = resolver.checkRoles(selection, valueChecks);
-    valueChecks.checkIdType(idFields, sample.complete());
+    new ValueChecks(location, request, selection, selected.isEmpty() ? records : selected)
+        .checkIdType(idFields, sample.complete());
     List<Integer> numberFields =
         IntStream.range(0, selection.fieldIndexes().size())
             .filter(
@@ -306,18 +334,19 @@ public final class TextInspector {
             .toList();
     TextDialect resolvedDialect =
         dialect.withDecimalComma(
-            delimited && DialectDetector.hasDecimalComma(request, records, numberFields));
+            delimited && DialectDetector.hasDecimalComma(request, selected, records, numberFields));
     return new Inspection(
         selection,
         createLayout(
             resolvedDialect,
             table.headerStyle(),
             table.titleCount(),
-            table.headerStyle() == HeaderStyle.NONE ? commentNames : List.of()),
+            table.headerStyle() == HeaderStyle.NONE ? commentNames : List.of(),
+            hasUnconfirmedStringIds(selection, selected)),
         (idFields.isEmpty() || request.options().idType() != null)
             ? !records.isEmpty()
-            : valueChecks.countRowsWithIds(idFields) > 0,
-        records.size(),
+            : idFields.stream().anyMatch(field -> findFirstValue(records, field) != null),
+        roleRecords.size(),
         sample.complete() ? ascendingFields : AscendingFields.NONE,
         RoleChecks.listKeyCandidates(request, selection, valueChecks));
   }
@@ -329,11 +358,14 @@ public final class TextInspector {
         .toList();
   }
 
-  private List<SourceField> describeFields(List<String> names, int fieldCount, List<Row> records) {
+  /** The other records describe only a field that has no value in the {@code selected} ones. */
+  private List<SourceField> describeFields(
+      List<String> names, int fieldCount, List<Row> selected, List<Row> allRecords) {
     List<SourceField> header =
         HeaderDetector.describeNames(names.isEmpty() ? Collections.nCopies(fieldCount, "") : names);
     List<SourceField> fields = new ArrayList<>();
     for (int field = 0; field < fieldCount; field++) {
+      List<Row> records = findFirstValue(selected, field) == null ? allRecords : selected;
       Row example = findFirstValue(records, field);
       String value = example == null ? "" : example.getField(field);
       long offset = example == null ? 0 : example.offset();

@@ -87,7 +87,7 @@ final class ValueChecks implements RoleChecks.ValueSample {
   }
 
   /** Returns the number of records in which one of {@code idFields} is not missing. */
-  long countRowsWithIds(List<Integer> idFields) {
+  private long countRowsWithIds(List<Integer> idFields) {
     return records.stream()
         .filter(row -> !idFields.stream().map(row::getField).allMatch(SourceField::isMissing))
         .count();

@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,13 @@ final class Notations {
       Pattern.compile(
           "([0-9]{4}-[0-9]{2}-[0-9]{2})(?:[T ]([0-9]{2})([0-9:.]{3,16})?"
               + " ?(?:UTC|(Z|[+-][0-9:]{2,5}))?)?");
+
+  /** A time with a decimal comma, with GMT, or with the name of its zone after its offset. */
+  private static final Pattern LOG_TIME =
+      Pattern.compile(
+          "(.{10}[T ][0-9:]{5,8})(?:[.,]([0-9]{1,9}))? ?(?:(Z|[+-][0-9:]{2,5})(?: [A-Z]{2,5}|"
+              + " [+-][0-9]{2,4}|\\[[\\w/+:-]+\\])?(?: m=[+-][0-9.]+)?|GMT|UTC)?");
+
   private static final Pattern TIME =
       Pattern.compile(
           "(?is)(?:YEAR([/.-])(?:DAY|MONTH)\\1DAY|DAY([/.-])DAY\\2YEAR|(?:0?[1-9]|[1-3][0-9])/(?:0?[1-9]|[1-3][0-9])/[0-9]{2}|DAY[/. -]MONTH[/ -](?:YEAR|DAY)|MONTH +DAY,? +YEAR)(?![0-9]).*|DAY:[0-9]{2}(?::[0-9.]{2,12})?(?: ?[ap]m)?"
@@ -130,6 +138,18 @@ final class Notations {
     } catch (DateTimeException _) {
       return null;
     }
+  }
+
+  /** As {@link #parseSeconds}, but also for the variants that programs write to their logs. */
+  static @Nullable BigDecimal parseLogSeconds(String text) {
+    BigDecimal seconds = parseSeconds(text);
+    Matcher parts = seconds == null ? LOG_TIME.matcher(text) : null;
+    return parts == null || !parts.matches()
+        ? seconds
+        : parseSeconds(
+            parts.group(1)
+                + (parts.group(2) == null ? "" : "." + parts.group(2))
+                + Objects.toString(parts.group(3), ""));
   }
 
   /** Returns the value of a boolean in any common notation, or null. */

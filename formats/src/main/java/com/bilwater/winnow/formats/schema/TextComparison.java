@@ -7,6 +7,7 @@ import com.bilwater.winnow.stores.source.InputErrors;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ final class TextComparison {
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
   private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
   private static final Pattern LETTERS = Pattern.compile("[A-Za-z]{2}");
+  private static final Pattern TIME_PREFIX = Pattern.compile("(?i)[T_, ]++[0-9]|.[0-9]{1,2}:");
+  private static final Pattern LOCAL_TIME = Pattern.compile("(?i).[0-9:.,_ ]++([ap]m)?");
   private static final double MIN_INEXACT_INTEGER = 0x1p53;
   private static final int DATE_LENGTH = 10;
   private static final int MAX_CACHED_BYTES = 64;
@@ -246,19 +249,37 @@ final class TextComparison {
   }
 
   private boolean matchesTime(String text, int byteOrder) {
-    BigDecimal time = Notations.parseSeconds(text);
+    BigDecimal time =
+        condition.hasLegacyRules() ? Notations.parseSeconds(text) : Notations.parseLogSeconds(text);
     if (time != null) {
       return acceptsOrder(time.compareTo(seconds));
     }
-    // A date and any text that starts with one are in the order of their bytes.
-    boolean hasByteOrder =
-        literal.length == DATE_LENGTH
-            && text.length() > DATE_LENGTH
-            && Notations.parseSeconds(text.substring(0, DATE_LENGTH)) != null;
-    if (!hasByteOrder && (testsOrder || Notations.resemblesNumber(text))) {
+    if (!hasDateOrder(text) && (testsOrder || Notations.resemblesNumber(text))) {
       throw createMismatch(text, "the column must have ISO 8601 dates or times");
     }
     return acceptsOrder(byteOrder);
+  }
+
+  /**
+   * Returns whether the literal is a date, and {@code text} starts with a date whose bytes decide.
+   * A time of day may be midnight, and an unknown zone may move it to an adjacent day.
+   */
+  private boolean hasDateOrder(String text) {
+    BigDecimal date =
+        literal.length == DATE_LENGTH && text.length() > DATE_LENGTH
+            ? Notations.parseSeconds(text.substring(0, DATE_LENGTH))
+            : null;
+    if (date == null) {
+      return false;
+    }
+    String time = text.substring(DATE_LENGTH);
+    if (condition.hasLegacyRules() || !TIME_PREFIX.matcher(time).lookingAt()) {
+      return true;
+    }
+    long days = date.subtract(seconds).longValue() / TimeUnit.DAYS.toSeconds(1);
+    return LOCAL_TIME.matcher(time).matches()
+        ? days != 0 || acceptsOrder(0) == acceptsOrder(1)
+        : days < -1 || days > 0;
   }
 
   private boolean acceptsOrder(int order) {

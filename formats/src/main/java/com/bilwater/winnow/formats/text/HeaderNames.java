@@ -7,6 +7,7 @@ import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 
@@ -17,6 +18,7 @@ import java.util.Set;
 final class HeaderNames {
   private final TextLayout layout;
   private final List<String> fieldNames;
+  private final BitSet nameHashes = new BitSet();
 
   /** The last value that was no name. Most invalid values of a file are equal. */
   private byte[] lastOtherValue = new byte[0];
@@ -24,6 +26,37 @@ final class HeaderNames {
   HeaderNames(List<String> fieldNames, TextLayout layout) {
     this.layout = layout;
     this.fieldNames = fieldNames;
+    for (String name : fieldNames) {
+      byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+      if (bytes.length > 0 && !NumberParser.isNumber(name)) {
+        nameHashes.set(hashName(bytes, 0, bytes.length));
+      }
+    }
+  }
+
+  /** Hashes the length and the outer bytes, without regard to ASCII letter case. */
+  private static int hashName(byte[] bytes, int start, int end) {
+    return ((end - start) * 961 + (bytes[start] | ' ') * 31 + (bytes[end - 1] | ' ')) & 0x3fff;
+  }
+
+  /**
+   * Refuses a row that {@code --where} has rejected, if it is a header that differs from the first.
+   */
+  void checkRejectedRow(FieldTokenizer row) {
+    int nameCount = 0;
+    for (int field = 0; field < fieldNames.size(); field++) {
+      int start = row.getOffset(field);
+      int end = row.getOffset(field + 1);
+      nameCount += start < end && nameHashes.get(hashName(row.getValues(), start, end)) ? 1 : 0;
+    }
+    if (nameCount >= 2) {
+      List<String> fields = row.getTexts();
+      NameKeys keys = new NameKeys(List.of(fieldNames));
+      if (!keys.listKeys(fields).equals(keys.listKeys(fieldNames))
+          && fields.stream().noneMatch(NumberParser::isNumber)) {
+        checkInvalidRow(fields);
+      }
+    }
   }
 
   /** Returns whether a value is the name of a column of the file, or of a role. */

@@ -188,10 +188,11 @@ public final class JsonLines {
           return valuesByName;
         });
     List<String> names = new ArrayList<>(namesByKey.values());
+    List<String> partitionKeys = PartitionValues.listKeys(text.file().getLocation());
     InputRequest.Side side = request.side();
     for (SideColumn column : side == null ? List.<SideColumn>of() : side.declaration().columns()) {
       if (column.optional()
-          && names.stream()
+          && Stream.concat(names.stream(), partitionKeys.stream())
               .noneMatch(name -> column.names().stream().anyMatch(name::equalsIgnoreCase))) {
         names.add(column.names().getFirst());
       }
@@ -204,8 +205,7 @@ public final class JsonLines {
     for (String name : requestedNames) {
       if ((!sample.complete() || request.hasSeveralParts())
           && !NumberParser.isCount(name)
-          && Stream.concat(
-                  names.stream(), PartitionValues.listKeys(text.file().getLocation()).stream())
+          && Stream.concat(names.stream(), partitionKeys.stream())
               .noneMatch(name::equalsIgnoreCase)) {
         names.add(name);
       }

@@ -1,12 +1,14 @@
 package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.NullMarkers;
 import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.schema.ValuePredicate;
 import com.bilwater.winnow.stores.source.InputErrors;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,14 +16,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies {@code --where} to the fields of a row, before any of them is parsed as an id or a
  * weight.
  */
-final class RowFilter {
+public final class RowFilter {
   private final boolean matchesPath;
+  private final boolean legacyRules;
   private final int[] fields;
   private final ValuePredicate[] predicates;
   private final NullMarkers nullMarkers;
@@ -43,6 +47,7 @@ final class RowFilter {
     this.dialect = dialect;
     matchesPath = bound.isPresent();
     List<RowSelection.FieldCondition> conditions = bound.orElse(List.of());
+    legacyRules = conditions.stream().anyMatch(entry -> entry.condition().hasLegacyRules());
     fields = conditions.stream().mapToInt(RowSelection.FieldCondition::field).toArray();
     predicates =
         conditions.stream()
@@ -67,6 +72,45 @@ final class RowFilter {
     RowFilter filter =
         new RowFilter(rows.bindConditions(location, fieldNames), rows.nullMarkers(), dialect);
     return filter.matchesPath && filter.fields.length == 0 ? null : filter;
+  }
+
+  /**
+   * Returns the sampled {@code records} that {@code rows} may select. The decimal mark of {@code
+   * dialect} is not known yet, so the first one with which a row can be tested decides.
+   */
+  public static List<TextSample.Row> selectRecords(
+      String location,
+      RowSelection rows,
+      List<String> fieldNames,
+      TextDialect dialect,
+      List<TextSample.Row> records) {
+    if (rows.conditions().isEmpty() || records.isEmpty()) {
+      return records;
+    }
+    Optional<List<RowSelection.FieldCondition>> bound = rows.bindConditions(location, fieldNames);
+    List<RowFilter> filters =
+        Stream.of(false, true)
+            .map(comma -> new RowFilter(bound, rows.nullMarkers(), dialect.withDecimalComma(comma)))
+            .toList();
+    return records.stream().filter(row -> mayAcceptRow(filters, row, fieldNames.size())).toList();
+  }
+
+  private static boolean mayAcceptRow(List<RowFilter> filters, TextSample.Row row, int fieldCount) {
+    ByteArrayOutputStream values = new ByteArrayOutputStream();
+    int[] offsets = new int[fieldCount + 1];
+    for (int field = 0; field < fieldCount; field++) {
+      values.writeBytes(row.getField(field).getBytes(StandardCharsets.UTF_8));
+      offsets[field + 1] = values.size();
+    }
+    for (RowFilter filter : filters) {
+      try {
+        return filter.acceptRow(
+            values.toByteArray(), field -> offsets[field], field -> offsets[field + 1]);
+      } catch (LineException | WinnowException _) {
+        // The load refuses a row that cannot be tested, and names its line.
+      }
+    }
+    return true;
   }
 
   /** Tests a row whose fields are in {@code values}, and counts it if it is rejected. */
@@ -118,6 +162,11 @@ final class RowFilter {
       throw ambiguity;
     }
     return false;
+  }
+
+  /** Returns whether release 4.0.0 has stored the conditions. */
+  boolean hasLegacyRules() {
+    return legacyRules;
   }
 
   boolean readsField(int field) {

@@ -135,6 +135,9 @@ public final class RowParser {
         && hasExpectedFields()
         && !filter.acceptRow(
             tokenizer.getValues(), tokenizer::getOffset, field -> tokenizer.getOffset(field + 1))) {
+      if (layout.findsKnownHeaders() && !filter.hasLegacyRules()) {
+        headerNames.checkRejectedRow(tokenizer);
+      }
       return RowKind.IGNORABLE;
     }
     // Where invalid rows are allowed, a row of nulls is one of them even at the end of its file.

@@ -12,6 +12,7 @@ import java.util.List;
  *     may name the columns
  * @param findsKnownHeaders whether an edge such as src,dst is refused as a possible header; false
  *     in the layouts of releases before 3.0.0
+ * @param stringIdsUnconfirmed whether only rows that {@code --where} rejects made the ids strings
  */
 public record TextLayout(
     TextDialect dialect,
@@ -19,7 +20,25 @@ public record TextLayout(
     int titleLineCount,
     boolean formatInferred,
     List<List<String>> commentNames,
-    boolean findsKnownHeaders) {
+    boolean findsKnownHeaders,
+    boolean stringIdsUnconfirmed) {
+  public TextLayout(
+      TextDialect dialect,
+      HeaderStyle headerStyle,
+      int titleLineCount,
+      boolean formatInferred,
+      List<List<String>> commentNames,
+      boolean findsKnownHeaders) {
+    this(
+        dialect,
+        headerStyle,
+        titleLineCount,
+        formatInferred,
+        commentNames,
+        findsKnownHeaders,
+        false);
+  }
+
   /** Where the column names are. */
   public enum HeaderStyle {
     NONE,
