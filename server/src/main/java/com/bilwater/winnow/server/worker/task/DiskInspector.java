@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.task;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
@@ -103,7 +104,11 @@ public final class DiskInspector implements AutoCloseable {
       while (true) {
         runtime.sleep(REFRESH_INTERVAL);
         resolveRoot(root);
-        var _ = refreshMounts();
+        try {
+          var _ = refreshMounts();
+        } catch (WinnowException _) {
+          // The snapshot stays valid until a listing, which reads the table itself or fails.
+        }
       }
     } catch (InterruptedException _) {
       // The worker is closed.

@@ -1,15 +1,20 @@
 package com.bilwater.winnow.server.worker.task;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the mount of a path without a call to its file system. */
 final class MountTable {
@@ -43,9 +48,13 @@ final class MountTable {
 
   private MountTable() {}
 
-  /** Returns the mount point of {@code resolvedPath}, or "/" on a system without the table. */
+  /** Returns the mount point of {@code resolvedPath}, or "/" if the table cannot be read. */
   static String findMountPoint(String resolvedPath) {
-    return findMount(readMounts(), resolvedPath).map(Entry::mountPoint).orElse("/");
+    try {
+      return findMount(readMounts(), resolvedPath).map(Entry::mountPoint).orElse("/");
+    } catch (WinnowException _) {
+      return "/";
+    }
   }
 
   /**
@@ -61,19 +70,27 @@ final class MountTable {
         .max(Comparator.comparingInt(entry -> entry.mountPoint().length()));
   }
 
-  /** Returns the entries in the order of mounting, or none on a system without the table. */
+  /**
+   * Returns the entries in the order of mounting, or none on a system without the table.
+   *
+   * @throws WinnowException {@code INPUT_UNREADABLE} after another error, as at the open-file limit
+   */
   static List<Entry> readMounts() {
-    if (!NodeRuntime.getCurrent().hasNativeAccess()) {
-      return List.of();
-    }
+    return NodeRuntime.getCurrent().hasNativeAccess() ? readMounts(MOUNTS_FILE) : List.of();
+  }
+
+  static List<Entry> readMounts(Path file) {
     try {
-      return new String(Files.readAllBytes(MOUNTS_FILE), StandardCharsets.UTF_8)
-          .lines()
+      // The kernel escapes a line feed in a name, but not a carriage return.
+      return Stream.of(new String(Files.readAllBytes(file), StandardCharsets.UTF_8).split("\n", -1))
           .map(line -> line.split(" ", -1))
+          .filter(fields -> fields.length >= 3)
           .map(fields -> new Entry(fields[0], fields[1].translateEscapes(), fields[2]))
           .toList();
-    } catch (IOException _) {
+    } catch (NoSuchFileException | AccessDeniedException _) {
       return List.of();
+    } catch (IOException e) {
+      throw new WinnowException(ErrorCode.INPUT_UNREADABLE, "Cannot read " + file + ": " + e, e);
     }
   }
 }
