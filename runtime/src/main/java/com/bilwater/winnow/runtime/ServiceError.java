@@ -20,10 +20,15 @@ public final class ServiceError extends Error {
     if (failure instanceof NoClassDefFoundError
         && failure.getCause() instanceof ExceptionInInitializerError cause
         && String.valueOf(cause.getMessage()).contains(OutOfMemoryError.class.getName())) {
-      Thread thread = Thread.currentThread();
-      thread
-          .getUncaughtExceptionHandler()
-          .uncaughtException(thread, new ServiceError("A class is unusable", failure));
+      reportFailure("A class is unusable", failure);
     }
+  }
+
+  /** Passes a service error to the handler of uncaught exceptions, whatever the callers catch. */
+  public static void reportFailure(String message, Throwable cause) {
+    Thread thread = Thread.currentThread();
+    thread
+        .getUncaughtExceptionHandler()
+        .uncaughtException(thread, new ServiceError(message, cause));
   }
 }

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.system.CpuPriority;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.runtime.ScopedLock;
+import com.bilwater.winnow.runtime.ServiceError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,6 +155,10 @@ final class TaskScheduler implements AutoCloseable {
       if (isSamplingRequired()) {
         samplingRequired.signal();
       }
+    } catch (OutOfMemoryError e) {
+      // The admitted task would keep its core and memory for ever.
+      ServiceError.reportFailure("Cannot start a task's thread", e);
+      throw e;
     }
   }
 
