@@ -247,3 +247,15 @@ Its trace shows a deliberate duplicate. A map task scans 37 MB on a worker that 
 
 `newWorkerOnFullDiskJoinsOnceItCanWrite` failed once in CI: it saw `catalog-id.tmp`, which a worker writes in the background just after it registers. The test now rejects any other temporary file at once, and waits for that one's rename.
 A model that wrote neither found the test wrong and the system right, and proposed that form. It also read nine changed unit tests. Two had lost an assertion, which `JobSpecTest` and `LoadStagesTest` now have again.
+
+## The fault tests that changed since release 4.0.0
+
+A model reviewer read every changed line of them, and found five weaker than before.
+
+| Test | Weaker in | Now |
+|---|---|---|
+| `ClusterCommandsIT` | It cancelled a job that waits for input, not one whose driver is on a paused worker | `cancelsAJobWhoseDriverIsOnAPausedWorker` has the earlier workload |
+| `NodeProcess.repeatFailedStart` | Any exit before listening passed during a disk fault | It needs status 1 and a reported disk error |
+| `JobClient` | Single copies ran only with `--worker-parts copies` | Every second such job uses `distinct`. The default mode cannot skip a holder any more |
+| `WebPageIT` | It saw lost results only after the workers' removal | It checks them before too |
+| `RequestBudgetTest` | It allows 1,149 instead of 1,134 stage reports on 16 workers | Unchanged: that is a cost, which the budget records |

@@ -183,10 +183,10 @@ final class JobClient {
         installParts(workload, directory, copyCount);
         // Otherwise the removal of a part's only holder declares the input complete without it.
         if (copyCount == 1 || random.nextBoolean()) {
+          String mode = copyCount == 1 && jobCount % 2 == 0 ? "distinct" : "copies";
           builder
               .minRecords(Workload.ROW_COUNT)
-              .inputOptions(
-                  builder.build().inputOptions().toBuilder().workerParts("copies").build());
+              .inputOptions(builder.build().inputOptions().toBuilder().workerParts(mode).build());
         }
       }
       case SEALED_COPIES -> {

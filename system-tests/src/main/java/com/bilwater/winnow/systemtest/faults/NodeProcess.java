@@ -3,6 +3,7 @@ package com.bilwater.winnow.systemtest.faults;
 import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.cli.cluster.LocalNode;
+import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.node.NodeMain;
 import com.bilwater.winnow.cli.node.NodeRole;
 import com.bilwater.winnow.client.download.AtomicFile;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link FaultCluster}, and the faults of its process. */
 final class NodeProcess {
+  private static final Pattern DISK_ERROR =
+      Pattern.compile("^error: .*(No space left|Input/output error|Read-only file system)");
+
   private static final Pattern PEAK_RESIDENT_SIZE = Pattern.compile("VmHWM:\\s*(\\d+) kB");
 
   /** Stops process $0 for 90 ms of every 100 ms, until standard input is closed. */
@@ -40,6 +44,7 @@ final class NodeProcess {
   private volatile @Nullable Process process;
   private volatile @Nullable Thread logReader;
   private volatile boolean listening;
+  private volatile boolean diskErrorLogged;
   private long peakResidentBytes;
 
   NodeProcess(
@@ -157,6 +162,7 @@ final class NodeProcess {
 
   void startProcess() throws IOException {
     listening = false;
+    diskErrorLogged = false;
     Process started = builder.start();
     process = started;
     logReader =
@@ -168,19 +174,21 @@ final class NodeProcess {
   private void appendLogLine(String line) {
     if (line.contains(" listens on ")) {
       listening = true;
+    } else if (DISK_ERROR.matcher(line).find()) {
+      diskErrorLogged = true;
     }
     log.appendLine(getId(), line);
   }
 
   /**
-   * Starts a worker again if it exits before it listens, as its service manager would. A later exit
-   * remains a violation.
+   * Starts a worker again if a disk error ends it before it listens, as its service manager would.
+   * Any other exit remains a violation.
    */
   void repeatFailedStart() throws Exception {
     Polling.waitUntil(this + " listens or exits", () -> listening || !isRunning());
     if (!isRunning()) {
       int exitStatus = awaitExit();
-      if (!listening) {
+      if (!listening && diskErrorLogged && exitStatus == ExitStatus.FAILURE) {
         log.appendNote("restarting " + this + ", whose start failed with status " + exitStatus);
         startProcess();
       }

@@ -347,6 +347,36 @@ class ClusterCommandsIT {
   }
 
   @Test
+  void cancelsAJobWhoseDriverIsOnAPausedWorker() throws Exception {
+    List<ClusterStatus.Node> workers =
+        listNodes().stream().filter(node -> node.role().equals("worker")).toList();
+    Execution submit;
+    try {
+      for (ClusterStatus.Node worker : workers) {
+        runner.sendSignal("STOP", worker.pid());
+      }
+      submit =
+          runner.startProgram(
+              CommandRunner.WINNOW,
+              "submit " + FOREST_JOB + " --request-id paused",
+              Map.of("WINNOW_CLUSTER", "cluster"));
+      // The job exists, although no worker has confirmed its submission.
+      CommandRunner.waitUntil(() -> !listJobsOfPausedSubmission().isEmpty());
+      String id = listJobsOfPausedSubmission().getFirst().id();
+      runOnCluster(4, "wait " + id + " --timeout 10ms");
+      runOnCluster(4, "result " + id + " --output unfinished.csv");
+      assertThat(runJobCommand(0, "cancel " + id).state()).isEqualTo(JobState.CANCELLED);
+    } finally {
+      resumeNodes(workers);
+    }
+    submit.expectExit(1);
+  }
+
+  private List<JobStatus> listJobsOfPausedSubmission() throws Exception {
+    return runOnCluster(0, "list --request-id paused").readJson(JobList.class).jobs();
+  }
+
+  @Test
   void failsOverFromPausedLeader() throws Exception {
     List<ClusterStatus.Node> leaders =
         listNodes().stream().filter(ClusterStatus.Node::leader).toList();

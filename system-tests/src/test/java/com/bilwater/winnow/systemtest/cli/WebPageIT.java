@@ -526,6 +526,7 @@ class WebPageIT {
         .forEach(node -> ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly());
     CommandRunner.waitUntil(
         () -> client.listJobs("last").stream().allMatch(JobStatus::isResultLost));
+    browser.waitForText("main", "backbone RESULT UNAVAILABLE");
     // A submission is confirmed only while half of the members are up.
     for (ClusterStatus.Node node : client.getClusterStatus().nodes()) {
       if (node.role().equals("worker")) {
