@@ -42,6 +42,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [real-machines-4](real-machines-4.md) | Why the rebuilt engine was slower on separate machines, and what fixed it |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase's tail and the use of the cores in both nights at full size, against the hardware's limit |
 | [night-tail](night-tail.md) | Release 5.0.0 against 4.0.0 at full size, and what stands in the way of the targets |
+| [limits-under-faults](limits-under-faults.md) | Concurrent nights under faults on 1,000 workers |
 | [slow-machines](slow-machines.md) | What the slowest machines do during the load and their copies |
 | [interleaved-loads](interleaved-loads.md) | Load tasks that read all of a holder's parts, and the listing on 1,000 workers |
 | [tight-cap-round-trips](tight-cap-round-trips.md) | The round trips of sparse graphs under a small input fraction |

@@ -3,7 +3,7 @@
 Each file records one bug of releases 1.0.0 to 4.0.0, or of a fix: who found it, how it showed, its cause, its fix, its test and the cost. Its status is that of the time of writing.
 A model assigned the mechanisms from the titles. After a mechanism's third bug, review its design before patching it.
 
-## replicas (44)
+## replicas (45)
 
 **Invariant.** Confirmed data keeps its replicas, and a replica counts only while its holder confirms it.
 
@@ -51,6 +51,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K9](replicas/bug-k9-one-replica-beside-stopped-worker.md): A result block keeps one replica beside a stopped worker (open)
 - [note](replicas/bug-lead-interrupted-repair.md): An interrupted repair counts a replica that was never fsynced
 - [note](replicas/bug-r9-restarted-write-target.md): A round counts a first replica that a restart has erased
+- [R10](replicas/bug-r10-churn-on-large-clusters.md): A driver of over 600 workers never detects churn
 
 ## s3-output (42)
 
@@ -142,7 +143,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [506b](waiting-for-input/bug-506b-deferred-failure-is-lost.md): A loading job hangs after a failure that precedes the consumption of its markers
 - [557](waiting-for-input/bug-557-client-refuses-waiting-job.md): A client's listing refuses a job that should wait
 
-## input-detection (37)
+## input-detection (40)
 
 **Invariant.** A file is read as its author meant it, or refused.
 
@@ -183,8 +184,11 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [662, 663 and 666](input-detection/bug-662-further-notations.md): `--where` misses further notations, and refuses some labels
 - [664, 665 and 668](input-detection/bug-664-valid-tables-refused.md): The fixes for tables and range indexes refuse valid inputs
 - [707](input-detection/bug-707-weight-column-ignored.md): A weight column is silently ignored
+- [1024](input-detection/bug-1024-rejected-row-decides-id-type.md): A row that `--where` rejects decides how the others are read
+- [1026](input-detection/bug-1026-json-candidates-ignore-partition.md): JSON Lines candidates lose their partition columns
+- [1031](input-detection/bug-1031-date-condition-ignores-named-zone.md): A date in `--where` ignores the offset of a time that names its zone
 
-## batches (45)
+## batches (49)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -225,7 +229,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [742](batches/bug-742-size-misjudges-distinct-part.md): the size misjudges whether a distinct part is lost
 - [744](batches/bug-744-predecessor-check-misjudges-previous.md): the check of the predecessors misjudges a previous result
 - [752 and 756](batches/bug-752-deleted-predecessor-hides-lost-part.md): a deleted predecessor hides a lost part
-- [757](batches/bug-757-deleted-part-beside-lost-disk.md): a deleted part beside a lost disk counts as gone (partly open)
+- [757](batches/bug-757-deleted-part-beside-lost-disk.md): a deleted part beside a lost disk counts as gone
 - [821](batches/bug-821-returned-disk-hides-deleted-part.md): a returned disk hides a deleted part
 - [822 and 824](batches/bug-822-path-misjudges-downloaded-result.md): paths and times misjudge a downloaded result
 - [823](batches/bug-823-other-mode-erases-lost-part.md): a job in another mode erases the evidence of a lost part
@@ -233,8 +237,12 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [826](batches/bug-826-http-reference-bypasses-replacement-checks.md): the HTTP reference bypasses the checks of a replacement
 - [902](batches/bug-902-retry-starts-from-unexported-result.md): A retry starts from the result of a job whose export failed
 - [903](batches/bug-903-unmounted-part-file-is-not-a-loss.md): A retry drops a part that was itself a mount point
+- [1041](batches/bug-1041-recovered-job-starts-from-own-result.md): After a restore, a retry starts from the job's own result
+- [1081](batches/bug-1081-refused-retry-moves-result.md): A refused batch retry moves a valid result aside
+- [1082](batches/bug-1082-cancel-omits-replacement.md): `cancel --request-id` omits the replacement that it cancels
+- [751](batches/bug-751-distinct-part-in-another-mode.md): A restored distinct part is refused in another mode
 
-## listings (37)
+## listings (38)
 
 **Invariant.** A job reads each part of its input exactly once, and all parts are of one version.
 
@@ -275,8 +283,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [861](listings/bug-861-reload-of-shifted-parts.md): A reload read other parts while an unrelated holder was down
 - [862](listings/bug-862-refusal-names-later-row.md): A refusal named a later invalid row, depending on the parts' holders
 - [863](listings/bug-863-run-per-part-exceeds-message.md): k-means on very many alternating parts exceeded the message limit
+- [1113](listings/bug-1113-unreadable-mount-table.md): A failed read of the mount table makes a worker forget its parts
 
-## health (32)
+## health (34)
 
 **Invariant.** One faulty worker, link or mount delays no job indefinitely.
 
@@ -312,6 +321,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [550](health/bug-550-failed-thread-creation.md): One failed thread creation leaves a node alive and useless
 - [693](health/bug-693-open-file-limit.md): a worker at its limit of open files reports "Mount point not found"
 - [W3](health/bug-w3-driver-exception-fails-job.md): An exception in a driver fails its job
+- [1112](health/bug-1112-mount-name-ends-workers.md): A mount whose name has a carriage return ends every worker
+- [R4](health/bug-r4-task-without-thread.md): A task whose thread cannot start keeps its core and memory
 
 ## coordinator-restart (36)
 
@@ -354,7 +365,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [901](coordinator-restart/bug-901-unconfirmed-replacement.md): A coordinator that missed the confirmation undoes a replacement
 - [961](coordinator-restart/bug-961-abandoned-replacement-evicts-original.md): An abandoned replacement evicts the original after a partition
 
-## catalog-identity (31)
+## catalog-identity (32)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
 
@@ -389,8 +400,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [841](catalog-identity/bug-841-removed-worker-id.md): a worker with a removed worker's id counts without a transition
 - [843](catalog-identity/bug-843-removed-workers-hide-rollback.md): removed workers hide a later rollback
 - [K23](catalog-identity/bug-k23-foreign-input-manifest.md): Another catalog's manifest of equal size passes as a job's
+- [1061](catalog-identity/bug-1061-change-without-witnesses.md): A change is reported before any worker has stored it
 
-## algorithms (29)
+## algorithms (30)
 
 **Invariant.** A result is valid, and `verify` accepts exactly the valid ones.
 
@@ -423,6 +435,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [640](algorithms/bug-640-unchanged-algorithm-versions.md): Planners changed after release 4.0.0 without new algorithm versions
 - [K24](algorithms/bug-k24-different-after-fallback.md): `--different` differs from the matching of the prefiltered input
 - [K25](algorithms/bug-k25-verify-omits-threshold.md): `verify` omits the change threshold of k-means, and shares the readers
+- [K49](algorithms/bug-k49-collision-without-spare-round.md): An accepted job fails on a collision of names
 
 ## memory (32)
 
@@ -461,7 +474,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [921](memory/bug-921-row-group-buffer-refuses-wide-jobs.md): A download's row group buffer delays wide jobs
 - [922](memory/bug-922-download-fails-accepted-jobs.md): A slow download fails accepted jobs
 
-## admission (27)
+## admission (28)
 
 **Invariant.** A job that cannot fit is refused, and an accepted job fits.
 
@@ -492,6 +505,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [644](admission/bug-644-side-names-in-disk-plan.md): The disk plan omits the names of `--previous`
 - [646](admission/bug-646-drain-fails-job-that-waited.md): A drain fails an accepted job that had waited for its input
 - [647](admission/bug-647-drain-refuses-loading-job.md): A drain refuses an earlier job that is loading
+- [1071](admission/bug-1071-input-blocks-result-replica.md): Another job's input keeps a result from its third machine
 
 ## interfaces (26)
 
@@ -574,7 +588,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [538](credentials/bug-538-world-readable-data.md): Every local user can read blocks, logs and backups
 - [539](credentials/bug-539-revoked-token-accepted.md): A node that is cut off or restarted accepts a revoked token
 
-## old-directories (14)
+## old-directories (15)
 
 **Invariant.** A file counts as a replica only if it belongs to this catalog.
 
@@ -592,6 +606,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [360](old-directories/bug-360-drain-beside-foreign-replicas.md): A drain copies a block on which two foreign holders agree
 - [K8](old-directories/bug-k8-displaced-result.md): another catalog's copies hide an old result
 - [962](old-directories/bug-962-unregistered-worker-fails-client.md): An unregistered worker fails a client for good
+- [K42](old-directories/bug-k42-quarantine-blocks-purge.md): Quarantined files block the replica that their purge requires
 
 ## input-fraction (10)
 
