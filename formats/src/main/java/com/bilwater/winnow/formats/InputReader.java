@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.OmittedRows;
+import com.bilwater.winnow.core.statistics.WeightLimits;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.detection.TextInspector;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
@@ -69,6 +70,7 @@ public final class InputReader {
   private final @Nullable TaskMemory taskMemory;
   private final TextChecks textChecks;
   private final Consumer<OmittedRows> skipConsumer;
+  private final @Nullable WeightLimits weightLimits;
 
   /** Creates a thread-safe reader, which allocates and frees native memory for each call. */
   public InputReader(ByteSourceOpener opener) {
@@ -77,14 +79,16 @@ public final class InputReader {
 
   /** Creates a reader for one task, which reserved {@link InputLayout#getNativeMemoryBytes}. */
   public InputReader(ByteSourceOpener opener, @Nullable TaskMemory taskMemory) {
-    this(opener, taskMemory, TextChecks.DEFAULTS, _ -> {});
+    this(opener, taskMemory, TextChecks.DEFAULTS, _ -> {}, null);
   }
 
   private InputReader(
       ByteSourceOpener opener,
       @Nullable TaskMemory taskMemory,
       TextChecks textChecks,
-      Consumer<OmittedRows> skipConsumer) {
+      Consumer<OmittedRows> skipConsumer,
+      @Nullable WeightLimits weightLimits) {
+    this.weightLimits = weightLimits;
     this.skipConsumer = skipConsumer;
     this.opener = opener;
     this.taskMemory = taskMemory;
@@ -97,13 +101,21 @@ public final class InputReader {
    */
   public InputReader withRequiredTerminators() {
     return new InputReader(
-        opener, taskMemory, new TextChecks(true, textChecks.isResult(), () -> {}), skipConsumer);
+        opener,
+        taskMemory,
+        new TextChecks(true, textChecks.isResult(), () -> {}),
+        skipConsumer,
+        weightLimits);
   }
 
   /** Returns a reader that runs {@code listener} if it reads a last line without a terminator. */
   public InputReader withUnterminatedLineListener(Runnable listener) {
     return new InputReader(
-        opener, taskMemory, new TextChecks(false, textChecks.isResult(), listener), skipConsumer);
+        opener,
+        taskMemory,
+        new TextChecks(false, textChecks.isResult(), listener),
+        skipConsumer,
+        weightLimits);
   }
 
   /** Returns a reader for results, which have one header and whose ids may be any bytes. */
@@ -112,14 +124,23 @@ public final class InputReader {
         opener,
         taskMemory,
         new TextChecks(textChecks.requiresTerminators(), true, () -> {}),
-        skipConsumer);
+        skipConsumer,
+        weightLimits);
   }
 
   /**
    * Returns a reader that passes the counts of the invalid rows that it skips to {@code consumer}.
    */
   public InputReader withSkipConsumer(Consumer<OmittedRows> consumer) {
-    return new InputReader(opener, taskMemory, textChecks, consumer);
+    return new InputReader(opener, taskMemory, textChecks, consumer, weightLimits);
+  }
+
+  /**
+   * Returns a reader that refuses a weight for which {@code limits} give another result in the
+   * precision of its part than in that of the layout.
+   */
+  public InputReader withWeightLimits(@Nullable WeightLimits limits) {
+    return new InputReader(opener, taskMemory, textChecks, skipConsumer, limits);
   }
 
   /** Returns the task memory to reserve for an inspection that may open {@code file}. */
@@ -280,7 +301,7 @@ public final class InputReader {
     }
     writer = PartitionWriter.wrapWriter(file.getLocation(), selection, writer);
     if (text == null) {
-      return new ParquetReader(file, layout.rows())
+      return new ParquetReader(file, layout.rows(), weightLimits)
           .readSplit(selection, startByte, endByte, workspace, writer);
     }
     return new TextSplitReader(

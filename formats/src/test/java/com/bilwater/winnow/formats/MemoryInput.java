@@ -17,6 +17,7 @@ import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.statistics.OmittedRows;
+import com.bilwater.winnow.core.statistics.WeightLimits;
 import com.bilwater.winnow.stores.listing.ExportLister;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.ByteSourceOpener;
@@ -79,6 +80,11 @@ final class MemoryInput {
   MemoryInput skipInvalidRows(Consumer<OmittedRows> consumer) {
     reader = reader.withSkipConsumer(consumer);
     return setOption("max-invalid-fraction", "1");
+  }
+
+  MemoryInput setWeightLimits(double min, double max) {
+    reader = reader.withWeightLimits(new WeightLimits(min, max));
+    return this;
   }
 
   MemoryInput addConditions(String... texts) {

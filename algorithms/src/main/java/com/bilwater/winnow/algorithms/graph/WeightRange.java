@@ -57,7 +57,7 @@ public record WeightRange(long minKey, long maxKey) {
     if (!schema.weighted() || PARAMETER_NAMES.stream().noneMatch(spec.parameters()::containsKey)) {
       return null;
     }
-    WeightRange range = parseParameters(spec.parameters()).includeRoundedLimits(schema);
+    WeightRange range = parseParameters(spec.parameters());
     return new WeightLimits(
         WeightKeys.decodeWeight(range.minKey), WeightKeys.decodeWeight(range.maxKey));
   }

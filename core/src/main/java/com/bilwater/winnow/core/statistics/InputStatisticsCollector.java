@@ -62,7 +62,8 @@ public final class InputStatisticsCollector {
       vertexSketches.add(DistinctCountSketch.createUnseeded());
     }
     this.schema = schema;
-    weightLimits = options.weightLimits();
+    WeightLimits limits = options.weightLimits();
+    weightLimits = limits == null ? null : limits.includeRoundedLimits(schema);
     omitsRows = weightLimits != null || schema.skipsInvalidRows();
     types = schema.getTypes().subList(0, schema.getValueColumnCount());
     coordinateCount = types.getFirst() == ColumnType.FLOAT64 ? schema.getCoordinateCount() : 0;

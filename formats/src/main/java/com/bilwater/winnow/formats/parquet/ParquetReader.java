@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.statistics.InputSchema;
+import com.bilwater.winnow.core.statistics.WeightLimits;
 import com.bilwater.winnow.formats.schema.AscendingFields;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads Parquet in an off-heap workspace whose size is independent of the row groups. The heap
@@ -40,6 +42,7 @@ public final class ParquetReader {
 
   private final OpenFile file;
   private final RowSelection rows;
+  private final @Nullable WeightLimits weightLimits;
 
   /** What a file shows about its input. */
   public record Inspection(
@@ -54,6 +57,11 @@ public final class ParquetReader {
   }
 
   public ParquetReader(OpenFile file, RowSelection rows) {
+    this(file, rows, null);
+  }
+
+  public ParquetReader(OpenFile file, RowSelection rows, @Nullable WeightLimits weightLimits) {
+    this.weightLimits = weightLimits;
     this.file = file;
     this.rows = rows;
   }
@@ -107,7 +115,7 @@ public final class ParquetReader {
       }
       return Optional.of(
           new Inspection(
-              addWeightBits(footer, selection),
+              selection.withSchema(addWeightBits(footer, selection)),
               descriptions.hasRecords(),
               group == null ? 0 : group.rowCount(),
               ascendingFields,
@@ -142,17 +150,44 @@ public final class ParquetReader {
     }
   }
 
-  private ColumnSelection addWeightBits(ParquetFooter footer, ColumnSelection selection) {
-    InputSchema schema = selection.schema();
+  /** Returns the schema of {@code selection} with the precision of this file's weights. */
+  private InputSchema addWeightBits(ParquetFooter footer, ColumnSelection selection) {
+    InputSchema schema = selection.schema().withWeightBits(0);
     int weightColumn = schema.getValueColumnCount() - 1;
     if (!schema.weighted() || !selection.isStored(weightColumn)) {
-      return selection;
+      return schema;
     }
     ParquetColumn column = footer.getColumns().get(selection.fieldIndexes().get(weightColumn));
     return column.isNarrowFloat()
             && (rows.table() == null || !rows.table().doubleColumns().contains(column.name()))
-        ? selection.withSchema(schema.withWeightBits(Byte.SIZE * column.getValueBytes()))
-        : selection;
+        ? schema.withWeightBits(Byte.SIZE * column.getValueBytes())
+        : schema;
+  }
+
+  /** A job rounds its limits once, to the precision of the inspected part. */
+  private RecordWriter addLimitCheck(
+      ParquetFooter footer, ColumnSelection part, RecordWriter writer) {
+    if (weightLimits == null || !part.checksWeightLimits()) {
+      return writer;
+    }
+    WeightLimits jobLimits = weightLimits.includeRoundedLimits(part.schema());
+    WeightLimits partLimits = weightLimits.includeRoundedLimits(addWeightBits(footer, part));
+    int column = part.schema().getValueColumnCount() - 1;
+    if (jobLimits.equals(partLimits) || !part.isStored(column)) {
+      return writer;
+    }
+    return batch -> {
+      double[] weights = batch.getDoubles(column);
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        if (jobLimits.containsWeight(weights[row]) != partLimits.containsWeight(weights[row])) {
+          throw InputErrors.createAmbiguous(
+              file.getLocation(),
+              "column %s has another precision than in the first part, which decides whether the weight %s is within --min-weight and --max-weight; export all parts with one type, or select the rows with --where"
+                  .formatted(InputErrors.quoteText(part.describeColumn(column)), weights[row]));
+        }
+      }
+      writer.writeBatch(batch);
+    };
   }
 
   /** Returns, from the footer alone, the row count of the row groups that start in the range. */
@@ -227,7 +262,8 @@ public final class ParquetReader {
     try (MetadataPermit permit = new MetadataPermit();
         SplitSource source =
             new SplitSource(file, startByte == 0 && endByte >= file.getSizeBytes(), workspace)) {
-      return new ParquetReader(new OpenFile(file.file(), source, file.signature()), rows)
+      return new ParquetReader(
+              new OpenFile(file.file(), source, file.signature()), rows, weightLimits)
           .readRowGroups(selection, new ByteRange(startByte, endByte), source, permit, writer);
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
@@ -239,7 +275,7 @@ public final class ParquetReader {
       ByteRange split,
       SplitSource source,
       MetadataPermit permit,
-      RecordWriter writer) {
+      RecordWriter output) {
     ParquetFooter footer = new ParquetFooter(file, permit, rows.table());
     FieldDescriptions descriptions = new FieldDescriptions(footer, source::getDecodingMemory);
     if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
@@ -264,6 +300,7 @@ public final class ParquetReader {
     if (conditions.isEmpty()) {
       return 0;
     }
+    RecordWriter writer = addLimitCheck(footer, part, output);
     RowGroupFilter filter =
         conditions.get().isEmpty()
             ? null

@@ -76,6 +76,11 @@ public record ColumnSelection(
     return evidence.ruleVersion() >= 2;
   }
 
+  /** Returns false if a release before 5.0.0 accepted the input, whatever its parts' precision. */
+  public boolean checksWeightLimits() {
+    return evidence.ruleVersion() >= 3;
+  }
+
   /**
    * Returns the selection of only {@code fields}, which are stored coordinates of single values.
    */

@@ -298,7 +298,9 @@ final class InputTask {
         new InputObservations.Collector(work.inspection().schema());
     readSplits(
         work,
-        reader.withSkipConsumer(statistics::addOmittedRows),
+        reader
+            .withSkipConsumer(statistics::addOmittedRows)
+            .withWeightLimits(work.sketch().weightLimits()),
         observer::addUnterminatedFile,
         batch -> {
           observer.addBatch(batch);
