@@ -32,7 +32,7 @@ and keeps the input lossless. Ids are those of release 1.0.0: a forest and a mat
 hosts have the same SHA-256 in both versions.
 
 The price is the collision case. It needs a round that the plan lacks, and the discarded first round stays stored until
-the next one commits. Planning that round always would refuse the fleet's matching again, for a risk of 1e-6. [Bug K49](bugs/algorithms/bug-k49-collision-without-spare-round.md) has what a job without a spare round does.
+the next one commits. Planning that round always would refuse the fleet's matching again, for a risk of 1e-6. [Bug K49](bugs/algorithms/bug-k49-collision-without-spare-round.md) replaced that round with a restart.
 
 A load task of 64 MiB holds 2M names of which 43% are new, by calculation, so inputs with string ids get tasks of up to 512 MiB.
 With 6.25M rows per task, 8% of the names are stored.

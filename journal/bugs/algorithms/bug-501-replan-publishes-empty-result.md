@@ -37,6 +37,6 @@ On real processes, 467 random jobs with `--where`, invalid rows, weight ranges, 
 **The tester's leads.**
 
 - After a collision, a replan could choose limits that left no round for it, and the accepted job failed with `ROUND_LIMIT_EXCEEDED`. Reproduced in process, and fixed:
-  the driver asks `JobProgram.admitsLimits`, and otherwise waits for its workers. `collisionRejectsLimitsThatLeaveNoRoundForIt` and `waitsForWorkersWhoseLimitsTheProgramAdmits` test that.
+  the driver asks `JobProgram.admitsLimits`, and otherwise waits for its workers. The restart of [bug K49](bug-k49-collision-without-spare-round.md) has replaced that.
 - With string ids, two leading replans dropped the dictionary's tasks. Taking the last leading limits ends that too.
 - After a replan for fewer machines, a stored page could exceed a task's `bufferedRecords` (562 records against 486). It has [its own entry](../input-fraction/replan-page-exceeds-buffer.md).

@@ -12,9 +12,13 @@ The first round finds the collision, and is then discarded. The repetition had t
 
 ## Fix
 
-A job that has a spare round runs as before. Any other repeats its first round beyond the limit, which the driver allows once (`JobProgram.countDiscardedRounds`), as it repeats rounds after a failed result check.
-Whether a round is spare depends on the task memory. So a matching leaves the added round to its windows of ranks (`UncountedRound`), and falls back at the same edge on every cluster.
+A job whose first round finds a collision discards its rounds and restarts (`Step.Restart`), as after a failed result check, with the event `ROUNDS_REPEATED`.
+A second, tiny round first sorts the colliding names and returns each one's hash and 8 bytes of its SHA-256. Those are logged with every later `Limits` manifest and reach the tasks as arguments, so the restarted job has distinct ids from its first round on, and runs the accepted plan.
 
+The ids are those of release 4.0.0. A matching there had one round less after a collision, so it leaves that round to its windows of ranks (`UncountedRound`), and falls back at the same edge as before.
+`JobProgram.admitsLimits`, and the refusal of a job with over 13M names and no spare round, are gone.
+
+The first fix let the repeated round exceed `--max-rounds`, which broke the round limit. Another hash key was rejected, because loading has stored the hashes, and because it would change the results.
 Reserving the round in every plan was rejected: it would refuse every job with names that needs all its rounds, for a risk of at most 1e-5.
 
 ## The other two cases
@@ -32,9 +36,9 @@ Both need ids that were selected by the job's hash key, and end with a reason th
 
 ## Tests
 
-`TemporaryClusterIT.repeatsARoundAfterACollisionWithoutASpareRound` has a collision of the real hash. In `NamedVertexAlgorithmTest`, `collisionWithoutASpareRoundRepeatsTheFirstRound` replaces the test of the failure,
-and `matchingAfterACollisionIsIndependentOfASpareRound` compares two clusters.
+`CollisionSimulationTest` has a collision of the real hash, and kills the driver at 16 points of a forest and a matching. `TemporaryClusterIT.repeatsARoundAfterACollisionWithoutASpareRound` runs it on real processes.
+`NamedVertexAlgorithmTest` checks the round limit and compares two clusters, and `ReplanSequenceTest` replans before and after the restart.
 
 ## Cost
 
-A job that failed before takes one round more than `--max-rounds`.
+A job with a collision also runs the tiny round, and changes its driver once. Other jobs are unchanged.

@@ -3,8 +3,8 @@ package com.bilwater.winnow.algorithms.graph;
 import com.bilwater.winnow.core.job.JobSpec;
 
 /**
- * Gives a wrapped algorithm one more round that does not change its result. Whether a job needs it
- * depends on the cluster.
+ * Marks one round of a wrapped algorithm's limit as one that must not change its result. Whether a
+ * job needs it depends on the cluster.
  */
 public final class UncountedRound {
   /** No job can set this parameter, because no algorithm declares it. */
@@ -12,10 +12,8 @@ public final class UncountedRound {
 
   private UncountedRound() {}
 
-  public static JobSpec addRound(JobSpec spec) {
-    return spec.withMaxRounds(spec.maxRounds() + 1).toBuilder()
-        .parameter(PARAMETER, "true")
-        .build();
+  public static JobSpec markLastRound(JobSpec spec) {
+    return spec.toBuilder().parameter(PARAMETER, "true").build();
   }
 
   public static int countRounds(JobSpec spec) {

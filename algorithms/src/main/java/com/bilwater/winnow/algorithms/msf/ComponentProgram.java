@@ -83,6 +83,7 @@ final class ComponentProgram implements JobProgram {
         mapTaskCount = appendTasks(tasks);
         yield round.withMapTasks(tasks);
       }
+      case Step.Restart restart -> restart;
       case Step.Finish finish -> addTable(finish, componentRuns);
     };
   }

@@ -52,6 +52,7 @@ record AddressProgram(JobProgram program) implements JobProgram {
               round.broadcast(),
               round.retained(),
               convertTables(round.resultPrefixes()));
+      case Step.Restart restart -> restart;
       case Step.Finish finish -> new Step.Finish(convertTables(finish.tables()), finish.metrics());
     };
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sizes of the tasks that build and use the dictionary of a job's vertex names.
  *
+ * @param collidingNames in sorted order; empty unless the job was restarted for them
  * @param inputTypes the column types of the job's input if its blocks hold string ids as text;
  *     otherwise null
  * @param partitionBits the dictionary has 2^{@code partitionBits} partitions
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 record DictionaryPlan(
     NameHash hash,
+    List<CollidingName> collidingNames,
     @Nullable List<ColumnType> inputTypes,
     int mapTaskCount,
     int partitionBits,
@@ -42,7 +44,10 @@ record DictionaryPlan(
 
   /** Returns the plan for an input with string ids, or refuses the job. */
   static DictionaryPlan createPlan(
-      NameHash hash, InputStatistics statistics, ClusterLimits limits) {
+      NameHash hash,
+      List<CollidingName> collidingNames,
+      InputStatistics statistics,
+      ClusterLimits limits) {
     long edgeCount = statistics.recordCount();
     long sideNameCount = SideNames.countNames(statistics);
     long bindingCount = getBindings(statistics).count() + sideNameCount;
@@ -73,6 +78,7 @@ record DictionaryPlan(
     DictionaryPlan plan =
         new DictionaryPlan(
             hash,
+            collidingNames,
             statistics.bindings() == null ? statistics.schema().getTypes() : null,
             mapTaskCount,
             Integer.numberOfTrailingZeros(Integer.highestOneBit(partitionCount)),
@@ -100,6 +106,7 @@ record DictionaryPlan(
   DictionaryPlan limitNames(long nameCount) {
     return new DictionaryPlan(
         hash,
+        collidingNames,
         inputTypes,
         mapTaskCount,
         partitionBits,

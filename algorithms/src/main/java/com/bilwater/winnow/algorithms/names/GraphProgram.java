@@ -23,24 +23,20 @@ final class GraphProgram implements JobProgram {
 
   private final JobProgram program;
   private final @Nullable DictionaryPlan plan;
-  private final List<Run> collidingNames;
   private final Map<Integer, Run> bindingsByLoadTask;
   private final List<Run> retained;
   private final Ids ids;
-  private int broadcastRunCount;
 
   /** Wraps {@code program}. If the stored ids need no conversion, {@code plan} is null. */
   GraphProgram(
       JobProgram program,
       @Nullable DictionaryPlan plan,
-      List<Run> collidingNames,
       List<Run> bindings,
       List<Run> retained,
       Ids ids) {
     this.ids = ids;
     this.program = program;
     this.plan = plan;
-    this.collidingNames = collidingNames;
     this.retained = retained;
     bindingsByLoadTask = bindings.stream().collect(Collectors.toMap(Run::task, run -> run));
   }
@@ -78,11 +74,10 @@ final class GraphProgram implements JobProgram {
     if (!(step instanceof Step.Round round)) {
       return step;
     }
-    broadcastRunCount = round.broadcast().size();
     return new Step.Round(
         round.name(),
         wrapTasks(round.mapTasks()),
-        concatenateRuns(round.broadcast(), collidingNames),
+        round.broadcast(),
         concatenateRuns(round.retained(), retained),
         // With a dictionary, the last round rewrites every row.
         retained.isEmpty() ? round.resultPrefixes() : List.of());
@@ -97,7 +92,6 @@ final class GraphProgram implements JobProgram {
                             task.arguments(),
                             plan,
                             task.inputs().size(),
-                            broadcastRunCount,
                             ids.hash(),
                             ids.sideNames())
                         .encodeArguments(),

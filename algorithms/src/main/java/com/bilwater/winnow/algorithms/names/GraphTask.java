@@ -12,14 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan null if the stored ids are the job's integer ids
  * @param inputRunCount the wrapped task's inputs; the bindings of their load tasks follow them
- * @param broadcastRunCount the wrapped algorithm's broadcast runs; the colliding names follow them
  * @param sideNames the side inputs whose vertex ids are stored as text
  */
 record GraphTask(
     byte[] arguments,
     @Nullable DictionaryPlan plan,
     int inputRunCount,
-    int broadcastRunCount,
     NameHash hash,
     List<SideNames> sideNames)
     implements NameTask {

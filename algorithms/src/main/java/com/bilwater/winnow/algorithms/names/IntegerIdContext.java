@@ -26,7 +26,6 @@ final class IntegerIdContext extends DelegatingTaskContext {
   private static final int TASK_OUTPUT = -1;
 
   private final List<Run> inputs;
-  private final List<Run> broadcast;
 
   /**
    * By the partition of a side input, or {@link #EDGES}; absent where the stored ids are the job's.
@@ -34,22 +33,18 @@ final class IntegerIdContext extends DelegatingTaskContext {
   private final Map<Integer, UnaryOperator<RecordReader>> converters;
 
   private IntegerIdContext(
-      TaskContext context,
-      List<Run> inputs,
-      List<Run> broadcast,
-      Map<Integer, UnaryOperator<RecordReader>> converters) {
+      TaskContext context, List<Run> inputs, Map<Integer, UnaryOperator<RecordReader>> converters) {
     super(context);
     this.inputs = inputs;
-    this.broadcast = broadcast;
     this.converters = converters;
   }
 
   /** Returns a context that hides the runs that the wrapped algorithm has not planned. */
   static TaskContext wrapContext(TaskContext context, GraphTask task) {
     NameHash hash = task.hash();
-    NameIds ids = new NameIds(hash, context, task.broadcastRunCount());
     Map<Integer, UnaryOperator<RecordReader>> converters = new HashMap<>();
     DictionaryPlan plan = task.plan();
+    NameIds ids = new NameIds(hash, plan == null ? List.of() : plan.collidingNames());
     if (plan != null) {
       List<ColumnType> textTypes = plan.inputTypes();
       if (textTypes == null) {
@@ -67,10 +62,7 @@ final class IntegerIdContext extends DelegatingTaskContext {
           source -> new TextIdReader(source, side.storedTypes(), side.vertexColumns(), ids, hash));
     }
     return new IntegerIdContext(
-        context,
-        context.getInputs().subList(0, task.inputRunCount()),
-        context.getBroadcast().subList(0, task.broadcastRunCount()),
-        converters);
+        context, context.getInputs().subList(0, task.inputRunCount()), converters);
   }
 
   @Override
@@ -89,7 +81,8 @@ final class IntegerIdContext extends DelegatingTaskContext {
 
   @Override
   public RecordReader openBroadcast(int fromIndex, int toIndex, int bufferBytes) {
-    UnaryOperator<RecordReader> converter = findConverter(broadcast.subList(fromIndex, toIndex));
+    UnaryOperator<RecordReader> converter =
+        findConverter(getBroadcast().subList(fromIndex, toIndex));
     RecordReader reader = super.openBroadcast(fromIndex, toIndex, bufferBytes);
     return converter == null ? reader : converter.apply(reader);
   }
@@ -111,17 +104,12 @@ final class IntegerIdContext extends DelegatingTaskContext {
 
   @Override
   public TaskContext withMemory(TaskMemory memory) {
-    return new IntegerIdContext(getDelegate().withMemory(memory), inputs, broadcast, converters);
+    return new IntegerIdContext(getDelegate().withMemory(memory), inputs, converters);
   }
 
   @Override
   public List<Run> getInputs() {
     return inputs;
-  }
-
-  @Override
-  public List<Run> getBroadcast() {
-    return broadcast;
   }
 
   private abstract static class ConvertingReader implements RecordReader {

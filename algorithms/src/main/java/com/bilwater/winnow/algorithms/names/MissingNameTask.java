@@ -14,10 +14,8 @@ import java.util.OptionalLong;
 /**
  * Finds the name of a vertex that the vertex table lacks in the dictionary, and fails with it. The
  * {@link GraphTask} that met the vertex has only its {@code id}, and reports that as its summary.
- *
- * @param collidingRunCount the last runs of the round's broadcast, which hold the colliding names
  */
-record MissingNameTask(DictionaryPlan plan, long id, int collidingRunCount) implements NameTask {
+record MissingNameTask(DictionaryPlan plan, long id) implements NameTask {
   private static final byte[] SUMMARY_PREFIX =
       "The vertex table lacks the id".getBytes(StandardCharsets.US_ASCII);
 
@@ -47,8 +45,7 @@ record MissingNameTask(DictionaryPlan plan, long id, int collidingRunCount) impl
 
   @Override
   public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
-    NameIds ids =
-        new NameIds(plan.hash(), context, context.getBroadcast().size() - collidingRunCount);
+    NameIds ids = new NameIds(plan.hash(), plan.collidingNames());
     plan.scanBatches(
         context,
         0,

@@ -1,19 +1,14 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.names.StringIdHasher;
-import com.bilwater.winnow.core.round.TaskContext;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The one-to-one map from a job's string ids to integers: {@link StringIdHasher}, except that names
@@ -26,49 +21,37 @@ final class NameIds {
   static final int MAX_COLLIDING_NAMES = 256;
 
   private final NameHash hash;
-  private final List<ByteBuffer> collidingNames = new ArrayList<>();
+  private final List<CollidingName> collidingNames;
+  private final long[] sortedHashes;
 
-  /** Reads the colliding names: the task's broadcast runs from {@code firstRun} on. */
-  NameIds(NameHash hash, TaskContext context, int firstRun) {
+  NameIds(NameHash hash, List<CollidingName> collidingNames) {
     this.hash = hash;
-    if (firstRun == context.getBroadcast().size()) {
-      return;
-    }
-    RecordBatch batch = new RecordBatch(NAME_TYPES, 1);
-    long allocatedBytes = context.getMemory().getAllocatedBytes();
-    try (RecordReader reader =
-        context.openBroadcast(
-            firstRun, context.getBroadcast().size(), TaskContext.MIN_READ_BUFFER_BYTES)) {
-      while (reader.readBatch(batch)) {
-        StringColumn names = batch.getStrings(0);
-        collidingNames.add(ByteBuffer.wrap(Arrays.copyOf(names.getBytes(), names.getLength(0))));
-      }
-    }
-    context.getMemory().releaseTo(allocatedBytes);
-    Collections.sort(collidingNames);
+    this.collidingNames = collidingNames;
+    sortedHashes = collidingNames.stream().mapToLong(CollidingName::hash).sorted().toArray();
   }
 
   /** Returns the id of a value that is not an address. */
   long getId(StringColumn names, int row) {
-    int index = findCollidingName(names, row);
-    return index >= 0 ? -1L - index : hash.hashName(names, row);
+    return convertHash(hash.hashName(names, row), names, row);
   }
 
   /** Stores the ids of the first {@code count} values, which may be addresses. */
   void computeIds(StringIdHasher hasher, StringColumn values, int count, long[] ids) {
     hasher.computeIds(values, count, ids);
     for (int row = 0; row < count && !collidingNames.isEmpty(); row++) {
-      int index = findCollidingName(values, row);
-      ids[row] = index >= 0 ? -1L - index : ids[row];
+      ids[row] = convertHash(ids[row], values, row);
     }
   }
 
-  private int findCollidingName(StringColumn names, int row) {
-    return collidingNames.isEmpty()
-        ? -1
-        : Collections.binarySearch(
-            collidingNames,
-            ByteBuffer.wrap(names.getBytes(), names.getOffset(row), names.getLength(row)));
+  private long convertHash(long nameHash, StringColumn names, int row) {
+    if (Arrays.binarySearch(sortedHashes, nameHash) < 0) {
+      return nameHash;
+    }
+    long fingerprint =
+        CollidingName.computeFingerprint(
+            names.getBytes(), names.getOffset(row), names.getLength(row));
+    int index = collidingNames.indexOf(new CollidingName(nameHash, fingerprint));
+    return -1L - Objects.checkIndex(index, collidingNames.size());
   }
 
   /** Returns the failure of a job that has more colliding names than chance can explain. */

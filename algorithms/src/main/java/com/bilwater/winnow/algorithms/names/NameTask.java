@@ -13,7 +13,8 @@ sealed interface NameTask
         MissingNameTask,
         RecountProgram.MergeTask,
         RecountProgram.SketchTask,
-        ResolveNamesTask {
+        ResolveNamesTask,
+        SortCollisionsTask {
   /** Runs the task and returns its summary. */
   byte[] runTask(Algorithm graphAlgorithm, TaskContext context);
 

@@ -11,7 +11,6 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.names.NameHash;
-import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -36,8 +34,8 @@ import java.util.stream.Collectors;
  * addresses, nothing else is needed. Otherwise the first round also shuffles the distinct names,
  * those of side inputs included, by hash and compares those with equal hashes byte by byte, and one
  * more round replaces the values of each INT64 result column with their names. Among n names, two
- * collide with probability n^2 / 2^64. That costs another round, beyond max_rounds if the job has
- * none to spare, but never a wrong result.
+ * collide with probability n^2 / 2^64. That restarts the job, but changes neither its plan nor its
+ * round count.
  *
  * <p>The wrapped algorithm has one input reader open at a time, unless each has a buffer of {@link
  * TaskContext#MIN_READ_BUFFER_BYTES}.
@@ -47,9 +45,6 @@ import java.util.stream.Collectors;
  */
 public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
   private static final int VERSION = 2;
-
-  /** From this probability of a collision on, a job is accepted only if it could afford one. */
-  private static final double MAX_UNPLANNED_COLLISION_PROBABILITY = 1e-5;
 
   private final Algorithm graphAlgorithm;
   private final int hashBits;
@@ -90,16 +85,10 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
               limits));
     }
     long taskBytes = planDictionary(spec, statistics, limits).getTaskBytes();
-    JobPlan graphPlan = planGraphRounds(spec, statistics, limits, false);
+    JobPlan graphPlan = planGraphRounds(spec, statistics, limits);
     InputStatistics.Bindings bindings = DictionaryPlan.getBindings(statistics);
     long nameCount = Math.min(statistics.maxVertexCount(), bindings.count());
     long sideNameCount = SideNames.countNames(statistics);
-    // A side input mostly repeats the input's names, and a previous result has each about twice.
-    double expectedNameCount = (double) Math.max(nameCount, sideNameCount / 2);
-    if (Math.scalb(expectedNameCount * expectedNameCount, -Long.SIZE)
-        > MAX_UNPLANNED_COLLISION_PROBABILITY) {
-      planGraphRounds(spec, statistics, limits, true);
-    }
 
     List<RoundBound> rounds = new ArrayList<>();
     for (RoundBound round : graphPlan.rounds()) {
@@ -206,20 +195,12 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     return byteCount + remainingCount * idsPerRow * Ipv4Addresses.MAX_TEXT_BYTES;
   }
 
-  /** Plans the wrapped job, for a first run or for a restart after a collision. */
-  private JobPlan planGraphRounds(
-      JobSpec spec, InputStatistics statistics, ClusterLimits limits, boolean restarted) {
-    JobSpec graphSpec = getGraphSpec(spec, restarted);
-    String explanation =
-        (restarted
-                ? "Vertex names, with a collision of their hashes for this --seed, take 2 rounds"
-                : "Vertex names take 1 round")
-            + " of max_rounds "
-            + spec.maxRounds();
+  private JobPlan planGraphRounds(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    JobSpec graphSpec = getGraphSpec(spec);
     return planRemainingRounds(
         getType(),
         graphSpec.maxRounds(),
-        explanation,
+        "Vertex names take 1 round of max_rounds " + spec.maxRounds(),
         _ ->
             graphAlgorithm.planJob(
                 graphSpec, getGraphStatistics(statistics, true), getGraphLimits(limits)));
@@ -277,30 +258,14 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
               hasNames(statistics) ? planDictionary(spec, statistics, limits) : null,
               List.of(),
               List.of(),
-              List.of(),
               ids);
       return statistics.schema().hasStringIds() ? new AddressProgram(program) : program;
     }
-    JobSpec restartSpec = getGraphSpec(spec, true);
-    Predicate<ClusterLimits> hasSpareRound =
-        planLimits ->
-            restartSpec.maxRounds() > 0
-                && Admission.findPlan(
-                        graphAlgorithm, restartSpec, graphStatistics, getGraphLimits(planLimits))
-                    .isPresent();
     return new NamedVertexProgram(
         planLimits -> planDictionary(spec, statistics, planLimits),
         limits,
         graphAlgorithm.createProgram(
-            getGraphSpec(spec, false), graphStatistics, graphLimits, input, sideRuns),
-        () ->
-            graphAlgorithm.createProgram(
-                hasSpareRound.test(limits) ? restartSpec : UncountedRound.addRound(restartSpec),
-                graphStatistics,
-                graphLimits,
-                input,
-                sideRuns),
-        newLimits -> hasSpareRound.test(newLimits) || !hasSpareRound.test(limits),
+            getGraphSpec(spec), graphStatistics, graphLimits, input, sideRuns),
         input,
         Objects.requireNonNull(runsByIsBinding.get(true)),
         SideNames.countNames(statistics) == 0 ? List.of() : sideRuns,
@@ -330,11 +295,18 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
   private DictionaryPlan planDictionary(
       JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     return DictionaryPlan.createPlan(
-        NameHash.createHash(spec.seed(), hashBits), statistics, limits);
+        NameHash.createHash(spec.seed(), hashBits),
+        CollidingName.decodeParameters(spec),
+        statistics,
+        limits);
   }
 
-  private static JobSpec getGraphSpec(JobSpec spec, boolean restarted) {
-    return spec.withMaxRounds(spec.maxRounds() - (restarted ? 2 : 1));
+  /** The result of a job with colliding names is defined as that of a limit of one round less. */
+  private static JobSpec getGraphSpec(JobSpec spec) {
+    JobSpec graphSpec = spec.withMaxRounds(spec.maxRounds() - 1);
+    return CollidingName.decodeParameters(spec).isEmpty()
+        ? graphSpec
+        : UncountedRound.markLastRound(graphSpec);
   }
 
   static ClusterLimits getGraphLimits(ClusterLimits limits) {

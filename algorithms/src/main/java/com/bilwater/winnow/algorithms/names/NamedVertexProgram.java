@@ -19,16 +19,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The wrapped algorithm's rounds, then the round that restores names.
  *
  * <p>Further tasks of the first round build the dictionary, while the wrapped algorithm assumes
- * that no hashes collide. If some do, its first round is discarded, and it starts again with
- * distinct ids.
+ * that no hashes collide. If some do, a second round identifies their names, and the job is
+ * restarted with distinct ids for them.
  */
 final class NamedVertexProgram implements JobProgram {
   static final String RESOLVE_ROUND = "resolve names";
@@ -43,8 +41,6 @@ final class NamedVertexProgram implements JobProgram {
 
   private final Function<ClusterLimits, DictionaryPlan> planner;
   private final JobProgram wrappedProgram;
-  private final Supplier<JobProgram> restartedProgram;
-  private final Predicate<ClusterLimits> admitsRestart;
   private final List<Run> input;
   private final List<Run> bindings;
 
@@ -56,9 +52,11 @@ final class NamedVertexProgram implements JobProgram {
   private DictionaryPlan plan;
   private JobProgram graphProgram;
   private List<Run> allNames = List.of();
-  private List<Run> collidingNames = List.of();
   private long totalNameBytes;
   private boolean dictionaryBuilt;
+
+  /** The colliding names that the first round has found, unless the plan has them. */
+  private List<Run> newCollisions = List.of();
 
   // The wrapped algorithm's tasks in the first round. Those of the dictionary follow them.
   private int graphMapTaskCount;
@@ -67,16 +65,10 @@ final class NamedVertexProgram implements JobProgram {
   /** The wrapped algorithm's result; null before the last round. */
   private Step.@Nullable Finish graphResult;
 
-  /**
-   * Creates a program. {@code restartedProgram} replaces {@code wrappedProgram} after a collision,
-   * and {@code admitsRestart} tells under which limits that fits the remaining rounds.
-   */
   NamedVertexProgram(
       Function<ClusterLimits, DictionaryPlan> planner,
       ClusterLimits limits,
       JobProgram wrappedProgram,
-      Supplier<JobProgram> restartedProgram,
-      Predicate<ClusterLimits> admitsRestart,
       List<Run> input,
       List<Run> bindings,
       List<Run> sideRuns,
@@ -85,8 +77,6 @@ final class NamedVertexProgram implements JobProgram {
     this.planner = planner;
     plan = planner.apply(limits);
     this.wrappedProgram = wrappedProgram;
-    this.restartedProgram = restartedProgram;
-    this.admitsRestart = admitsRestart;
     this.input = input;
     this.bindings = bindings;
     this.sideRuns = sideRuns;
@@ -94,11 +84,10 @@ final class NamedVertexProgram implements JobProgram {
   }
 
   private JobProgram wrapProgram(JobProgram program, List<Run> dictionary) {
-    boolean collides = !collidingNames.isEmpty();
+    boolean collides = !plan.collidingNames().isEmpty();
     return new GraphProgram(
         program,
         collides || plan.inputTypes() != null ? plan : null,
-        collidingNames,
         collides ? bindings : List.of(),
         dictionary,
         ids);
@@ -132,10 +121,12 @@ final class NamedVertexProgram implements JobProgram {
     if (dictionaryBuilt) {
       OptionalLong missingId = MissingNameTask.findMissingId(mapOutput);
       if (missingId.isPresent()) {
-        var task = new MissingNameTask(plan, missingId.getAsLong(), collidingNames.size());
+        var task = new MissingNameTask(plan, missingId.getAsLong());
         return List.of(plan.planTask(task, allNames));
       }
-      return graphResult == null ? graphProgram.planReduceTasks(mapOutput) : List.of();
+      return graphResult == null && newCollisions.isEmpty()
+          ? graphProgram.planReduceTasks(mapOutput)
+          : List.of();
     }
     List<TaskPlan> tasks =
         new ArrayList<>(graphProgram.planReduceTasks(mapOutput.selectTasks(0, graphMapTaskCount)));
@@ -151,6 +142,9 @@ final class NamedVertexProgram implements JobProgram {
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    if (!newCollisions.isEmpty()) {
+      return SortCollisionsTask.planRestart(mapOutput);
+    }
     if (graphResult != null) {
       return finishJob(mapOutput, graphResult.metrics());
     }
@@ -164,19 +158,12 @@ final class NamedVertexProgram implements JobProgram {
   @Override
   public Optional<Step> replanRounds(ClusterLimits limits) {
     plan = planner.apply(limits);
+    if (!newCollisions.isEmpty()) {
+      return Optional.of(SortCollisionsTask.planRound(plan, newCollisions));
+    }
     return graphResult == null
         ? graphProgram.replanRounds(NamedVertexAlgorithm.getGraphLimits(limits))
         : Optional.of(planResolveRound(graphResult));
-  }
-
-  @Override
-  public boolean admitsLimits(ClusterLimits limits) {
-    return collidingNames.isEmpty() || admitsRestart.test(limits);
-  }
-
-  @Override
-  public int countDiscardedRounds() {
-    return collidingNames.isEmpty() ? 0 : 1;
   }
 
   private Step finishFirstRound(StageOutput mapOutput, StageOutput reduceOutput) {
@@ -185,7 +172,7 @@ final class NamedVertexProgram implements JobProgram {
         reduceOutput.selectTasks(graphReduceTaskCount, reduceOutput.summaries().size());
     Map<Integer, List<Run>> runs = Runs.groupByPartition(dictionary.runs());
     allNames = runs.getOrDefault(DictionaryTask.ALL_NAMES, List.of());
-    collidingNames = runs.getOrDefault(DictionaryTask.COLLIDING_NAMES, List.of());
+    List<Run> collidingNames = runs.getOrDefault(DictionaryTask.COLLIDING_NAMES, List.of());
     if (Runs.countRecords(collidingNames) > NameIds.MAX_COLLIDING_NAMES) {
       throw NameIds.createCollisionError();
     }
@@ -193,9 +180,9 @@ final class NamedVertexProgram implements JobProgram {
         dictionary.summaries().stream()
             .mapToLong(summary -> ByteBuffer.wrap(summary).getLong())
             .sum();
-    if (!collidingNames.isEmpty()) {
-      graphProgram = wrapProgram(restartedProgram.get(), dictionary.runs());
-      return graphProgram.planFirstStep();
+    if (!collidingNames.isEmpty() && plan.collidingNames().isEmpty()) {
+      newCollisions = collidingNames;
+      return SortCollisionsTask.planRound(plan, newCollisions);
     }
     graphProgram = wrapProgram(wrappedProgram, dictionary.runs());
     return graphProgram.planNextStep(
@@ -224,7 +211,7 @@ final class NamedVertexProgram implements JobProgram {
     }
     return tasks.isEmpty()
         ? finishJob(new StageOutput(List.of(), List.of()), finish.metrics())
-        : new Step.Round(RESOLVE_ROUND, tasks, collidingNames, List.of());
+        : new Step.Round(RESOLVE_ROUND, tasks, List.of(), List.of());
   }
 
   /** Returns the rows of one task: few enough that names a quarter longer than the mean fit. */

@@ -98,11 +98,6 @@ final class RecountProgram implements JobProgram {
     return program.planFirstStep();
   }
 
-  @Override
-  public int countDiscardedRounds() {
-    return program == null ? 0 : program.countDiscardedRounds();
-  }
-
   private static InputStatisticsCollector createCollector(InputSchema schema, long seed) {
     return new InputStatisticsCollector(schema, new SketchOptions(seed, true));
   }

@@ -48,7 +48,7 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
 
   @Override
   public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
-    NameIds ids = new NameIds(plan.hash(), context, 0);
+    NameIds ids = new NameIds(plan.hash(), plan.collidingNames());
     NameTable table = new NameTable(context.getMemory(), plan.tableSize());
     long[][] slots = new long[types.size()][BATCH_ROWS];
     int pageRows = (int) Math.min(RecordBatch.getMaxCapacity(types.size()), plan.readerRecords());

@@ -73,7 +73,6 @@ final class PairProgram implements JobProgram {
 
   @Override
   public Optional<Step> replanRounds(ClusterLimits newLimits) {
-    // After a collision of names, this program starts in the job's second round.
     if (program == null) {
       return Optional.empty();
     }

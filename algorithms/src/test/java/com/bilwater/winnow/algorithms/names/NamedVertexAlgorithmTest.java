@@ -23,9 +23,6 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
-import com.bilwater.winnow.core.round.DelegatingAlgorithm;
-import com.bilwater.winnow.core.round.JobProgram;
-import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.OmittedRows;
@@ -125,32 +122,12 @@ class NamedVertexAlgorithmTest {
 
   private static JobOutcome runLoaded(
       JobSpec spec, int hashBits, LoadedInput input, ClusterLimits limits, long layoutSeed) {
-    return runLoaded(createAlgorithm(spec, hashBits), spec, hashBits, input, limits, layoutSeed);
+    return runLoaded(createAlgorithm(spec, hashBits), spec, input, limits, layoutSeed);
   }
 
-  /** Runs a job. A hash of fewer than 63 bits must collide, which repeats the first round. */
   static JobOutcome runLoaded(
-      Algorithm algorithm,
-      JobSpec spec,
-      int hashBits,
-      LoadedInput input,
-      ClusterLimits limits,
-      long layoutSeed) {
+      Algorithm algorithm, JobSpec spec, LoadedInput input, ClusterLimits limits, long layoutSeed) {
     JobPlan plan = Admission.admitJob(algorithm, spec, input.statistics(), limits);
-    if (hashBits < NameHash.BIT_COUNT) {
-      int discardedIndex = plan.rounds().getFirst().name().equals("count vertices") ? 1 : 0;
-      JobPlan restart =
-          algorithm.planJob(spec.withMaxRounds(spec.maxRounds() - 1), input.statistics(), limits);
-      plan =
-          new JobPlan(
-              Stream.concat(
-                      plan.rounds().stream().limit(discardedIndex + 1),
-                      restart.rounds().stream().skip(discardedIndex))
-                  .toList(),
-              plan.storedRecords() + restart.storedRecords(),
-              0,
-              0);
-    }
     return InProcessEngine.runPlan(algorithm, spec, input, plan, limits, layoutSeed);
   }
 
@@ -325,35 +302,16 @@ class NamedVertexAlgorithmTest {
     assertEquals(2, runEncoded(FOREST.withMaxRounds(2), 63, input).rounds().size());
   }
 
-  /** Runs an admitted job on an engine that allows one round beyond its limit. */
-  private static JobOutcome runWithCollision(
-      JobSpec spec, int hashBits, LoadedInput input, ClusterLimits limits) {
-    Algorithm algorithm =
-        new DelegatingAlgorithm(createAlgorithm(spec, hashBits)) {
-          @Override
-          public JobProgram createProgram(
-              JobSpec engineSpec,
-              InputStatistics statistics,
-              ClusterLimits programLimits,
-              List<Run> rows,
-              List<Run> sideInput) {
-            return super.createProgram(spec, statistics, programLimits, rows, sideInput);
-          }
-        };
-    var _ = Admission.admitJob(algorithm, spec, input.statistics(), limits);
-    return InProcessEngine.runWithReplans(
-        algorithm, spec.withMaxRounds(spec.maxRounds() + 1), input, limits, List.of());
-  }
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300})
+  void collisionWithoutASpareRoundKeepsTheRoundLimit(int vertexCount) {
+    JobInput input = createInput(3 * vertexCount, vertexCount);
 
-  @Test
-  void collisionWithoutASpareRoundRepeatsTheFirstRound() {
-    JobSpec spec = FOREST.withMaxRounds(2);
-    LoadedInput input = LoadedInput.encodeStringIds(createInput(300, 100), spec.seed(), 1, 2);
+    JobOutcome outcome = runEncoded(FOREST.withMaxRounds(2), 1, input);
 
-    JobOutcome outcome = runWithCollision(spec, 1, input, EVERYDAY);
-
-    assertEquals(3, outcome.rounds().size());
-    assertEquals(runLoaded(FOREST, 1, input, EVERYDAY, 1).tables(), outcome.tables());
+    assertEquals(2, outcome.rounds().size());
+    assertEquals(runEncoded(FOREST, 1, input).tables(), outcome.tables());
+    assertComponents(readGraph(input.records()), outcome.getTable("components"));
   }
 
   /** The first weight window leaves so few edges that two more would match them. */
@@ -374,10 +332,10 @@ class NamedVertexAlgorithmTest {
     JobSpec spec = createSpec("matching", 1, Map.of()).withMaxRounds(5);
     LoadedInput input = LoadedInput.encodeStringIds(edges, spec.seed(), 23, 3);
 
-    JobOutcome spare = runWithCollision(spec, 23, input, EVERYDAY);
-    JobOutcome tight = runWithCollision(spec, 23, input, createLimits(16, 4 << 20, 0.75));
+    JobOutcome spare = runLoaded(spec, 23, input, EVERYDAY, 1);
+    JobOutcome tight = runLoaded(spec, 23, input, createLimits(16, 4 << 20, 0.75), 1);
 
-    assertEquals(5, spare.rounds().size());
+    assertEquals(4, spare.rounds().size());
     assertEquals("false", spare.metrics().labels().get("exact_weight_order"));
     assertEquals(spare.tables(), tight.tables());
   }

@@ -2,7 +2,6 @@ package com.bilwater.winnow.algorithms.names;
 
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -18,11 +17,9 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.LoadedInput;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
-import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
@@ -97,10 +94,9 @@ class ReplanSequenceTest {
     JobSpec spec = createSpec(type, options);
     LoadedInput input = loadGraph(algorithm, spec, idKind, 12_000, 120);
     if (idKind == IdKind.COLLIDING_NAME) {
-      List<RoundBound> rounds =
-          InProcessEngine.runWithReplans(algorithm, spec, input, LIMITS.getFirst(), List.of())
-              .rounds();
-      assertEquals(rounds.get(0).name(), rounds.get(1).name(), "the round after a collision");
+      JobSpec restartSpec = findRestartSpec(algorithm, spec, input);
+      assertThat(CollidingName.decodeParameters(restartSpec)).isNotEmpty();
+      assertEqualResults(algorithm, restartSpec, input, LIMITS);
     }
 
     assertEqualResults(algorithm, spec, input, LIMITS);
@@ -121,13 +117,18 @@ class ReplanSequenceTest {
   }
 
   @Test
-  void collisionRejectsLimitsThatLeaveNoRoundForIt() {
+  void collisionIsIndependentOfLimitsThatLeaveNoRoundForIt() {
     Algorithm algorithm = createGraphAlgorithm("matching", IdKind.COLLIDING_NAME);
     JobSpec spec = createSpec("matching", "edge_order=random").withMaxRounds(3);
     LoadedInput input = loadGraph(algorithm, spec, IdKind.COLLIDING_NAME, LARGE_ROW_COUNT, 450);
     ClusterLimits limits = createLimits(64, 64 << 20, 1);
     ClusterLimits smallLimits = limits.withTaskMemory(2 << 20);
-    List<JobProgram> programs = new ArrayList<>();
+
+    assertEqualResults(algorithm, spec, input, List.of(limits, smallLimits));
+  }
+
+  private static JobSpec findRestartSpec(Algorithm algorithm, JobSpec spec, LoadedInput input) {
+    List<JobSpec> specs = new ArrayList<>();
     Algorithm recorder =
         new DelegatingAlgorithm(algorithm) {
           @Override
@@ -137,22 +138,12 @@ class ReplanSequenceTest {
               ClusterLimits programLimits,
               List<Run> rows,
               List<Run> sideInput) {
-            programs.add(super.createProgram(jobSpec, statistics, programLimits, rows, sideInput));
-            assertThat(programs.getLast().admitsLimits(smallLimits)).isTrue();
-            return programs.getLast();
+            specs.add(jobSpec);
+            return super.createProgram(jobSpec, statistics, programLimits, rows, sideInput);
           }
         };
-
-    var _ = InProcessEngine.runWithReplans(recorder, spec, input, limits, List.of());
-
-    assertThat(Admission.findPlan(algorithm, spec, input.statistics(), smallLimits)).isPresent();
-    assertThatThrownBy(
-            () ->
-                InProcessEngine.runWithReplans(
-                    algorithm, spec, input, limits, List.of(new Replan(1, smallLimits))))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.ROUND_LIMIT_EXCEEDED);
-    assertThat(programs.getFirst().admitsLimits(smallLimits)).isFalse();
-    assertThat(programs.getFirst().admitsLimits(limits)).isTrue();
+    var _ = InProcessEngine.runWithReplans(recorder, spec, input, LIMITS.getFirst(), List.of());
+    return specs.getLast();
   }
 
   private static Algorithm createGraphAlgorithm(String type, IdKind idKind) {
@@ -246,7 +237,7 @@ class ReplanSequenceTest {
       Algorithm algorithm, JobSpec spec, LoadedInput input, List<ClusterLimits> limitsPair) {
     for (List<ClusterLimits> order : List.of(limitsPair, limitsPair.reversed())) {
       ClusterLimits limits = order.getFirst();
-      var _ = Admission.admitJob(algorithm, spec, input.statistics(), limits);
+      assertThat(Admission.findPlan(algorithm, spec, input.statistics(), limits)).isPresent();
       JobOutcome expected =
           InProcessEngine.runWithReplans(algorithm, spec, input, limits, List.of());
       assertThat(expected.getResult().getRowCount()).isPositive();

@@ -117,6 +117,6 @@ class SideNameCollisionTest {
     for (SideDeclaration side : algorithm.listSideDeclarations(spec)) {
       input = input.withSideTable(side, Objects.requireNonNull(sides.get(side.name())));
     }
-    return NamedVertexAlgorithmTest.runLoaded(algorithm, spec, hashBits, input, LIMITS, 1);
+    return NamedVertexAlgorithmTest.runLoaded(algorithm, spec, input, LIMITS, 1);
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.testing;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.data.Column;
@@ -37,7 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -200,10 +201,12 @@ public final class InProcessEngine {
       sideRowCount += side.getValue().getRowCount();
     }
     return engine.runProgram(
-        programLimits ->
+        (programSpec, programLimits) ->
             new ReplayedProgram(
-                algorithm.createProgram(spec, statistics, programLimits, inputRuns, sideRuns),
-                algorithm.createProgram(spec, statistics, programLimits, inputRuns, sideRuns)),
+                algorithm.createProgram(
+                    programSpec, statistics, programLimits, inputRuns, sideRuns),
+                algorithm.createProgram(
+                    programSpec, statistics, programLimits, inputRuns, sideRuns)),
         spec,
         plan,
         statistics);
@@ -250,12 +253,14 @@ public final class InProcessEngine {
   }
 
   private JobOutcome runProgram(
-      Function<ClusterLimits, JobProgram> programFactory,
+      BiFunction<JobSpec, ClusterLimits, JobProgram> programFactory,
       JobSpec spec,
       JobPlan plan,
       InputStatistics statistics) {
     long outputBound = plan.storedRecords() - 2 * statistics.recordCount();
-    JobProgram program = programFactory.apply(limits);
+    JobProgram program = programFactory.apply(spec, limits);
+    measuredRounds.clear();
+    committedRuns = List.of();
     Step step = program.planFirstStep();
     while (step instanceof Step.Round round) {
       if (!replans.isEmpty() && replans.getFirst().roundCount() == measuredRounds.size()) {
@@ -263,8 +268,6 @@ public final class InProcessEngine {
         cap = limits.getRecordCap(statistics.recordCount());
         Optional<Step> replacement = program.replanRounds(limits);
         if (replacement.isEmpty()) {
-          measuredRounds.clear();
-          committedRuns = List.of();
           return runProgram(programFactory, spec, plan, statistics);
         }
         step = replacement.get();
@@ -272,6 +275,11 @@ public final class InProcessEngine {
       }
       checkBound("executed rounds", measuredRounds.size() + 1L, plan.rounds().size());
       step = runRound(program, round, plan.rounds().get(measuredRounds.size()), outputBound);
+    }
+    if (step instanceof Step.Restart restart) {
+      JobSpec restartSpec = spec.toBuilder().parameters(restart.parameters()).build();
+      assertNotEquals(spec, restartSpec, "a second restart");
+      return runProgram(programFactory, restartSpec, plan, statistics);
     }
     Step.Finish finish = (Step.Finish) step;
     assertEquals(Optional.empty(), algorithm.findResultDefect(spec, statistics, finish));

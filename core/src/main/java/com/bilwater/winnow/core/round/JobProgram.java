@@ -36,19 +36,6 @@ public interface JobProgram {
   }
 
   /**
-   * Returns whether {@code limits}, which admit the job, also suffice for what the finished rounds
-   * have found. The engine changes to no others.
-   */
-  default boolean admitsLimits(ClusterLimits limits) {
-    return true;
-  }
-
-  /** Returns how many finished rounds were discarded, and so may exceed the job's round limit. */
-  default int countDiscardedRounds() {
-    return 0;
-  }
-
-  /**
    * Returns whether each remaining round scans the input in about the time of the previous one, and
    * {@link #replanRounds} always succeeds. The engine then plans again for workers that join.
    */

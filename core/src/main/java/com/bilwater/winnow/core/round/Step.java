@@ -33,6 +33,16 @@ public sealed interface Step {
   }
 
   /**
+   * Discards the finished rounds, whose assumption was wrong, and starts a new program within the
+   * same plan. A job restarts at most once.
+   *
+   * @param cause the reason in the job's events
+   * @param parameters what the rounds have found, in a few KiB. The spec of each later program of
+   *     the job has them.
+   */
+  record Restart(String cause, Map<String, String> parameters) implements Step {}
+
+  /**
    * The end of the job.
    *
    * @param internalCounts totals for {@link Algorithm#findResultDefect}, which are not published

@@ -157,7 +157,7 @@ final class InvariantChecker {
         }
         Manifest manifest = Manifest.decodeManifest(readManifestBytes(job, change.manifest()));
         checkInvariant(
-            manifest instanceof Manifest.Limits(var limits, _)
+            manifest instanceof Manifest.Limits(var limits, _, _)
                 && limits.taskMemoryBytes() == change.taskMemoryBytes(),
             "P4: job %d changes to %d bytes of task memory with the manifest %s",
             job.id,

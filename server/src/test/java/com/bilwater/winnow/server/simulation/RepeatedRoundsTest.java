@@ -8,17 +8,13 @@ import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.server.driver.commit.Manifest;
-import com.bilwater.winnow.server.policy.Timeouts;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A job repeats its rounds if its result fails the check, or a successor plans other tasks. It
- * changes only to limits that its program admits.
- */
+/** A job repeats its rounds if its result fails the check, or a successor plans other tasks. */
 class RepeatedRoundsTest extends ScriptedScenario {
   private static final JobShape SHAPE = new JobShape(3, 6, 2, 50, false, 8);
 
@@ -93,23 +89,6 @@ class RepeatedRoundsTest extends ScriptedScenario {
 
     assertJobSucceeds();
     assertThat(listRepetitions()).isEmpty();
-  }
-
-  @Test
-  void waitsForWorkersWhoseLimitsTheProgramAdmits() {
-    long taskMemoryBytes = cluster.taskMemoryBytes;
-    algorithm.usesAllTaskMemory = true;
-    algorithm.replannable = true;
-    algorithm.admittedLimits = limits -> limits.taskMemoryBytes() >= taskMemoryBytes;
-    delayTasks(_ -> true, 300);
-    submitJob(SHAPE, 10_000, 1);
-    waitForAcceptance();
-    ReplaySequenceTest.restartWorkers(cluster, taskMemoryBytes / 2);
-    loop.advanceTime(2 * Timeouts.RESTART_MILLIS);
-    ReplaySequenceTest.restartWorkers(cluster, taskMemoryBytes);
-
-    assertJobSucceeds();
-    assertThat(getEntry().events()).extracting(JobEvent::type).doesNotContain("REPLANNED");
   }
 
   /** The successor plans as many tasks, with other resources. */

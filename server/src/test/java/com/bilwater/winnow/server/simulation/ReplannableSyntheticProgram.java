@@ -6,22 +6,18 @@ import com.bilwater.winnow.core.round.Step;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** A {@link SyntheticProgram} whose remaining tasks get the resources of the latest limits. */
 final class ReplannableSyntheticProgram extends SyntheticProgram {
   private final Function<ClusterLimits, SyntheticProgram> factory;
-  private final Predicate<ClusterLimits> admittedLimits;
 
   ReplannableSyntheticProgram(
       JobShape shape,
       List<Run> input,
       Function<ClusterLimits, SyntheticProgram> factory,
-      Predicate<ClusterLimits> admittedLimits,
       ClusterLimits limits) {
     super(shape, input, 0, 0, 0);
     this.factory = factory;
-    this.admittedLimits = admittedLimits;
     applyLimits(limits);
   }
 
@@ -30,11 +26,6 @@ final class ReplannableSyntheticProgram extends SyntheticProgram {
     maxBufferedRecords = program.maxBufferedRecords;
     taskMemoryBytes = program.taskMemoryBytes;
     threadCount = program.threadCount;
-  }
-
-  @Override
-  public boolean admitsLimits(ClusterLimits limits) {
-    return admittedLimits.test(limits);
   }
 
   @Override

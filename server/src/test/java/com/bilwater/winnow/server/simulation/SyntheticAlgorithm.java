@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** A multi-round algorithm with shuffles, broadcasts and retained output, and exact plan bounds. */
 final class SyntheticAlgorithm implements Algorithm {
@@ -38,9 +37,6 @@ final class SyntheticAlgorithm implements Algorithm {
 
   /** Whether the program keeps its rounds when the limits change, as that of k-means does. */
   boolean replannable;
-
-  /** The limits to which a replannable program may change. */
-  Predicate<ClusterLimits> admittedLimits = _ -> true;
 
   /** Decides whether the next result contradicts the input's statistics. */
   BooleanSupplier rejectsResult = () -> false;
@@ -146,7 +142,7 @@ final class SyntheticAlgorithm implements Algorithm {
                 usesAllTaskMemory ? planLimits.taskMemoryBytes() : 1,
                 usesAllSlots ? planLimits.getWorkerSlotCount() : shape.threadCount());
     return replannable
-        ? new ReplannableSyntheticProgram(shape, input, factory, admittedLimits, limits)
+        ? new ReplannableSyntheticProgram(shape, input, factory, limits)
         : factory.apply(limits);
   }
 

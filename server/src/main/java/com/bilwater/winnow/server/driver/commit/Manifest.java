@@ -10,6 +10,7 @@ import com.bilwater.winnow.server.driver.input.LoadedSource;
 import com.bilwater.winnow.server.driver.schedule.TaskRecord;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a successor driver needs to know about the input or about one committed round. */
@@ -32,8 +33,10 @@ public sealed interface Manifest {
    * The limits of the rounds that follow, in a job that was planned again.
    *
    * @param resultRejected whether a result of the job has contradicted the input's statistics
+   * @param restartParameters those of the job's {@code Step.Restart}, or none
    */
-  record Limits(ClusterLimits limits, boolean resultRejected) implements Manifest {}
+  record Limits(ClusterLimits limits, boolean resultRejected, Map<String, String> restartParameters)
+      implements Manifest {}
 
   /**
    * The outputs of a round. Replaying the job's program restores the plans of its tasks.

@@ -93,13 +93,14 @@ final class ComputePhase implements Phase {
     StageOutput input = job.lineage.addStage(loadStage);
     program =
         algorithm.createProgram(
-            job.context.assignment.spec(),
+            job.context.assignment.spec().toBuilder()
+                .parameters(job.replanner.getRestartParameters())
+                .build(),
             statistics,
             initialLimits,
             input.getRuns(OutputKind.ROUND_RECORDS),
             input.getRuns(OutputKind.ROUND_STATE));
     step = program.planFirstStep();
-    job.replanner.setProgram(program);
 
     maxRoundRecords =
         plan.rounds().stream()
@@ -215,6 +216,14 @@ final class ComputePhase implements Phase {
         if (step instanceof Step.Finish finish) {
           return finishRounds(finish);
         }
+        if (step instanceof Step.Restart restart) {
+          // Rounds run ahead of the acceptance, which must precede a change of limits.
+          if (job.commits.isEmpty()) {
+            job.replanner.setRestartParameters(restart.parameters());
+            job.replanner.repeatRounds(choice, restart.cause());
+          }
+          return this;
+        }
         startRound((Step.Round) step);
       } else if (round.isMapping()) {
         round.finishMapStage(program);
@@ -296,7 +305,7 @@ final class ComputePhase implements Phase {
   }
 
   private void startRound(Step.Round plan) {
-    if (roundCount - program.countDiscardedRounds() == maxRounds) {
+    if (roundCount == maxRounds) {
       throw new WinnowException(
           ErrorCode.ROUND_LIMIT_EXCEEDED,
           "The job did not finish within --max-rounds " + maxRounds);

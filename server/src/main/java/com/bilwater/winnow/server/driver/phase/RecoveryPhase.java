@@ -191,6 +191,9 @@ public final class RecoveryPhase implements Phase {
     if (findChangedLimits().filter(Manifest.Limits::resultRejected).isPresent()) {
       job.replanner.markResultRejected();
     }
+    findChangedLimits()
+        .map(Manifest.Limits::restartParameters)
+        .ifPresent(job.replanner::setRestartParameters);
     job.replanner.enableReplans(algorithm, input.statistics(), limits);
     try {
       return new Planner.Choice(
@@ -303,7 +306,7 @@ public final class RecoveryPhase implements Phase {
     // A program cannot be planned again before its first round, so it starts with the last limits.
     while (firstIndex < manifests.size()
         && Manifest.decodeManifest(manifests.get(firstIndex))
-            instanceof Manifest.Limits(ClusterLimits limits, _)) {
+            instanceof Manifest.Limits(ClusterLimits limits, _, _)) {
       initialLimits = limits;
       firstIndex++;
     }
@@ -313,7 +316,7 @@ public final class RecoveryPhase implements Phase {
     int roundCount = 0;
     for (byte[] bytes : manifests.subList(firstIndex, manifests.size())) {
       Manifest manifest = Manifest.decodeManifest(bytes);
-      if (manifest instanceof Manifest.Limits(ClusterLimits limits, _)) {
+      if (manifest instanceof Manifest.Limits(ClusterLimits limits, _, _)) {
         if (!compute.replayLimits(limits)) {
           job.replanner.repeatRounds(
               choice, "The new plan cannot continue from the committed rounds");

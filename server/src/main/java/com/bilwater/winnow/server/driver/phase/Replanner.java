@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.Algorithm;
-import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
@@ -19,9 +18,9 @@ import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,6 @@ final class Replanner {
   private @Nullable Planner planner;
   private @Nullable ClusterLimits limits;
   private Planner.@Nullable Choice recoveredChoice;
-  private Predicate<ClusterLimits> admitsLimits = _ -> true;
   private List<ClusterLimits> checkedTiers = List.of();
   private List<ClusterLimits> widenedTiers = List.of();
 
@@ -56,6 +54,9 @@ final class Replanner {
 
   /** Whether a result has failed its check. Each later change of limits logs that again. */
   private boolean resultRejected;
+
+  /** What the job was restarted with. Each later change of limits logs that again. */
+  private Map<String, String> restartParameters = Map.of();
 
   Replanner(
       DriverContext context,
@@ -74,9 +75,12 @@ final class Replanner {
     this.lastKeptStageIndex = lastKeptStageIndex;
   }
 
-  /** Restricts later plans to the limits that {@code program} admits by then. */
-  void setProgram(JobProgram program) {
-    admitsLimits = program::admitsLimits;
+  Map<String, String> getRestartParameters() {
+    return restartParameters;
+  }
+
+  void setRestartParameters(Map<String, String> restartParameters) {
+    this.restartParameters = restartParameters;
   }
 
   boolean isResultRejected() {
@@ -228,7 +232,6 @@ final class Replanner {
             Stream.concat(allTiers.stream().map(this::reserveInputCopies), allTiers.stream())
                 .distinct()
                 .toList())
-        .filter(choice -> admitsLimits.test(choice.limits()))
         .findFirst();
   }
 
@@ -252,7 +255,8 @@ final class Replanner {
         new CatalogMessage.ChangeLimits(
             context.lease,
             new ManifestPointer.Inline(
-                Manifest.encodeManifest(new Manifest.Limits(choice.limits(), resultRejected))),
+                Manifest.encodeManifest(
+                    new Manifest.Limits(choice.limits(), resultRejected, restartParameters))),
             choice.plan(),
             choice.limits().taskMemoryBytes(),
             keepsRounds,
