@@ -402,7 +402,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K23](catalog-identity/bug-k23-foreign-input-manifest.md): Another catalog's manifest of equal size passes as a job's
 - [1061](catalog-identity/bug-1061-change-without-witnesses.md): A change is reported before any worker has stored it
 
-## algorithms (30)
+## algorithms (31)
 
 **Invariant.** A result is valid, and `verify` accepts exactly the valid ones.
 
@@ -436,6 +436,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K24](algorithms/bug-k24-different-after-fallback.md): `--different` differs from the matching of the prefiltered input
 - [K25](algorithms/bug-k25-verify-omits-threshold.md): `verify` omits the change threshold of k-means, and shares the readers
 - [K49](algorithms/bug-k49-collision-without-spare-round.md): An accepted job fails on a collision of names
+- [1003](algorithms/bug-1003-fewer-pairs-than-tasks.md): A forest fails if it has fewer combined pairs than map tasks
 
 ## memory (32)
 

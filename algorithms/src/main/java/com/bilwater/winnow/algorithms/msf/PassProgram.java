@@ -117,8 +117,9 @@ final class PassProgram {
     Stage map = pass.stages().getFirst();
     lastStage = map.isLast();
     stageInput = input;
-    return createWholeRangeTasks(
-        map.groups(), Runs.splitEvenly(input, Math.toIntExact(map.taskCount())));
+    // Combined pairs can be fewer than the tasks, which were planned for their rows.
+    int taskCount = Math.toIntExact(Math.min(map.taskCount(), Runs.countRecords(input)));
+    return createWholeRangeTasks(map.groups(), Runs.splitEvenly(input, taskCount));
   }
 
   List<TaskPlan> planReduceTasks(StageOutput mapOutput) {

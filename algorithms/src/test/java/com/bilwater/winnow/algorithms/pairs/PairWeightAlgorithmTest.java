@@ -26,6 +26,7 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +153,40 @@ class PairWeightAlgorithmTest {
     assertThat(outcome.rounds().getFirst().name()).isEqualTo("combine pairs");
     assertThat(outcome.tables()).isEqualTo(expected.tables());
     assertThat(outcome.metrics()).isEqualTo(expected.metrics());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"msf, list_components", "matching, list_unmatched", "matching, maximize_pairs"})
+  void combinesManyRowsIntoFewerPairsThanTasks(String type, String flag) {
+    Algorithm graphAlgorithm = type.equals("msf") ? new MsfAlgorithm() : new MatchingAlgorithm();
+    for (int pairCount : new int[] {1, 2, 5}) {
+      SplittableRandom random = new SplittableRandom(pairCount);
+      long[] sources = random.longs(60_000, 0, pairCount).toArray();
+      JobInput input =
+          JobInput.createEdges(
+              sources,
+              Arrays.stream(sources).map(source -> source + 1).toArray(),
+              random.ints(sources.length, 0, 400).asDoubleStream().toArray());
+      for (String value : List.of("false", "true")) {
+        JobOutcome expected =
+            InProcessEngine.runJob(
+                graphAlgorithm,
+                createSpec(type, 3, Map.of(flag, value)),
+                combineRows(input, "median", "min"),
+                LARGE,
+                1);
+
+        JobOutcome outcome =
+            InProcessEngine.runJob(
+                new PairWeightAlgorithm(graphAlgorithm),
+                createSpec(type, 3, Map.of(flag, value, "pair_weight", "median")),
+                input,
+                createLimits(60, WORKER_TASK_BYTES, 0.2),
+                1);
+
+        assertThat(outcome.tables()).isEqualTo(expected.tables());
+      }
+    }
   }
 
   @Test
