@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -35,12 +37,13 @@ class SideInputScenarioTest {
         };
   }
 
-  @Test
-  void readsOneCopyOfASideInputBesideDistinctParts() {
+  @ParameterizedTest
+  @ValueSource(strings = {"worker:///centers", "worker:///input"})
+  void readsOneCopyOfASideInputBesideDistinctParts(String sideLocation) {
     SimulatedInput input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 1000, 1);
     input.setHolders(cluster.addresses.subList(0, 3));
     input.workerPartMode = "distinct";
-    input.sideInput = "worker:///centers";
+    input.sideInput = sideLocation;
     cluster.submitJob(SHAPE, input, 1, 0);
 
     assertThat(loop.runUntil(() -> inspections.size() == 2, 60_000)).isTrue();

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -431,6 +432,17 @@ public final class LoadPhase implements Phase {
     return prepared;
   }
 
+  /**
+   * Listings, their log entries and reloads tell the main input by its location. So a side input
+   * with the same {@code worker://} parts gets an equivalent spelling, with another leading slash.
+   */
+  private String getSideLocation(SideDeclaration side) {
+    String location = Objects.requireNonNull(spec.getSideInputs().get(side.name()));
+    return location.equals(spec.input())
+        ? location.replaceFirst("^" + WorkerPartMode.SCHEME, "$0/")
+        : location;
+  }
+
   private SourceLoader createSideLoader(SideDeclaration side) {
     UploadOffer.SideOffer sideOffer = offer.getSideOffer(side.name());
     SourceLocator locator =
@@ -439,7 +451,7 @@ public final class LoadPhase implements Phase {
             job.workers,
             job.storage,
             job.scheduler,
-            Objects.requireNonNull(spec.getSideInputs().get(side.name())),
+            getSideLocation(side),
             FileSelection.ALL,
             sideOffer.files(),
             sideOffer.changeTimeSum(),
