@@ -1,5 +1,7 @@
 """The order of uploads and the deadline of retries, without sockets."""
 
+import socket
+import ssl
 import tempfile
 import threading
 import unittest
@@ -8,7 +10,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from winnow.transport import RequestBody, TransientError, Transport
+from winnow.transport import RequestBody, TransientError, Transport, _ClusterTlsContext
 
 
 class TransportTest(unittest.TestCase):
@@ -16,6 +18,14 @@ class TransportTest(unittest.TestCase):
         with tempfile.TemporaryDirectory() as directory:
             Path(directory, "client.token").write_text("token\n")
             return Transport(["http://127.0.0.1:1"], Path(directory), retry_timeout=120)
+
+    def test_sends_only_a_valid_host_name_as_the_tls_server_name(self) -> None:
+        context = _ClusterTlsContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname = False
+        for host, expected_name in (("Node-1.example", "Node-1.example"), ("node_1", None), ("node-1.", None), ("a-.b", None)):
+            with self.subTest(host), socket.socket() as plain_socket:
+                with context.wrap_socket(plain_socket, server_hostname=host) as tls_socket:
+                    self.assertEqual(tls_socket.server_hostname, expected_name)
 
     def test_serves_a_waiting_upload_before_the_next_chunk_of_a_running_one(self) -> None:
         with mock.patch("winnow.transport.MAX_CONCURRENT_UPLOADS", 1):

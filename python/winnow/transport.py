@@ -5,6 +5,7 @@ from __future__ import annotations
 import http.client
 import io
 import json
+import re
 import socket
 import ssl
 import threading
@@ -28,6 +29,7 @@ RETRY_DELAY_SECONDS = 0.1
 MAX_REDIRECTS = 4
 MAX_CONCURRENT_UPLOADS = 16
 SEND_BLOCK_BYTES = 128 << 10
+HOST_LABEL = re.compile(r"(?!-)[A-Za-z0-9-]{1,63}(?<!-)")
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
 
@@ -162,9 +164,18 @@ class CredentialFile:
         return self._text
 
 
+class _ClusterTlsContext(ssl.SSLContext):
+    """Omits a server name for which a node would abort the handshake, such as one with an underscore."""
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        if not all(map(HOST_LABEL.fullmatch, options["server_hostname"].split("."))):
+            options["server_hostname"] = None
+        return super().wrap_socket(*arguments, **options)
+
+
 @lru_cache(maxsize=8)
 def _create_tls_context(authorities_pem: str) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = _ClusterTlsContext(ssl.PROTOCOL_TLS_CLIENT)
     context.load_verify_locations(cadata=authorities_pem)
     # The cluster's authority signs only its nodes' certificate, so any host name is valid.
     context.check_hostname = False
