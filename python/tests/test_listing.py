@@ -10,7 +10,7 @@ from unittest.mock import patch
 
 from winnow import WinnowError
 from winnow.listing import has_marker, list_parts
-from winnow.upload import LocalInput
+from winnow.upload import LocalInput, resolve_location
 
 
 class ListingTest(unittest.TestCase):
@@ -25,6 +25,14 @@ class ListingTest(unittest.TestCase):
         directory = self.create_directory("b.csv", "c.csv.1.gz", "_temporary", "_SUCCESS")
         (directory / "a.csv").symlink_to("b.csv")
         self.assertEqual([part.name for part in list_parts(str(directory))], ["b.csv", "c.csv.1.gz"])
+
+    def test_selects_only_directories_by_a_glob_with_a_trailing_slash_or_dot(self) -> None:
+        directory = self.create_directory("old.d")
+        (directory / "new.d").mkdir()
+        (directory / "new.d/part-0").write_text("1,2\n")
+        for glob in ("*/", "*//", "*/.", "*/./", "*.d/", "*.d/."):
+            with self.subTest(glob):
+                self.assertEqual(list_parts(resolve_location(glob, directory)), [directory / "new.d/part-0"])
 
     def test_refuses_a_partition_of_a_table_or_of_an_unfinished_export(self) -> None:
         for name in ("_delta_log", "_temporary"):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import string
 import zlib
 from collections.abc import Callable, Iterator, Mapping
@@ -20,6 +21,8 @@ from .table_formats import is_readable_table
 from .transport import SEND_BLOCK_BYTES, LocalInputError, RequestBody, TransientError, Transport
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
+# A trailing "/" or "/." restricts a glob to directories, and Path drops both.
+DIRECTORY_GLOB = re.compile(r"[*?\]}]([^/]*/+|.*/\./*)\Z", re.DOTALL)
 MAX_OFFERED_FILES = 50_000
 # The limits of a request and of a log entry, less room for the job's options.
 MAX_OFFER_BYTES = 8_000_000
@@ -253,8 +256,7 @@ def resolve_location(location: object, base_directory: Path) -> str:
     text = str(location)
     if "://" in text or not text:
         return text
-    # A trailing slash restricts a glob to directories.
-    return str((base_directory / text).absolute()) + ("/" if text.endswith(("*/", "?/", "]/", "}/")) else "")
+    return str((base_directory / text).absolute()) + ("/" if DIRECTORY_GLOB.search(text) else "")
 
 
 def _describe_file(path: Path) -> dict[str, object]:

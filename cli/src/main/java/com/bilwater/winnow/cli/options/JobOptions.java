@@ -134,7 +134,7 @@ public final class JobOptions {
     }
     // Only "." is removed: removing ".." would change the meaning of a path through a symbolic
     // link. A trailing slash restricts a glob to directories.
-    String slash = location.matches(".*[*?\\]}]/") ? "/" : "";
+    String slash = location.matches("(?s).*[*?\\]}][^/]*/+") ? "/" : "";
     return location.contains("://")
         ? location
         : baseDirectory.toAbsolutePath().resolve(location).toString().replace("/./", "/") + slash;

@@ -1,11 +1,11 @@
 package com.bilwater.winnow.server.driver.phase;
 
-import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.statistics.InputStatisticsCollector;
 import com.bilwater.winnow.core.statistics.SideTableCollector;
