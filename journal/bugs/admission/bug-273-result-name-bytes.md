@@ -16,8 +16,8 @@ The bound "r times the longest name" was rejected, because one long name among m
 
 **Component labels (K45).** The table of components repeats the name with the lowest hash in each row of its component. If that name is far longer than the others, the table exceeded its plan.
 The probability is the share of such names, and another seed selects another name. Loading does not know the components, so the only certain bound is the rejected one.
-A bound from the lowest hash per length was considered: on paper, 150 long names among a million make it as large. So the labels are now planned as n times the longest name.
-That costs jobs with `--list-components` up to 1 KiB of planned result per vertex, which can refuse a job that would have fitted. The table of changes had the same fault with a long hub name, and is now planned like the forest.
+A bound from the lowest hash per length was considered: on paper, 150 long names among a million make it as large. Planning n times the longest name refused jobs that fit, and [bug 1111](bug-1111-long-name-refuses-components.md) has the bound that replaced it.
+The table of changes had the same fault with a long hub name, and is now planned like the forest.
 
 **Tests.** In `NamedVertexAlgorithmTest`, `planCoversALongHubNameInEachForestEdge`, `planCoversLongNamesAmongRepeatedShortBindings`, `planCoversALongComponentLabel` and `planCoversALongHubNameInEachAddedEdge` failed without the fix.
 `longNameThatTheResultRarelyRepeatsKeepsThePlanSmall` guards against the rejected bound.

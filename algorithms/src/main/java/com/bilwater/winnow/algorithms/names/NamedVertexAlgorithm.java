@@ -20,7 +20,6 @@ import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.InputStatistics;
 import com.bilwater.winnow.core.statistics.SideTable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +44,12 @@ import java.util.stream.Collectors;
  */
 public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
   private static final int VERSION = 2;
+
+  /**
+   * A component's label has its lowest hash. A name with a share q of all hashes below its own
+   * labels more than 33 / q vertices with a probability below e^-32.
+   */
+  private static final int LABELED_ROWS_PER_INVERSE_RANK = 33;
 
   private final Algorithm graphAlgorithm;
   private final int hashBits;
@@ -165,9 +170,12 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     if (!table.equals(MsfAlgorithm.COMPONENTS_TABLE)) {
       return vertexBytes;
     }
-    // Any name can label every vertex, and so can an address if the input has one.
-    int longestBytes = Collections.max(bindings.countsByNameBytes().keySet());
-    return vertexBytes + vertexCount * Math.max(longestBytes, Ipv4Addresses.MAX_TEXT_BYTES);
+    Map<Integer, Long> rowCountsByLabelBytes = new TreeMap<>(bindings.inverseRanksByNameBytes());
+    rowCountsByLabelBytes.replaceAll(
+        (_, inverseRank) -> LABELED_ROWS_PER_INVERSE_RANK * Math.min(inverseRank, vertexCount));
+    // Statistics without ranks get the expected length of the labels, which is that of the names.
+    return vertexBytes
+        + Math.max(vertexBytes, sumLongestIdBytes(rowCountsByLabelBytes, vertexCount, 1));
   }
 
   /** A forest can repeat a name in every edge, but a matching has it once. */

@@ -424,6 +424,18 @@ class NamedVertexAlgorithmTest {
         outcome.plan().toString());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void longNameThatCannotLabelALargeComponentKeepsThePlanSmall(long seed) {
+    JobSpec spec = createSpec("msf", seed, Map.of("list_components", "true"));
+    JobPlan baseline = runEncoded(spec, 63, createStar("hub", "l".repeat(8), 20_000)).plan();
+
+    JobOutcome outcome = runEncoded(spec, 63, createStar("hub", "l".repeat(1000), 20_000));
+
+    assertTrue(outcome.plan().diskBytes() < 2 * baseline.diskBytes(), outcome.plan().toString());
+    assertTrue(outcome.plan().resultBytes() >= countNameBytes(outcome.getTable("components")));
+  }
+
   @Test
   void planCoversALongHubNameInEachAddedEdge() {
     JobSpec spec = createSpec("msf", 1, Map.of()).toBuilder().sideInput("previous", "/old").build();

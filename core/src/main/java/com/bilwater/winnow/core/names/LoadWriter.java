@@ -49,6 +49,7 @@ public final class LoadWriter implements RecordWriter {
             recordWriter,
             batch -> {
               statistics.addBindings(batch);
+              statistics.addNameHashes(batch, row -> hash.hashName(batch.getStrings(0), row));
               bindingRun.writeBatch(batch);
             });
   }

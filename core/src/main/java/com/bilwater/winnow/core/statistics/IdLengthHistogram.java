@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /** Counts names, or edges, by the total length of their string ids, rounded up. Not thread-safe. */
 final class IdLengthHistogram {
@@ -25,6 +26,18 @@ final class IdLengthHistogram {
   void addNames(StringColumn names, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       addCount(names.getLength(row), 1);
+    }
+  }
+
+  /**
+   * Counts each name as 1 / q, where q is the share of hashes below its own, and as at least as
+   * long as an address.
+   */
+  void addInverseRanks(StringColumn names, int rowCount, IntToLongFunction hashByRow) {
+    for (int row = 0; row < rowCount; row++) {
+      addCount(
+          Math.max(names.getLength(row), Ipv4Addresses.MAX_TEXT_BYTES),
+          Math.ceilDiv(Long.MAX_VALUE, hashByRow.applyAsLong(row)));
     }
   }
 

@@ -52,14 +52,17 @@ public record InputStatistics(
    *
    * @param countsByNameBytes the bindings by an upper bound on the length of their name
    * @param edgeCountsByIdBytes all edges by an upper bound on the total length of their two ids
+   * @param inverseRanksByNameBytes like {@code countsByNameBytes}, but a binding counts as 1 / q,
+   *     where q is the share of hashes below its own; empty before release 5.0.0
    */
   public record Bindings(
       long count,
       long nameBytes,
       Map<Integer, Long> countsByNameBytes,
-      Map<Integer, Long> edgeCountsByIdBytes) {
+      Map<Integer, Long> edgeCountsByIdBytes,
+      Map<Integer, Long> inverseRanksByNameBytes) {
     public Bindings(long count, long nameBytes) {
-      this(count, nameBytes, Map.of(), Map.of());
+      this(count, nameBytes, Map.of(), Map.of(), Map.of());
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class InputStatisticsCollector {
 
   private final IdLengthHistogram edgeLengths = new IdLengthHistogram();
   private final IdLengthHistogram bindingLengths = new IdLengthHistogram();
+  private final IdLengthHistogram inverseRanks = new IdLengthHistogram();
   private OmittedRows omittedRows = OmittedRows.NONE;
   private long[] bits = new long[0];
   private long recordCount;
@@ -130,6 +132,11 @@ public final class InputStatisticsCollector {
   /** Adds the lengths of string ids that {@code VertexIdEncoder} has not yet replaced. */
   public void addIdLengths(RecordBatch edges) {
     edgeLengths.addEdges(edges);
+  }
+
+  /** Adds the hashes of names that {@link #addBindings} counts. */
+  public void addNameHashes(RecordBatch bindings, IntToLongFunction hashByRow) {
+    inverseRanks.addInverseRanks(bindings.getStrings(0), bindings.getRowCount(), hashByRow);
   }
 
   public void addBindings(RecordBatch bindings) {
@@ -224,6 +231,7 @@ public final class InputStatisticsCollector {
     if (schema.hasStringIds()) {
       partStates.add(bindingLengths.encodeState());
       partStates.add(edgeLengths.encodeState());
+      partStates.add(inverseRanks.encodeState());
     }
     int partBytes = partStates.stream().mapToInt(bytes -> bytes.length).sum();
     int wordCount =
@@ -292,6 +300,9 @@ public final class InputStatisticsCollector {
       bindingLengths.mergeState(state);
       edgeLengths.mergeState(state);
     }
+    if (state.hasRemaining()) {
+      inverseRanks.mergeState(state);
+    }
   }
 
   /** Returns the statistics of an input whose files have {@code byteCount} bytes. */
@@ -309,7 +320,11 @@ public final class InputStatisticsCollector {
         vertexSketches.size() > 1 ? boundVertexCount(vertexSketches.getLast()) : 0,
         schema.hasStringIds()
             ? new InputStatistics.Bindings(
-                bindingCount, nameBytes, bindingLengths.getCounts(), edgeLengths.getCounts())
+                bindingCount,
+                nameBytes,
+                bindingLengths.getCounts(),
+                edgeLengths.getCounts(),
+                inverseRanks.getCounts())
             : null,
         omittedRows,
         rowIdBytes,
