@@ -6,7 +6,6 @@ import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
-import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -34,15 +33,14 @@ record AugmentTask(
   /** Returns the memory of a task besides its readers. */
   static long getStateBytes(MatchingGraph graph) {
     VertexDomain domain = graph.domain();
+    return Math.max(getSearchBytes(domain), graph.getVertexSetBytes(domain.maxVertexCount()));
+  }
+
+  private static long getSearchBytes(VertexDomain domain) {
     long numberCount = VertexNumbering.countNumbers(domain);
-    // The endpoints of the sample may be numbered the other way, with up to half as many more
-    // numbers in no more memory.
-    long searchBytes =
-        VertexNumbering.getRequiredBytes(domain)
-            + NeighborTable.getRequiredBytes(numberCount)
-            + PathSearch.getRequiredBytes(numberCount * 3 / 2)
-            + 2 * TaskMemory.ALIGNMENT_BYTES;
-    return Math.max(searchBytes, graph.getVertexSetBytes(domain.maxVertexCount()));
+    return VertexNumbering.getRequiredBytes(domain)
+        + NeighborTable.getRequiredBytes(numberCount)
+        + PathSearch.getRequiredBytes(numberCount);
   }
 
   TaskPlan createPlan(List<Run> inputs) {
@@ -69,7 +67,11 @@ record AugmentTask(
     readEdges(context, sampleRunCount, edgeRunCount, editor::addPairs);
     readEdges(context, 0, sampleRunCount, editor::addNeighbors);
     long pairCount = Runs.countRecords(context.getInputs().subList(sampleRunCount, edgeRunCount));
-    new PathSearch(context, table, numberCount)
+    // The endpoints may be numbered by offset and the graph by cell. Up to half as many more
+    // numbers
+    // then take the same memory, except for their bitmap.
+    boolean usesBitmap = getSearchBytes(endpoints) <= getStateBytes(graph);
+    new PathSearch(context, table, numberCount, usesBitmap)
         .augmentMatching(pairCount, endpoints.maxVertexCount() - 2 * pairCount);
     UnmatchedIds.copyAbsentIds(context, scanBuffer, edgeRunCount, editor::flagUnmatchedIds);
     forEachRange(numberCount, table::clearWeights);

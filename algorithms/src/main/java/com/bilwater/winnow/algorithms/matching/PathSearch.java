@@ -8,7 +8,10 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Enlarges the matching of a {@link NeighborTable} along augmenting paths, which it finds by a
@@ -58,6 +61,10 @@ final class PathSearch {
   private final LinkCodec codec;
   private final int numberCount;
   private final MemorySegment visitedBits;
+
+  /** Replaces a bitmap that does not fit. It holds only the vertices of one forest. */
+  private final @Nullable Set<Integer> visitedVertices;
+
   private final Runnable cancellationCheck;
 
   // The first nodes are the trees' roots, which are outer vertices. Every other node is a pair,
@@ -84,7 +91,8 @@ final class PathSearch {
   private long pairCount;
   private double totalCost;
 
-  PathSearch(TaskContext context, NeighborTable table, int numberCount) {
+  PathSearch(TaskContext context, NeighborTable table, int numberCount, boolean usesBitmap) {
+    visitedVertices = usesBitmap ? null : new HashSet<>();
     this.table = table;
     this.numberCount = numberCount;
     codec = table.getCodec();
@@ -92,7 +100,7 @@ final class PathSearch {
     visitedBits =
         context
             .getMemory()
-            .allocateBytes("visited vertices", getRequiredBytes(numberCount))
+            .allocateBytes("visited vertices", usesBitmap ? getRequiredBytes(numberCount) : 0)
             .fill((byte) 0);
   }
 
@@ -252,6 +260,9 @@ final class PathSearch {
 
   /** Returns 1 if {@code vertex} was not yet visited, or else 0. */
   private int markVisited(int vertex) {
+    if (visitedVertices != null) {
+      return visitedVertices.add(vertex) ? 1 : 0;
+    }
     long cell = visitedBits.get(JAVA_LONG_UNALIGNED, getCellOffset(vertex));
     visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(vertex), cell | (1L << vertex));
     return (int) (~cell >>> vertex) & 1;
@@ -259,6 +270,10 @@ final class PathSearch {
 
   /** Clears every cell that has a vertex of the forest. */
   private void clearVisited() {
+    if (visitedVertices != null) {
+      visitedVertices.clear();
+      return;
+    }
     for (int node = 0; node < nodeCount; node++) {
       visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(innerVertices[node]), 0);
       visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(outerVertices[node]), 0);

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
+import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -27,6 +29,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MatchingPlanTest {
   private static final JobSpec SPEC =
@@ -97,6 +101,17 @@ class MatchingPlanTest {
       InputStatistics statistics = createStatistics(edgeCount, 4_000_000, false, true);
       assertTrue(countRounds(spec, statistics, createLimits(16, TLS_WORKER_TASK_BYTES, 0.75)) <= 6);
     }
+  }
+
+  /** A job that release 4.0.0 has accepted is planned again after the upgrade. */
+  @ParameterizedTest
+  @CsvSource({"4999999, 80625088", "999999999999, 96500160"})
+  void augmentingStateIsThatOfRelease4(long maxId, long expectedBytes) {
+    var domain = new VertexDomain(0, maxId, 3_200_000);
+    var range = new WeightRange(0, 1);
+
+    assertEquals(
+        expectedBytes, AugmentTask.getStateBytes(new MatchingGraph(0, domain, true, range, false)));
   }
 
   @Test

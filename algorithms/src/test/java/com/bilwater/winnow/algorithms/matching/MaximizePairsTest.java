@@ -12,10 +12,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.bilwater.winnow.algorithms.matching.GraphShape.Ids;
 import com.bilwater.winnow.algorithms.matching.GraphShape.Weights;
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithmTest.Pair;
+import com.bilwater.winnow.algorithms.testing.InProcessEngine;
+import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.statistics.InputStatistics;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -163,6 +168,46 @@ class MaximizePairsTest {
     assertEquals(MatchingPlan.AUGMENT_ROUND, parallel.rounds().getLast().name());
     assertEquals(serial.tables(), parallel.tables());
     assertEquals(serial.metrics(), parallel.metrics());
+  }
+
+  /**
+   * The path has the widest id range that is numbered by offset. A distant self-loop has the plan
+   * number the graph by cell, which leaves no room for the bitmap of that range.
+   */
+  @Test
+  void searchWithoutABitmapGivesTheSameResult() {
+    int vertexCount = 20_000;
+    long idCount = (3 + vertexCount * 5 / 4) * 3 / 2;
+    long[] ids =
+        LongStream.range(0, vertexCount)
+            .map(index -> index * (idCount - 1) / (vertexCount - 1))
+            .toArray();
+    long[] sources = ids.clone();
+    long[] targets = Arrays.copyOfRange(ids, 1, vertexCount + 1);
+    double[] weights = new SplittableRandom(1).doubles(vertexCount, 1, 2).toArray();
+    List<JobOutcome> outcomes = new ArrayList<>();
+
+    for (long loopId : List.of(0L, 1L << 40)) {
+      sources[vertexCount - 1] = loopId;
+      targets[vertexCount - 1] = loopId;
+      JobInput input = JobInput.createEdges(sources, targets, weights);
+      InputStatistics exact =
+          input
+              .computeStatistics()
+              .withVertices(0, Math.max(loopId, idCount - 1), vertexCount + 1, 0);
+      outcomes.add(
+          InProcessEngine.runJob(
+              new MatchingAlgorithm(),
+              JobFixtures.createSpec("matching", 1, PARAMETERS),
+              input,
+              null,
+              exact,
+              EVERYDAY,
+              1));
+    }
+
+    assertTrue(outcomes.getFirst().getResult().getRowCount() > 0.49 * vertexCount);
+    assertEquals(outcomes.getFirst().getResult(), outcomes.getLast().getResult());
   }
 
   @Test
