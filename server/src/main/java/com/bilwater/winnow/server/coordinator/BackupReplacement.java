@@ -31,7 +31,7 @@ public final class BackupReplacement {
               .formatted(outputFile, e),
           e);
     }
-    if (previousId != history.catalogId() && !history.abandonedCatalogIds().contains(previousId)) {
+    if (previousId != history.catalogId()) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
           ("%s is a backup of catalog %x but the coordinators have catalog %x, so it was kept. If"
@@ -39,7 +39,7 @@ public final class BackupReplacement {
                + " file")
               .formatted(outputFile, previousId, history.catalogId()));
     }
-    if (previousId == history.catalogId() && hasLostChanges(newFile, outputFile)) {
+    if (hasLostChanges(newFile, outputFile)) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
           ("%s has changes that the coordinators lack, so it was kept. Start them on their current"
@@ -52,12 +52,15 @@ public final class BackupReplacement {
     CatalogVersions versions = readSnapshot(newFile, CatalogFormat::readVersions);
     long previousVersion = readSnapshot(previousFile, CatalogFormat::readVersions).lastVersion();
     return previousVersion > 0
-        ? versions.isLost(previousVersion)
-        : !versions.hasAcceptedLoss() && hasLostJobs(newFile, previousFile);
+        ? versions.lacksVersion(previousVersion)
+        : hasLostJobs(newFile, previousFile, versions.hasAcceptedLoss());
   }
 
-  /** Compares the jobs, because a backup from before release 3.0.0 has no version. */
-  private static boolean hasLostJobs(Path newFile, Path previousFile) throws IOException {
+  /**
+   * Compares the jobs, because a backup from before release 3.0.0 has no version. If {@code
+   * lossAccepted}, a lost job cannot be told from a deleted one.
+   */
+  private static boolean hasLostJobs(Path newFile, Path previousFile, boolean lossAccepted) throws IOException {
     CatalogHistory history = readSnapshot(newFile, CatalogFormat::readHistory);
     long lastJobId = readSnapshot(newFile, CatalogFormat::readLastJobId);
     var timesByJobId = readSnapshot(newFile, CatalogFormat::readFinishTimes);
@@ -67,7 +70,7 @@ public final class BackupReplacement {
                 timesByJobId.containsKey(previous.getKey())
                     ? previous.getValue().isPresent()
                         && !previous.getValue().equals(timesByJobId.get(previous.getKey()))
-                    : previous.getKey() > lastJobId || history.isSkipped(previous.getKey()));
+                    : lossAccepted || previous.getKey() > lastJobId || history.isSkipped(previous.getKey()));
   }
 
   private static <T> T readSnapshot(Path file, CheckedFunction<InputStream, T, IOException> reader)

@@ -491,6 +491,34 @@ class CatalogHistoryTest {
         .hasMessageContaining("has changes that the coordinators lack");
   }
 
+  @Test
+  void keepsANewerBackupAfterTheRestoreOfAnOlderOne() throws Exception {
+    Path older = directory.resolve("older");
+    Path newer = directory.resolve("newer");
+    Path restored = directory.resolve("restored");
+    Path restarted = directory.resolve("restarted");
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      cluster.downloadBackup(older);
+      submitJob(cluster);
+      cluster.downloadBackup(newer);
+      cluster.stopNodes();
+      Files.move(cluster.getDataDirectory(0), directory.resolve("old-data"));
+      cluster.startNode(0, SETTINGS, older);
+      submitJob(cluster);
+      cluster.downloadBackup(restored);
+      cluster.stopNodes();
+      cluster.startNode(0, SETTINGS, null);
+      cluster.downloadBackup(restarted);
+    }
+
+    BackupReplacement.checkReplacement(restarted, restored);
+    for (Path download : List.of(restored, restarted)) {
+      BackupReplacement.checkReplacement(download, older);
+      assertThatThrownBy(() -> BackupReplacement.checkReplacement(download, newer))
+          .hasMessageContaining("has changes that the coordinators lack");
+    }
+  }
+
   private WorkerNode startWorker(CoordinatorCluster cluster) throws Exception {
     return cluster.startWorker(directory.resolve("credentials"));
   }

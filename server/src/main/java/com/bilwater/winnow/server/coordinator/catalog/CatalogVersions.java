@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Numbers the changes of a catalog that clients or drivers depend on. Workers store the latest
@@ -15,14 +16,17 @@ import java.util.List;
  * @param skippedRanges the versions that were skipped since the latest accepted loss
  * @param firstVersion the version of the first start, which no recovery changes, or 0
  * @param reserved ignored; it keeps the component order of release 3.0.0
+ * @param acceptedRanges the versions that were skipped up to the latest accepted loss, unless a
+ *     release before 5.0.0 accepted it
  */
 public record CatalogVersions(
     long lastVersion,
     long nextVersion,
     List<CatalogHistory.IdRange> skippedRanges,
     long firstVersion,
-    List<CatalogHistory.IdRange> reserved) {
-  static final CatalogVersions NONE = new CatalogVersions(0, 0, List.of(), 0, List.of());
+    List<CatalogHistory.IdRange> reserved,
+    List<CatalogHistory.IdRange> acceptedRanges) {
+  static final CatalogVersions NONE = new CatalogVersions(0, 0, List.of(), 0, List.of(), List.of());
 
   /**
    * Returns the versions after {@code record}. Restarts, leases and repairs get no version, because
@@ -54,20 +58,24 @@ public record CatalogVersions(
   CatalogVersions countChange() {
     return nextVersion == 0
         ? this
-        : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges, firstVersion, List.of());
+        : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges, firstVersion, List.of(), acceptedRanges);
   }
 
   /** Returns the versions after a possible rollback, which continue from {@code minVersion}. */
   CatalogVersions skipVersions(long minVersion, boolean lossAccepted) {
     long version = Math.max(nextVersion, minVersion);
     var skipped = new CatalogHistory.IdRange(nextVersion, version - 1);
-    List<CatalogHistory.IdRange> ranges =
-        lossAccepted ? List.of() : skipped.appendTo(skippedRanges);
+    List<CatalogHistory.IdRange> ranges = skipped.appendTo(skippedRanges);
+    List<CatalogHistory.IdRange> accepted = acceptedRanges;
+    if (lossAccepted) {
+      accepted = Stream.concat(accepted.stream(), ranges.stream()).toList();
+      ranges = List.of();
+    }
 
     // The first start counts as a change, because upgraded catalogs all have the same id.
     return nextVersion == 0
-        ? new CatalogVersions(version, version + 1, ranges, version, List.of())
-        : new CatalogVersions(lastVersion, version, ranges, firstVersion, List.of());
+        ? new CatalogVersions(version, version + 1, ranges, version, List.of(), accepted)
+        : new CatalogVersions(lastVersion, version, ranges, firstVersion, List.of(), accepted);
   }
 
   /**
@@ -75,6 +83,11 @@ public record CatalogVersions(
    */
   public boolean hasAcceptedLoss() {
     return !isLost(1);
+  }
+
+  /** Returns whether another history assigned {@code version}, even if its loss is accepted. */
+  public boolean lacksVersion(long version) {
+    return isLost(version) || acceptedRanges.stream().anyMatch(range -> range.containsId(version));
   }
 
   /** Returns whether another history assigned {@code version}, and its loss is not accepted. */

@@ -42,14 +42,16 @@ class UnversionedBackupTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void isReplacedByAnOlderCopyOnlyAfterARecovery(int recordCount) throws IOException {
+  void isNotReplacedByAnOlderCopyEvenAfterARecovery(int recordCount) throws IOException {
     Path previous = writeBackup("previous", createCatalog(BACKUP_RECORD_COUNT));
     Catalog copy = createCatalog(recordCount);
     Path older = resumeAndWriteBackup(copy, Cause.MAJORITY_RESTART);
 
     assertThatThrownBy(() -> BackupReplacement.checkReplacement(older, previous))
         .hasMessageContaining("has changes that the coordinators lack");
-    BackupReplacement.checkReplacement(resumeAndWriteBackup(copy, Cause.RECOVERY), previous);
+    Path recovered = resumeAndWriteBackup(copy, Cause.RECOVERY);
+    assertThatThrownBy(() -> BackupReplacement.checkReplacement(recovered, previous))
+        .hasMessageContaining("has changes that the coordinators lack");
   }
 
   @ParameterizedTest
@@ -58,6 +60,27 @@ class UnversionedBackupTest {
     BackupReplacement.checkReplacement(
         resumeAndWriteBackup(createCatalog(recordCount), Cause.MAJORITY_RESTART),
         writeBackup("previous", createCatalog(BACKUP_RECORD_COUNT)));
+  }
+
+  @Test
+  void isReplacedAfterItsOwnRestore() throws IOException {
+    BackupReplacement.checkReplacement(
+        resumeAndWriteBackup(createCatalog(BACKUP_RECORD_COUNT), Cause.RECOVERY),
+        writeBackup("previous", createCatalog(BACKUP_RECORD_COUNT)));
+  }
+
+  @Test
+  void isNotReplacedByACatalogThatHasAbandonedIt() throws IOException {
+    Path previous = writeBackup("previous", createCatalog(BACKUP_RECORD_COUNT));
+    Catalog other = createCatalog(0);
+    other.applyRecord(
+        new CatalogRecord.ResumeCatalog(
+            List.of(1L), Cause.RECOVERY, 1, new CatalogHistory.Update(7, 0, List.of(0L), 0)),
+        new LogTime(2_000, 0));
+    Path download = writeBackup("new", other);
+
+    assertThatThrownBy(() -> BackupReplacement.checkReplacement(download, previous))
+        .hasMessageContaining("is a backup of catalog 0");
   }
 
   @Test
