@@ -354,7 +354,7 @@ public final class Catalog {
           ? cancellation
           : ReplacementChecks.checkSubmission(replaced, request);
     }
-    return existing.submission().spec().equals(request.job())
+    return existing.hasOptions(request.job())
         ? null
         : new Reason(
             ErrorCode.REQUEST_ID_CONFLICT,
@@ -554,7 +554,7 @@ public final class Catalog {
   /** Returns the {@link #findRepeatedJob} if it has the options of {@code request}. */
   public Optional<JobEntry> findSubmittedJob(SubmitRequest request) {
     return Optional.ofNullable(findRepeatedJob(request))
-        .filter(job -> job.submission().spec().equals(request.job()));
+        .filter(job -> job.hasOptions(request.job()));
   }
 
   /** Returns a view of the jobs in submission order. */

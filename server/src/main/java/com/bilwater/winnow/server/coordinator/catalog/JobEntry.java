@@ -185,6 +185,19 @@ public record JobEntry(
     return !isFinished() && submission.isMarkerMissing();
   }
 
+  /**
+   * Returns whether {@code spec} describes this job. {@link JobSpec#reuseInput} only ends a wait for
+   * input, so it does not count for a job that has no wait or was accepted.
+   */
+  boolean hasOptions(JobSpec spec) {
+    JobSpec submitted = submission.spec();
+    boolean reuseIgnored = submitted.waitForInputSeconds() == null || execution.acceptance() != null;
+    return submitted.equals(
+        reuseIgnored && spec.reuseInput() != submitted.reuseInput()
+            ? spec.toBuilder().reuseInput(submitted.reuseInput()).build()
+            : spec);
+  }
+
   /** Returns whether another job has this job's request id until this one is accepted. */
   public boolean isPendingReplacement() {
     return submission.origin().replacementPending();

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatedSubmissionTest {
   private static final JobSpec SPEC = JobSpec.builder("test", "/input").build();
@@ -102,6 +104,34 @@ class RepeatedSubmissionTest {
 
     assertThat(submitJob(SPEC, createOffer("2")).isFinished()).isFalse();
     assertThat(submitJob(SPEC, createOffer("1").withFailure(FAILURE)).isFinished()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresReuseInputOnceTheJobIsAccepted(boolean reuseInput) {
+    var builder = SPEC.toBuilder().waitForInput(Duration.ofHours(1));
+    long jobId = submitJob(builder.reuseInput(reuseInput).build(), null).id();
+    var request = new SubmitRequest("id", builder.reuseInput(!reuseInput).build(), null);
+    assertThat(harness.catalog.findRejection(request).code())
+        .isEqualTo(ErrorCode.REQUEST_ID_CONFLICT);
+
+    harness.commitRecord(new CatalogRecord.ReleaseJob(jobId, "a"));
+    harness.advanceTime(200);
+    harness.sendAcknowledged(
+        CoordinatorFixtures.createAcceptance(harness.catalog.getJob(jobId).getLease()));
+
+    assertThat(harness.catalog.findRejection(request)).isNull();
+    assertThat(harness.catalog.findSubmittedJob(request).map(JobEntry::id)).contains(jobId);
+    assertThat(
+            harness.catalog.findRejection(new SubmitRequest("id", builder.seed(99).build(), null)))
+        .isNotNull();
+  }
+
+  @Test
+  void ignoresReuseInputForAJobWithoutAWait() {
+    long jobId = submitJob(SPEC, null).id();
+
+    assertThat(submitJob(SPEC.toBuilder().reuseInput(true).build(), null).id()).isEqualTo(jobId);
   }
 
   @Test
