@@ -332,8 +332,14 @@ public final class WinnowClient {
 
   /** States that every worker has registered since a restore or recovery. */
   public void confirmWorkers() throws InterruptedException {
+    confirmWorkers(false);
+  }
+
+  /** After a restore or recovery, a changed disk requires {@code changedDisksConfirmed}. */
+  public void confirmWorkers(boolean changedDisksConfirmed) throws InterruptedException {
     coordinators.sendRequest(
-        new Request("POST", "/v1/cluster/confirm-workers"), InputStream::readAllBytes);
+        new Request("POST", "/v1/cluster/confirm-workers?changed_disks=" + changedDisksConfirmed),
+        InputStream::readAllBytes);
   }
 
   /** Throws unless a downloaded file is intact. */

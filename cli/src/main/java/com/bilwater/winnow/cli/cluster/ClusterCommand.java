@@ -133,9 +133,16 @@ public final class ClusterCommand {
       description =
           "Allow worker:// inputs after a restore, a recovery or a changed disk, once every worker"
               + " is listed with its parts.")
-  void confirmWorkers(@Mixin ConnectionOptions connection)
+  void confirmWorkers(
+      @Option(
+              names = "--changed-disks",
+              description =
+                  "State that no part of a changed disk is missing. Required only if a disk has"
+                      + " changed and a restore or recovery is unconfirmed too.")
+          boolean changedDisksConfirmed,
+      @Mixin ConnectionOptions connection)
       throws IOException, InterruptedException {
-    connection.createClient().confirmWorkers();
+    connection.createClient().confirmWorkers(changedDisksConfirmed);
     System.out.println(
         "worker:// inputs are read from the workers that 'winnow cluster status' lists");
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The settings on which all coordinators must agree, and which the catalog therefore stores.
@@ -74,6 +75,15 @@ public record ReplicatedSettings(
     options.put("strict-input", Boolean.toString(strictInput));
     options.put("input-replicas", Integer.toString(inputReplicas));
     return options;
+  }
+
+  /** Returns the options whose values differ from those of {@code other}, as a command line. */
+  public String formatDifferences(ReplicatedSettings other) {
+    Map<String, String> otherOptions = other.formatOptions();
+    return formatOptions().entrySet().stream()
+        .filter(option -> !option.getValue().equals(otherOptions.get(option.getKey())))
+        .map(option -> "--" + option.getKey() + " " + option.getValue())
+        .collect(Collectors.joining(" "));
   }
 
   private static String formatDuration(long millis) {

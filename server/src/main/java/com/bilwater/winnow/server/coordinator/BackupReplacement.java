@@ -60,7 +60,8 @@ public final class BackupReplacement {
    * Compares the jobs, because a backup from before release 3.0.0 has no version. If {@code
    * lossAccepted}, a lost job cannot be told from a deleted one.
    */
-  private static boolean hasLostJobs(Path newFile, Path previousFile, boolean lossAccepted) throws IOException {
+  private static boolean hasLostJobs(Path newFile, Path previousFile, boolean lossAccepted)
+      throws IOException {
     CatalogHistory history = readSnapshot(newFile, CatalogFormat::readHistory);
     long lastJobId = readSnapshot(newFile, CatalogFormat::readLastJobId);
     var timesByJobId = readSnapshot(newFile, CatalogFormat::readFinishTimes);
@@ -70,7 +71,9 @@ public final class BackupReplacement {
                 timesByJobId.containsKey(previous.getKey())
                     ? previous.getValue().isPresent()
                         && !previous.getValue().equals(timesByJobId.get(previous.getKey()))
-                    : lossAccepted || previous.getKey() > lastJobId || history.isSkipped(previous.getKey()));
+                    : lossAccepted
+                        || previous.getKey() > lastJobId
+                        || history.isSkipped(previous.getKey()));
   }
 
   private static <T> T readSnapshot(Path file, CheckedFunction<InputStream, T, IOException> reader)

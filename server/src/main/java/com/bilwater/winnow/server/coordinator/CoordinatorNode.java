@@ -143,6 +143,11 @@ public final class CoordinatorNode implements AutoCloseable {
             configuration.dataDirectory().resolve(RAFT_DIRECTORY_NAME),
             RaftConfiguration.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
     if (backupFile != null) {
+      // Otherwise the restore has a better reason to fail.
+      if (Files.notExists(raftConfiguration.directory())
+          && BackupFile.readClusterId(backupFile).equals(credentials.getClusterId())) {
+        BackupSettings.checkSettings(backupFile, configuration.settings());
+      }
       BackupFile.restoreMember(raftConfiguration, backupFile, credentials.getClusterId());
       LOG.info("Read backup {}; it takes effect when all coordinators are running", backupFile);
     }

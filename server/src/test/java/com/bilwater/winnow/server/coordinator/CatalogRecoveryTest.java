@@ -10,6 +10,9 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.ResumeOutcome;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.message.DiskIdentity;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import java.io.IOException;
@@ -112,6 +115,40 @@ class CatalogRecoveryTest {
   }
 
   @Test
+  void keepsADiskChangeIfOnlyTheListOfWorkersIsConfirmed() throws Exception {
+    Path backup = directory.resolve("backup");
+    String path = "/v1/cluster/confirm-workers";
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      cluster.downloadBackup(backup);
+      cluster.stopNodes();
+      FileUtils.deleteFully(cluster.getDataDirectory(0));
+      cluster.startNode(0, SETTINGS, backup);
+      registerWithNewDirectory(cluster, 1);
+      registerWithNewDirectory(cluster, 2);
+
+      assertThat(cluster.callApi("POST", path, "", 400).body()).contains("[a]", "--changed-disks");
+      assertThat(cluster.callApi("GET", "/v1/cluster", "", 200).body()).contains("empty data");
+      cluster.callApi("POST", path + "?changed_disks=true", "", 204);
+      assertThat(cluster.callApi("GET", "/v1/cluster", "", 200).body())
+          .doesNotContain("empty data");
+
+      registerWithNewDirectory(cluster, 3);
+      cluster.callApi("POST", path, "", 204);
+    }
+  }
+
+  private static void registerWithNewDirectory(CoordinatorCluster cluster, int incarnation)
+      throws Exception {
+    var worker =
+        CoordinatorFixtures.createRegistration("a", incarnation, cluster.workerAddress).worker();
+    long catalogId = CatalogHistoryTest.getCatalogId(cluster);
+    var disks = new DiskIdentity(incarnation, null);
+    cluster.sendAcknowledged(
+        new MembershipMessage.RegisterWorker(
+            worker, "5", 1, 1, "/d", 0, catalogId, 0, incarnation, null, 0, disks));
+  }
+
+  @Test
   void refusesABackupThatIsDamagedForeignOrWouldReplaceALog() throws Exception {
     Path backup = directory.resolve("backup");
     Path foreignBackup = directory.resolve("foreign-backup");
@@ -149,8 +186,9 @@ class CatalogRecoveryTest {
   void stopsAfterTheLossOfTwoDisksAndEndsUnfinishedJobsOnlyOnce() throws Exception {
     try (var cluster = new CoordinatorCluster(directory, 3, false)) {
       long oldJobId = submitJob(cluster);
-      assertThat(cluster.callApi("POST", RECOVER_PATH, "", RecoveryOutcome.class).recovered())
-          .isFalse();
+      assertThat(cluster.callApi("POST", RECOVER_PATH, "", 503).body())
+          .contains("Start the workers");
+      assertThat(getJob(cluster, oldJobId).state()).isEqualTo(JobState.LOADING);
       int survivor = cluster.waitForLeader();
       int[] others = {(survivor + 1) % 3, (survivor + 2) % 3};
       Arrays.stream(others).forEach(index -> cluster.nodes.remove(index).close());
@@ -170,6 +208,42 @@ class CatalogRecoveryTest {
         cluster.startNode(index, SETTINGS, null);
       }
       assertThat(getJob(cluster, newJobId).state()).isEqualTo(JobState.LOADING);
+    }
+  }
+
+  @Test
+  void reportsNoLossOnlyOnceTheWorkersHaveRegistered() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      long jobId = submitJob(cluster);
+      registerWithNewDirectory(cluster, 1);
+      cluster.stopNodes();
+      cluster.startNode(0, SETTINGS, null);
+
+      assertThat(cluster.callApi("POST", RECOVER_PATH, "", 503).body()).contains("must register");
+      registerWithNewDirectory(cluster, 1);
+
+      assertThat(cluster.callApi("POST", RECOVER_PATH, "", RecoveryOutcome.class).recovered())
+          .isFalse();
+      assertThat(getJob(cluster, jobId).state()).isEqualTo(JobState.LOADING);
+    }
+  }
+
+  @Test
+  void refusesABackupWithOtherSettingsBeforeItRestoresAnything() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      long jobId = submitJob(cluster);
+      cluster.downloadBackup(backup);
+      cluster.stopNodes();
+      FileUtils.deleteFully(cluster.getDataDirectory(0));
+      var changed = new SettingsOverrides(null, 2 * SETTINGS.retentionMillis(), null, null);
+
+      assertThatThrownBy(() -> cluster.startNode(0, changed, backup))
+          .isInstanceOf(ConfigurationRejectedException.class)
+          .hasMessageContainingAll("--retention 2d", "--retention 1d");
+
+      cluster.startNode(0, SETTINGS, backup);
+      assertThat(getJob(cluster, jobId).reason().code()).isEqualTo(ErrorCode.CATALOG_RECOVERED);
     }
   }
 

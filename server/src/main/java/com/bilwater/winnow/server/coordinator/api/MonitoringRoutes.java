@@ -108,8 +108,7 @@ final class MonitoringRoutes {
         Metric.WORKERS_WITH_CHANGED_DISKS,
         countMatches(
             List.copyOf(leader.getCatalog().getWorkers().getEntries()),
-            worker ->
-                worker.mode() != WorkerEntry.Mode.REMOVED && !worker.diskChanges().isEmpty()));
+            WorkerEntry::hasChangedDisk));
     List<ClusterStatus.Node> workers = leader.getFleet().listWorkers();
     for (String state : List.of("UP", "DEGRADED", "DRAINING", "DRAINED", "DOWN")) {
       page.addSample(

@@ -63,7 +63,8 @@ final class RecoveryRoutes {
   }
 
   void confirmWorkers(HttpCall call) throws IOException {
-    service.commitRecord(new CatalogRecord.ConfirmWorkers());
+    service.commitRecord(
+        new CatalogRecord.ConfirmWorkers(!call.getBooleanQueryParameter("changed_disks")));
     call.sendText(204, "");
   }
 

@@ -102,7 +102,10 @@ public final class Catalog {
       case CatalogRecord.InitializeCluster initialization -> initializeSettings(initialization);
       case CatalogRecord.ConfigureCluster change -> configureCluster(change);
       case CatalogRecord.ResumeCatalog resumption -> resumeCatalog(resumption, time);
-      case CatalogRecord.ConfirmWorkers _ -> {
+      case CatalogRecord.ConfirmWorkers(boolean ambiguityRejected) -> {
+        if (ambiguityRejected && workersUnconfirmed) {
+          workers.requireNoDiskChanges();
+        }
         workersUnconfirmed = false;
         workers.getEntries().forEach(worker -> partLosses.retainLoss(worker, time));
         workers.clearDiskChanges();

@@ -114,8 +114,15 @@ public sealed interface CatalogRecord {
   /**
    * Records an operator's statement that every worker has registered since the last recovery, and
    * that no changed disk has lost parts.
+   *
+   * @param ambiguityRejected whether the record is rejected if both statements are due, because the
+   *     operator may have checked only one
    */
-  record ConfirmWorkers() implements CatalogRecord {}
+  record ConfirmWorkers(boolean ambiguityRejected) implements CatalogRecord {
+    public ConfirmWorkers() {
+      this(false);
+    }
+  }
 
   /** Ends a job's wait for its input, whose marker {@code observer} has found. */
   record ReleaseJob(long jobId, String observer) implements CatalogRecord {

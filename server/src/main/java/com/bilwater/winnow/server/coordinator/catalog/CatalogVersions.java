@@ -58,7 +58,8 @@ public record CatalogVersions(
   CatalogVersions countChange() {
     return nextVersion == 0
         ? this
-        : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges, firstVersion, List.of(), acceptedRanges);
+        : new CatalogVersions(
+            nextVersion, nextVersion + 1, skippedRanges, firstVersion, List.of(), acceptedRanges);
   }
 
   /** Returns the versions after a possible rollback, which continue from {@code minVersion}. */

@@ -186,12 +186,13 @@ public record JobEntry(
   }
 
   /**
-   * Returns whether {@code spec} describes this job. {@link JobSpec#reuseInput} only ends a wait for
-   * input, so it does not count for a job that has no wait or was accepted.
+   * Returns whether {@code spec} describes this job. {@link JobSpec#reuseInput} only ends a wait
+   * for input, so it does not count for a job that has no wait or was accepted.
    */
   boolean hasOptions(JobSpec spec) {
     JobSpec submitted = submission.spec();
-    boolean reuseIgnored = submitted.waitForInputSeconds() == null || execution.acceptance() != null;
+    boolean reuseIgnored =
+        submitted.waitForInputSeconds() == null || execution.acceptance() != null;
     return submitted.equals(
         reuseIgnored && spec.reuseInput() != submitted.reuseInput()
             ? spec.toBuilder().reuseInput(submitted.reuseInput()).build()

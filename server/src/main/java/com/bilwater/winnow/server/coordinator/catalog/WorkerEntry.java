@@ -53,6 +53,11 @@ public record WorkerEntry(
     return mode == Mode.ACTIVE ? WorkerInfo.State.UP : WorkerInfo.State.DRAINING;
   }
 
+  /** Returns whether the worker is a member, and has an unconfirmed disk change. */
+  public boolean hasChangedDisk() {
+    return mode != Mode.REMOVED && !diskChanges.isEmpty();
+  }
+
   /** Returns the registered description with the current state. */
   public WorkerInfo getInfo() {
     WorkerInfo info = registration.worker();

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The registered workers, indexed by id and by the version of their latest change. */
 public final class WorkerTable {
+  private static final int MAX_NAMED_WORKER_COUNT = 10;
+
   private final Map<String, WorkerEntry> entriesById = new HashMap<>();
   private final TreeMap<Long, WorkerEntry> entriesByVersion = new TreeMap<>();
   private @Nullable List<String> cachedDownAddresses;
@@ -135,6 +139,26 @@ public final class WorkerTable {
               getVersion() + 1,
               entry.diskChanges(),
               clusterMillis));
+    }
+  }
+
+  /** Keeps the confirmation of a recovered catalog's workers from clearing their disk changes. */
+  void requireNoDiskChanges() {
+    List<String> workerIds =
+        getEntries().stream()
+            .filter(WorkerEntry::hasChangedDisk)
+            .map(WorkerEntry::getId)
+            .sorted()
+            .toList();
+    if (!workerIds.isEmpty()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_INCOMPLETE,
+          ("The catalog was restored or recovered, and %d workers have a changed disk, among them"
+                  + " %s, so nothing was confirmed. Once 'winnow cluster status' lists every worker"
+                  + " and no worker:// part of those disks is missing, run 'winnow cluster"
+                  + " confirm-workers --changed-disks'")
+              .formatted(
+                  workerIds.size(), workerIds.stream().limit(MAX_NAMED_WORKER_COUNT).toList()));
     }
   }
 

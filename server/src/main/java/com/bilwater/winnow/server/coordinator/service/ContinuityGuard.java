@@ -342,9 +342,21 @@ final class ContinuityGuard {
                 WitnessQuorum.REMOVAL_ADVICE));
   }
 
-  /** Returns the record that accepts the loss which workers have shown, and forgets that loss. */
+  /**
+   * Returns the record that accepts the loss which workers have shown, and forgets that loss.
+   * Throws if there is none, but too few workers have registered to rule one out.
+   */
   Optional<CatalogRecord> acceptLoss() {
     Optional<Evidence> accepted = findEvidence();
+    if (accepted.isEmpty()) {
+      requireNoLoss();
+      if (catalog.getWorkers().getEntries().isEmpty()) {
+        throw new WinnowException(
+            ErrorCode.CLUSTER_UNAVAILABLE,
+            "No worker has registered, and only workers can show that the coordinators lack data,"
+                + " so nothing was changed. Start the workers, and repeat the recovery");
+      }
+    }
     evidence = null;
     CatalogHistory history = catalog.getHistory();
     return accepted.map(

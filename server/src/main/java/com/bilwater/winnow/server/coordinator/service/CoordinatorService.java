@@ -28,8 +28,6 @@ import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.node.ProcessInfo;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -44,7 +42,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -339,9 +336,7 @@ public final class CoordinatorService implements AutoCloseable {
 
   /** Throws while workers show that the catalog has lost jobs, or most have yet to register. */
   public void requireNoLoss() {
-    waitUntil(
-        _ -> !continuity.isAwaitingWorkers(runtime.getWallTimeMillis()),
-        ContinuityGuard.GRACE_PERIOD);
+    waitForRegistrations();
     synchronized (catalog) {
       // The first request of a term can precede the event thread's check of the evidence.
       if (updateLeader() == null) {
@@ -351,8 +346,15 @@ public final class CoordinatorService implements AutoCloseable {
     }
   }
 
+  private void waitForRegistrations() {
+    waitUntil(
+        _ -> !continuity.isAwaitingWorkers(runtime.getWallTimeMillis()),
+        ContinuityGuard.GRACE_PERIOD);
+  }
+
   /** Accepts a loss that workers have shown to the leader. Returns whether there was one. */
   public boolean acceptLoss() {
+    waitForRegistrations();
     Optional<CatalogRecord> record = readAsLeader(_ -> continuity.acceptLoss());
     record.ifPresent(this::commitRecord);
     return record.isPresent();
@@ -408,27 +410,17 @@ public final class CoordinatorService implements AutoCloseable {
     if (admitted || !catalog.isInitialized() || !continuity.isCurrent()) {
       return;
     }
-    Map<String, String> stored = catalog.getSettings().formatOptions();
-    Map<String, String> configured =
-        configuredSettings.applyTo(catalog.getSettings()).formatOptions();
-    List<String> names =
-        stored.keySet().stream()
-            .filter(name -> !Objects.equals(stored.get(name), configured.get(name)))
-            .toList();
-    admitted = names.isEmpty();
+    ReplicatedSettings stored = catalog.getSettings();
+    ReplicatedSettings configured = configuredSettings.applyTo(stored);
+    admitted = configured.equals(stored);
     if (!admitted) {
       failureHandler.accept(
           new ConfigurationRejectedException(
               ("This coordinator has %s but the cluster has %s. Start it with the cluster's value;"
                       + " to change that afterwards, run 'winnow cluster configure %1$s'")
-                  .formatted(formatFlags(names, configured), formatFlags(names, stored))));
+                  .formatted(
+                      configured.formatDifferences(stored), stored.formatDifferences(configured))));
     }
-  }
-
-  private static String formatFlags(List<String> names, Map<String, String> values) {
-    return names.stream()
-        .map(name -> "--" + name + " " + values.get(name))
-        .collect(Collectors.joining(" "));
   }
 
   private void runEvent(Runnable event) {
