@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param endMillis when its last job finished, or the time of this status while one is active
  * @param estimatedFinishMillis the latest estimate of an active job; null if none has one
  * @param progress from 0 to 1: the elapsed share of the estimated makespan, but at most the
- *     finished share of the work; 0 while a job waits for input or no active job has an estimate
+ *     finished share of the work; it does not rise while a job waits for input or no active job has
+ *     an estimate
  * @param failedCount the jobs that were refused, failed or were cancelled
  * @param waitingCount the active jobs that wait for their input, which make the estimate a guess
  * @param lostCount the jobs that succeeded, but whose result is unavailable
@@ -98,14 +99,13 @@ public record BatchStatus(
         removedCount);
   }
 
-  /** Returns these totals with at least {@code minProgress}. */
-  public BatchStatus raiseProgress(double minProgress) {
+  public BatchStatus withProgress(double newProgress) {
     return new BatchStatus(
         id,
         startMillis,
         endMillis,
         estimatedFinishMillis,
-        Math.max(progress, minProgress),
+        newProgress,
         jobCount,
         activeCount,
         succeededCount,

@@ -24,15 +24,22 @@ public final class WorkShares {
     return LOAD_SHARE + (1 - LOAD_SHARE) * Math.min(committedRounds, roundCount - 0.5) / roundCount;
   }
 
-  static double computeDoneShare(JobStatus job) {
-    JobStatus.Progress progress = job.progress();
-    if (progress == null) {
-      return job.state().isTerminal() ? 1 : 0;
+  /** Returns the share that the log records, which every leader therefore knows. */
+  public static double computeCommittedShare(JobStatus job) {
+    if (job.state().isTerminal()) {
+      return 1;
     }
     return job.input() == null
+        ? 0
+        : computeShareAfterAcceptance(job.committedRounds(), job.plannedRounds());
+  }
+
+  static double computeDoneShare(JobStatus job) {
+    JobStatus.Progress progress = job.progress();
+    return progress != null && job.input() == null
         ? computeShareBeforeAcceptance(
             computeLoadedShare(
                 progress.phase(), progress.finishedTaskCount(), progress.taskCount()))
-        : computeShareAfterAcceptance(job.committedRounds(), job.plannedRounds());
+        : computeCommittedShare(job);
   }
 }

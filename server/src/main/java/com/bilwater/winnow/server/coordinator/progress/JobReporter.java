@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.progress;
 import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.WorkShares;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.server.coordinator.catalog.BatchEntry;
@@ -13,6 +14,8 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.jobs.DriverSupervisor;
 import com.bilwater.winnow.server.coordinator.jobs.InputMonitor;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,10 +37,14 @@ public final class JobReporter {
    */
   private final Map<String, Double> progressByLastJobId = new HashMap<>();
 
+  /** An earlier leader may have reported the progress of the jobs up to this id. */
+  private final long lastInheritedJobId;
+
   public JobReporter(Catalog catalog, DriverSupervisor supervisor, InputMonitor inputs) {
     this.catalog = catalog;
     this.inputs = inputs;
     this.supervisor = supervisor;
+    lastInheritedJobId = catalog.getLastJobId();
     estimator = new FinishEstimator(catalog);
     extrapolator = new BatchExtrapolator(catalog, supervisor);
   }
@@ -98,30 +105,35 @@ public final class JobReporter {
 
   /** Returns the batches that have retained or unsubmitted jobs, oldest first. */
   public List<BatchStatus> listBatches(long nowMillis) {
-    Map<String, List<JobStatus>> jobsByBatchId = new LinkedHashMap<>();
+    Map<String, Map<String, JobStatus>> jobsByBatchId = new LinkedHashMap<>();
     for (JobEntry job : catalog.getJobs()) {
       String batchId = job.submission().findBatchId();
       if (batchId != null) {
+        // A pending replacement has the greater id, so it counts instead of the replaced job.
         jobsByBatchId
-            .computeIfAbsent(batchId, _ -> new ArrayList<>())
-            .add(createStatus(job, nowMillis));
+            .computeIfAbsent(batchId, _ -> new LinkedHashMap<>())
+            .put(job.submission().requestId(), createStatus(job, nowMillis));
       }
     }
     List<BatchStatus> batches = new ArrayList<>();
     Map<String, Double> earlierProgress = Map.copyOf(progressByLastJobId);
     progressByLastJobId.clear();
     jobsByBatchId.forEach(
-        (batchId, jobs) -> {
+        (batchId, jobsByRequestId) -> {
+          Collection<JobStatus> jobs = jobsByRequestId.values();
           BatchEntry entry = catalog.getBatches().findEntry(batchId);
           BatchStatus batch =
               entry == null
                   ? BatchStatus.summarizeJobs(batchId, jobs)
                   : BatchStatus.summarizeJobs(
                       batchId, jobs, entry.unsubmittedNames().size(), entry.removedNames().size());
-          String lastJobId = jobs.getLast().id();
-          batches.add(batch.raiseProgress(earlierProgress.getOrDefault(lastJobId, 0.0)));
+          JobStatus lastJob =
+              Collections.max(jobs, Comparator.comparingLong(job -> Long.parseLong(job.id())));
+          double progress =
+              computeProgress(batch, jobs, lastJob, earlierProgress.get(lastJob.id()));
+          batches.add(batch.withProgress(progress));
           if (batch.activeCount() > 0) {
-            progressByLastJobId.put(lastJobId, batches.getLast().progress());
+            progressByLastJobId.put(lastJob.id(), progress);
           }
         });
     for (BatchEntry entry : catalog.getBatches().getEntries()) {
@@ -136,6 +148,34 @@ public final class JobReporter {
     }
     batches.sort(Comparator.comparingLong(BatchStatus::startMillis));
     return batches;
+  }
+
+  /**
+   * No leader reports more than the committed share of the work, and a new leader continues from
+   * that share, so the progress survives a failover without a log entry. After a new job, it
+   * continues from the share of the jobs that had ended.
+   */
+  private double computeProgress(
+      BatchStatus batch,
+      Collection<JobStatus> jobs,
+      JobStatus lastJob,
+      @Nullable Double reportedProgress) {
+    double committedShare =
+        (batch.removedCount() + jobs.stream().mapToDouble(WorkShares::computeCommittedShare).sum())
+            / batch.jobCount();
+    double progress = Math.min(batch.progress(), committedShare);
+    if (reportedProgress != null) {
+      return Math.max(progress, reportedProgress);
+    }
+    if (Long.parseLong(lastJob.id()) <= lastInheritedJobId) {
+      return committedShare;
+    }
+    long endedCount =
+        jobs.stream()
+            .filter(job -> job.state().isTerminal())
+            .filter(job -> job.getEndMillis() <= lastJob.submittedAtMillis())
+            .count();
+    return Math.max(progress, (double) (batch.removedCount() + endedCount) / batch.jobCount());
   }
 
   private static JobStatus.@Nullable Result summarizeResult(JobEntry job) {

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The totals and the cancellation of a batch cover the jobs that the catalog does not retain. */
 class BatchStatusTest {
@@ -95,15 +94,50 @@ class BatchStatusTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the leader's memory has the highest reported progress",
-      withExceptions = AssertionError.class)
   void keepsItsProgressAcrossAFailover() throws IOException {
     double progress = startSecondJob();
     killWorkers();
     cluster.failOver();
 
     assertThat(getBatch("night").progress()).isGreaterThanOrEqualTo(progress);
+  }
+
+  @Test
+  void countsAPendingReplacementInsteadOfTheJobThatItReplaces() {
+    runJob("night", "x");
+    runJob("night", "y");
+    long replacedId = runJob("night", "z");
+    JobSpec spec = JobSpec.builder("test", "/input").name("z").seed(1).build();
+    cluster.leader.submitJob(
+        new SubmitRequest("night/z", spec, null).withReplacedJob(Long.toString(replacedId)),
+        rejection -> assertThat(rejection).isNull());
+    cluster.advanceTime(100);
+    long replacementId = cluster.catalog.getLastJobId();
+    assertThat(cluster.catalog.findJob(replacementId).isPendingReplacement()).isTrue();
+
+    assertThat(getBatch("night"))
+        .returns(3, BatchStatus::jobCount)
+        .returns(2, BatchStatus::succeededCount)
+        .returns(1, BatchStatus::activeCount)
+        .returns(2.0 / 3, BatchStatus::progress);
+
+    cluster.commitRecord(
+        new CatalogRecord.EndJob(replacementId, new Reason(ErrorCode.INPUT_MALFORMED, "Refused")));
+    assertThat(getBatch("night"))
+        .returns(3, BatchStatus::jobCount)
+        .returns(3, BatchStatus::succeededCount)
+        .returns(1.0, BatchStatus::progress);
+  }
+
+  @Test
+  void countsTheJobsThatHadEndedBeforeARetryAsProgress() {
+    runJob("night", "x");
+    assertThat(submitJob("night", null, "y")).isNull();
+    killWorkers();
+
+    assertThat(getBatch("night"))
+        .returns(null, BatchStatus::estimatedFinishMillis)
+        .returns(0.5, BatchStatus::progress);
   }
 
   @Test
