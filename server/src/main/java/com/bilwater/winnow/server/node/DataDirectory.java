@@ -7,6 +7,7 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -14,6 +15,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -128,7 +130,7 @@ public final class DataDirectory implements AutoCloseable {
   private static void writeIdentity(Path directory, String identity) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        DurableFiles.writePrivateFile(directory, IDENTITY_FILE_NAME, identity);
+        storeIdentity(directory, identity);
         return;
       } catch (IOException e) {
         String message =
@@ -140,6 +142,28 @@ public final class DataDirectory implements AutoCloseable {
         LOG.warn("{}", message);
         NodeRuntime.getCurrent().parkNanos(WRITE_RETRY_INTERVAL.toNanos());
       }
+    }
+  }
+
+  /**
+   * Converts an existing file in place if a full disk has no block for a new one. The file fits one
+   * sector, and gets its directory id before its new format version, which requires that id.
+   */
+  private static void storeIdentity(Path directory, String identity) throws IOException {
+    try {
+      DurableFiles.writePrivateFile(directory, IDENTITY_FILE_NAME, identity);
+    } catch (IOException e) {
+      Path path = directory.resolve(IDENTITY_FILE_NAME);
+      byte[] content = identity.getBytes(StandardCharsets.UTF_8);
+      if (!Files.exists(path) || Files.size(path) > content.length) {
+        throw e;
+      }
+      Files.write(
+          path,
+          Arrays.copyOfRange(content, (int) Files.size(path), content.length),
+          StandardOpenOption.APPEND);
+      DurableFiles.syncPath(path);
+      DurableFiles.syncPath(Files.write(path, content, StandardOpenOption.WRITE));
     }
   }
 

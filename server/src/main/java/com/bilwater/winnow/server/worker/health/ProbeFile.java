@@ -36,6 +36,9 @@ final class ProbeFile {
   /** A disk with less space may reject writes for that reason, which drivers handle. */
   private static final long MIN_FREE_BYTES = 64 << 20;
 
+  /** The file exceeds this size only if that leaves {@link #MIN_FREE_BYTES}. */
+  private static final long SMALL_FILE_BYTES = 1 << 20;
+
   /** The properties of the directory's file system, which a test replaces. */
   interface FileSystemInfo {
     long getBlockBytes() throws IOException;
@@ -83,7 +86,7 @@ final class ProbeFile {
   }
 
   /**
-   * Extends the file to {@code fileBytes}, overwrites its first page, and reads that page or the
+   * Extends the file to {@code fileBytes} if there is space, overwrites its first page, and reads that page or the
    * whole file. It then creates and deletes a file among the blocks.
    *
    * @param sync whether to fsync the page even if it is written past the page cache
@@ -142,11 +145,13 @@ final class ProbeFile {
   }
 
   private void writeAndReadFile(
-      long fileBytes, boolean fullRead, boolean sync, Runnable onCallReturned) throws IOException {
+      long maxBytes, boolean fullRead, boolean sync, Runnable onCallReturned) throws IOException {
     try (FileChannel channel =
         openFile(
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE))) {
-      for (long position = channel.size() / chunk.capacity() * chunk.capacity();
+      long storedBytes = channel.size();
+      long fileBytes = limitFileBytes(maxBytes, storedBytes);
+      for (long position = storedBytes / chunk.capacity() * chunk.capacity();
           position < fileBytes;
           position += chunk.capacity()) {
         // Storage below the file system may not store zeros.
@@ -169,6 +174,14 @@ final class ProbeFile {
         onCallReturned.run();
       }
     }
+  }
+
+  private long limitFileBytes(long maxBytes, long storedBytes) throws IOException {
+    long allowedBytes = Math.max(SMALL_FILE_BYTES, storedBytes);
+    return maxBytes <= allowedBytes
+            || fileSystem.getUsableBytes() - (maxBytes - storedBytes) >= MIN_FREE_BYTES
+        ? maxBytes
+        : allowedBytes;
   }
 
   /** An exception has no error number, so a read tells a full disk from a failed one. */

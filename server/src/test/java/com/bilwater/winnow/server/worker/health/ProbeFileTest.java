@@ -9,6 +9,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProbeFileTest {
@@ -60,6 +61,19 @@ class ProbeFileTest {
             new ProbeFile(directory, MEMORY_BYTES, fileSystem)
                 .probeDisk(FILE_BYTES, true, true, () -> {}))
         .isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1", "100, 16"})
+  void enlargesTheFileOnlyOnADiskWithFreeSpace(long usableMebibytes, long expectedMebibytes)
+      throws IOException {
+    var file =
+        new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, usableMebibytes << 20));
+
+    assertThat(file.probeDisk(16 << 20, true, true, () -> {})).isNull();
+
+    assertThat(Files.size(directory.resolve(ProbeFile.FILE_NAME)) >> 20)
+        .isEqualTo(expectedMebibytes);
   }
 
   @Test
