@@ -137,6 +137,7 @@ public sealed interface MembershipMessage extends Message {
   /**
    * What a worker currently uses.
    *
+   * @param runningTaskCount the running attempts that are not cancelled
    * @param fileSystemId equal for the workers that share their free disk space, or 0
    * @param damageCount how often the replicas of this process have changed without a request
    */

@@ -71,7 +71,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
         load.isIdle(worker.slotCount()),
         health.isStalled(),
         new MembershipMessage.WorkerUsage(
-            load.runningCount(),
+            tasks.countUncancelledAttempts(),
             load.queuedCount(),
             ProcessMemory.readPeakResidentBytes(),
             storage.getStoredBytes(),

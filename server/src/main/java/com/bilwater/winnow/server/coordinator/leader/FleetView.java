@@ -80,8 +80,9 @@ public final class FleetView {
       drained = dependentJob == null && usage.runningTaskCount() + usage.queuedTaskCount() == 0;
     }
     String reason = worker.down() ? null : findReason(info);
-    if (reason == null && dependentJob != null) {
-      reason = "job " + dependentJob.id() + " depends on it";
+    if (dependentJob != null) {
+      reason =
+          (reason == null ? "" : reason + "; ") + "job " + dependentJob.id() + " depends on it";
     }
     boolean degraded = info.state() == WorkerInfo.State.UP && detector.getHealth().isDegraded(info);
     return new ClusterStatus.Node(

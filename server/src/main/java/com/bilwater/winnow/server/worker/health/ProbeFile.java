@@ -86,8 +86,8 @@ final class ProbeFile {
   }
 
   /**
-   * Extends the file to {@code fileBytes} if there is space, overwrites its first page, and reads that page or the
-   * whole file. It then creates and deletes a file among the blocks.
+   * Extends the file to {@code fileBytes} if there is space, overwrites its first page, and reads
+   * that page or the whole file. It then creates and deletes a file among the blocks.
    *
    * @param sync whether to fsync the page even if it is written past the page cache
    * @param onCallReturned runs after each read, write and fsync

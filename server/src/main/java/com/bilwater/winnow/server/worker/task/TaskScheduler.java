@@ -55,6 +55,9 @@ final class TaskScheduler implements AutoCloseable {
     /** Returns whether a higher priority may evict the task however long it has run. */
     boolean isEvictable();
 
+    /** Returns whether the running task was told to end, so that nothing needs its output. */
+    boolean isCancelled();
+
     /** Makes the running task end soon, because a queued one needs its memory or threads. */
     void evictTask();
   }
@@ -165,6 +168,12 @@ final class TaskScheduler implements AutoCloseable {
   TaskLoad getLoad() {
     try (var _ = lock.acquireLock()) {
       return new TaskLoad(runningTasks.size(), queue.getSize(), pool.getReservedBytes());
+    }
+  }
+
+  int countUncancelledTasks() {
+    try (var _ = lock.acquireLock()) {
+      return (int) runningTasks.stream().filter(running -> !running.task.isCancelled()).count();
     }
   }
 

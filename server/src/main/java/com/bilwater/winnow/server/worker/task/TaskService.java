@@ -219,6 +219,13 @@ public final class TaskService implements AutoCloseable {
     return scheduler.getLoad();
   }
 
+  /**
+   * Counts the running attempts without the cancelled ones, which a hung disk can block forever.
+   */
+  public int countUncancelledAttempts() {
+    return scheduler.countUncancelledTasks();
+  }
+
   /** Returns what this worker is doing for the job of {@code lease}. */
   public synchronized JobActivity getActivity(JobLease lease) {
     return JobActivity.classifyAttempts(
@@ -382,6 +389,11 @@ public final class TaskService implements AutoCloseable {
     @Override
     public long getWaitNanos(long nowNanos) {
       return requireNonNull(context).getWaitNanos(nowNanos);
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return requireNonNull(context).isCancelled();
     }
 
     @Override

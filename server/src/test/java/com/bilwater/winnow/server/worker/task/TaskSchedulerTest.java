@@ -55,6 +55,11 @@ class TaskSchedulerTest {
     }
 
     @Override
+    public boolean isCancelled() {
+      return false;
+    }
+
+    @Override
     public boolean isEvictable() {
       return false;
     }
