@@ -26,6 +26,15 @@ class ListingTest(unittest.TestCase):
         (directory / "a.csv").symlink_to("b.csv")
         self.assertEqual([part.name for part in list_parts(str(directory))], ["b.csv", "c.csv.1.gz"])
 
+    def test_accepts_an_unlisted_parquet_part_only_without_pages(self) -> None:
+        directory = self.create_directory("0.parquet")
+        (directory / "_metadata").write_bytes(b"PAR1\x18\x090.parquet")
+        (directory / "1.parquet").write_bytes(b"PAR1footer\x06\0\0\0PAR1")
+        self.assertEqual(len(list_parts(str(directory))), 2)
+        (directory / "2.parquet").write_bytes(b"PAR1pagefooter\x06\0\0\0PAR1")
+        with self.assertRaisesRegex(WinnowError, "such as 2.parquet"):
+            list_parts(str(directory))
+
     def test_selects_only_directories_by_a_glob_with_a_trailing_slash_or_dot(self) -> None:
         directory = self.create_directory("old.d")
         (directory / "new.d").mkdir()

@@ -111,12 +111,18 @@ def check_summary(directory: Path, parts: list[Path]) -> None:
         for path in paths - listed_paths
         if len(path.parts) in part_depths or all(name.find("=") > 0 for name in path.parent.parts)
     )
-    if summary_paths and unlisted_paths:
+    if summary_paths and (unlisted_paths := [path for path in unlisted_paths if not _has_only_footer(directory / path)]):
         raise WinnowError(
             "INPUT_AMBIGUOUS",
             f"{summary} does not list {len(unlisted_paths)} of the input's files, such as {unlisted_paths[0]}, which may "
             f"remain from an earlier export. Delete those files or, if they are current, {SUMMARY_NAME}",
         )
+
+
+def _has_only_footer(part: Path) -> bool:
+    """Returns whether a part has no page, and so no row group by which a summary could list it."""
+    footer_bytes = part.stat().st_size - 12  # The signature, the footer's length and the signature again surround it.
+    return 0 < footer_bytes < (256 << 10) - 12 and int.from_bytes(part.read_bytes()[-8:-4], "little") == footer_bytes
 
 
 def _find_longest_suffix(summary_path: str, paths: set[Path]) -> Path | None:

@@ -1,6 +1,6 @@
 # Bug 562: Valid tables are refused
 
-Found by model testers. Partly fixed.
+Found by model testers.
 
 ## Symptom
 
@@ -15,11 +15,11 @@ A Delta table of 1,000 files was refused after 60 overwrites without a checkpoin
 The log keeps 64-bit hashes, so about 190,000 changed files fit on workers of 256 MiB, and the refusal names a checkpoint. Forgetting a name once its `add` has been passed was rejected: a file can be added twice, and its older `add` would return.
 Paths are not relocated if the table names another metadata path.
 
-The null list is open. The readers of lists address values by row times length.
+The null list was fixed with [bug 1023](bug-1023-rejected-parquet-row-refuses-job.md).
 
 ## Tests
 
-`TableMetadataTest.readsADeltaTableWhoseRemovedNamesExceedTheListingLimit` and `readsIcebergMetadataOutsideTheTable`. `RowConditionTest.ignoresTheNullListOfARejectedRow` is an expected failure.
+`TableMetadataTest.readsADeltaTableWhoseRemovedNamesExceedTheListingLimit` and `readsIcebergMetadataOutsideTheTable`. `RowConditionTest.ignoresTheNullListOfARejectedRow` covers the list.
 
 ## Cost
 

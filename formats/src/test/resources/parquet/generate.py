@@ -8,6 +8,7 @@ from pyarrow import array, binary, duration, float16, list_, parquet, struct, ta
 
 parquet.write_table(table({"source": [], "target": [], "weight": []}), "empty-untyped.parquet")
 parquet.write_table(table({}), "empty-without-columns.parquet")
+parquet.write_table(table({"src": ["c"], "dst": [None], "status": [None]}), "null-type.parquet")
 edges = table({"source": [1, 2], "target": [2, 3], "weight": [Decimal("1234.5"), Decimal("-0.25")]})
 parquet.write_table(edges, "byte-stream-split.parquet", use_dictionary=False, use_byte_stream_split=True)
 

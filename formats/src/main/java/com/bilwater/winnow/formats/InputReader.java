@@ -15,6 +15,7 @@ import com.bilwater.winnow.core.statistics.OmittedRows;
 import com.bilwater.winnow.core.statistics.WeightLimits;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.detection.TextInspector;
+import com.bilwater.winnow.formats.parquet.InconclusivePartException;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.parquet.WorkspaceExceededException;
 import com.bilwater.winnow.formats.schema.AscendingFields;
@@ -313,26 +314,53 @@ public final class InputReader {
     return new TextFile(file, () -> memory.getSegment(ZstdInputStream.MAX_WORKSPACE_BYTES));
   }
 
+  /** Prefers the first conclusive part with records, then any with records, then any part. */
   private InputLayout inspectFiles(List<InputFile> files, InputRequest request) {
     Optional<InputLayout> firstLayout = Optional.empty();
+    Supplier<InputLayout> inconclusiveOutcome = null;
     for (InputFile file : files) {
-      if (file.sizeBytes() > 0) {
-        Optional<PartInspection> inspection =
-            accessFile(file, openFile -> inspectFile(openFile, request));
-        Optional<InputLayout> layout = inspection.map(PartInspection::layout);
-        if (layout.isPresent() && layout.get().hasRecords()) {
-          if (inspection.orElseThrow().minRowCount() < RoleChecks.MIN_NUMBERED_ROWS
-              && !request.isGraph()
-              && RoleChecks.hasInferredRoles(request, layout.get().selection())) {
-            checkRolesInOtherParts(files, file, inspection.get().ascendingFields(), request);
-          }
-          checkKeys(files, file, inspection.get(), request);
-          return layout.get();
+      Optional<PartInspection> inspection;
+      try {
+        inspection =
+            file.sizeBytes() == 0
+                ? Optional.empty()
+                : accessFile(file, openFile -> inspectFile(openFile, request));
+      } catch (InconclusivePartException e) {
+        if (inconclusiveOutcome == null) {
+          inconclusiveOutcome =
+              () -> {
+                throw e;
+              };
         }
-        firstLayout = firstLayout.or(() -> layout);
+        continue;
       }
+      Optional<InputLayout> layout = inspection.map(PartInspection::layout);
+      if (layout.isPresent() && layout.get().hasRecords()) {
+        PartInspection part = inspection.orElseThrow();
+        if (part.conclusive()) {
+          return checkRoles(files, file, part, request);
+        }
+        if (inconclusiveOutcome == null) {
+          inconclusiveOutcome = () -> checkRoles(files, file, part, request);
+        }
+      }
+      firstLayout = firstLayout.or(() -> layout);
     }
-    return firstLayout.orElseGet(() -> createEmptyLayout(request));
+    return inconclusiveOutcome != null
+        ? inconclusiveOutcome.get()
+        : firstLayout.orElseGet(() -> createEmptyLayout(request));
+  }
+
+  /** Returns the layout of {@code inspection}, unless further rows oppose its inferred roles. */
+  private InputLayout checkRoles(
+      List<InputFile> files, InputFile file, PartInspection inspection, InputRequest request) {
+    if (inspection.minRowCount() < RoleChecks.MIN_NUMBERED_ROWS
+        && !request.isGraph()
+        && RoleChecks.hasInferredRoles(request, inspection.layout().selection())) {
+      checkRolesInOtherParts(files, file, inspection.ascendingFields(), request);
+    }
+    checkKeys(files, file, inspection, request);
+    return inspection.layout();
   }
 
   /** Refuses a coordinate whose first values, across the parts, are distinct integers. */
@@ -438,6 +466,7 @@ public final class InputReader {
 
   private record PartInspection(
       InputLayout layout,
+      boolean conclusive,
       long minRowCount,
       AscendingFields ascendingFields,
       List<Integer> keyCandidates) {}
@@ -461,6 +490,7 @@ public final class InputReader {
                             file.signature(),
                             inspection.hasRecords(),
                             request.getRowSelection()),
+                        inspection.conclusive(),
                         inspection.firstGroupRowCount(),
                         inspection.ascendingFields(),
                         inspection.keyCandidates()));
@@ -475,6 +505,7 @@ public final class InputReader {
                           file.signature(),
                           inspection.hasRecords(),
                           request.getRowSelection()),
+                      true,
                       inspection.sampledRowCount(),
                       inspection.ascendingFields(),
                       inspection.keyCandidates()));

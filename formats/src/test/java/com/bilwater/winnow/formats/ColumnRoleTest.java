@@ -266,7 +266,8 @@ class ColumnRoleTest {
             "v", Kind.NUMBER, "ms", false, false, 2, SourceField.Structure.NONE, () -> "");
     ColumnSelection selection = resolveFields(InputShape.POINTS, list);
     assertThat(selection.schema().columns()).extracting(Column::name).containsExactly("v_0", "v_1");
-    assertThat(selection.matchPart("part", List.of(list)).fieldIndexes()).containsExactly(0, 0);
+    assertThat(selection.matchPart("part", List.of(list), _ -> false).fieldIndexes())
+        .containsExactly(0, 0);
     for (SourceField other :
         List.of(
             new SourceField(
@@ -276,7 +277,7 @@ class ColumnRoleTest {
             new SourceField(
                 "v", Kind.TEXT, "ms", false, false, 2, SourceField.Structure.NONE, () -> ""))) {
       MemoryInput.assertRefused(
-          () -> selection.matchPart("part", List.of(other)),
+          () -> selection.matchPart("part", List.of(other), _ -> false),
           INPUT_MALFORMED,
           "first part it has lists of 2 numbers in the unit ms");
     }

@@ -3,7 +3,6 @@ package com.bilwater.winnow.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.stores.InputStores;
 import com.bilwater.winnow.stores.listing.InputPattern;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lists the same files from a local directory, as worker parts and from S3. */
 class InputListingTest {
@@ -180,9 +178,6 @@ class InputListingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The listing reads no footer, so it takes the part for a stale one",
-      withExceptions = WinnowException.class)
   void acceptsAnUnlistedPartWithoutARowGroup() throws Exception {
     String base = createFiles("d/0.parquet").getFirst();
     byte[] emptyPart = DuckDb.exportParquet(directory, "SELECT 1 AS a, 2 AS b WHERE false", "");

@@ -2,12 +2,18 @@ package com.bilwater.winnow.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputShape;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads Parquet parts whose columns differ in their stored types. */
 class ParquetPartTypeTest {
@@ -32,5 +38,34 @@ class ParquetPartTypeTest {
         .containsExactly(List.of(1L, 2L, (double) 0.1f), List.of(1L, 2L, 0.1));
     assertThat(new MemoryInput(InputShape.EDGES, wide, narrow).setWeightLimits(0.1, 0.3).readRows())
         .hasSize(2);
+  }
+
+  private static byte[] readResource(String name) throws IOException {
+    try (InputStream input = ParquetPartTypeTest.class.getResourceAsStream("/parquet/" + name)) {
+      return Objects.requireNonNull(input).readAllBytes();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesNoTypeFromAColumnOfNulls(boolean nullsFirst) throws Exception {
+    byte[] nulls = readResource("null-type.parquet");
+    byte[] typed = DuckDb.exportParquet(directory, "SELECT 'a' src, 'b' dst, 'late' status", "");
+    byte[][] parts = nullsFirst ? new byte[][] {nulls, typed} : new byte[][] {typed, nulls};
+
+    assertThat(new MemoryInput(InputShape.EDGES, parts).addConditions("status != lost").readRows())
+        .containsExactly(List.of("a", "b"));
+    assertThat(new MemoryInput(InputShape.EDGES, parts).skipInvalidRows(_ -> {}).readRows())
+        .containsExactlyInAnyOrder(List.of("a", "b"), List.of("c", "c"));
+    new MemoryInput(InputShape.EDGES, parts)
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "column dst", "is null");
+
+    MemoryInput table = new MemoryInput(InputShape.POINTS, parts);
+    InputLayout layout =
+        table.inspectSideInput(
+            MemoryInput.createEdges("source,target\na,b\n"),
+            List.of(SideColumn.createVertex("src"), SideColumn.createText("status").toOptional()));
+    assertThat(table.readRows(layout, 1 << 20))
+        .containsExactlyInAnyOrder(List.of("a", "late"), List.of("c", ""));
   }
 }

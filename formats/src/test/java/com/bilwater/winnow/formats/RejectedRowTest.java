@@ -5,9 +5,14 @@ import static com.bilwater.winnow.formats.MemoryInput.createPoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputShape;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row that {@code --where} rejects decides nothing about the selected rows. */
@@ -79,5 +84,75 @@ class RejectedRowTest {
     createProbes(firstFile + header + "\n70;3;4;ok\n")
         .assertRefused(ErrorCode.INPUT_MALFORMED, "line 302", "a second header");
     assertThat(createProbes(firstFile + firstFile).readRows()).hasSize(600);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          POINTS | lat, lon       | i / 99, 2.5                  | 999, 999
+          POINTS | lat, lon, w    | 1.5, 2.5, i                  | 1.5, 2.5, -1
+          POINTS | point, w       | [i / 2, 2.5], i              | [1.5, 2.5], -1
+          POINTS | point          | [i / 2, 2.5]                 | NULL
+          POINTS | point          | [i / 2, 2.5]                 | [1.5]
+          POINTS | point          | [i / 2, 2.5]                 | [1, 2, 3, 4, 5]
+          EDGES  | src, dst       | i::DOUBLE, 2                 | 1.5, 2
+          EDGES  | src, dst       | i::UBIGINT, 2                | 18446744073709551615::UBIGINT, 2
+          EDGES  | src, dst       | 'x' + i, 'y'                 | repeat('x', 2000) + i, 'y'
+          """)
+  void readsParquetAsWithoutItsRejectedRows(
+      InputShape shape, String columns, String selected, String rejected, @TempDir Path directory)
+      throws Exception {
+    String query =
+        "FROM (SELECT i, 'ok', %s FROM range(5000) r(i) WHERE i %% 3 > 0 UNION ALL SELECT i, 'failed', %s FROM range(5000) r(i) WHERE i %% 3 = 0) t(i, status, %s)"
+            .formatted(selected, rejected, columns)
+            .replace(" + ", " || ");
+    for (String version : List.of("V1", "V2")) {
+      List<List<List<Object>>> results = new ArrayList<>();
+      for (String filter : List.of("", " WHERE status = 'ok'")) {
+        byte[] file =
+            DuckDb.exportParquet(
+                directory,
+                query + filter + " ORDER BY i",
+                ", ROW_GROUP_SIZE 2048, PARQUET_VERSION " + version);
+        MemoryInput input =
+            new MemoryInput(shape, file).setOption("columns", columns).addConditions("status = ok");
+        results.add(
+            (columns.endsWith("w") ? input.setOption("weight-column", "w") : input).readRows());
+      }
+      assertThat(results.getFirst()).hasSize(3333).isEqualTo(results.getLast());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"lat,lon | 1, 2 | 99, 2 | not a latitude", "point | [1, 2] | [1] | size is not 2"})
+  void refusesAnInvalidSelectedRowAfterARejectedOne(
+      String columns, String valid, String invalid, String problem, @TempDir Path directory)
+      throws Exception {
+    String query =
+        "FROM (VALUES (%s, 'ok'), (%s, 'failed'), (%s, 'ok')) t(%s, status)"
+            .formatted(valid, invalid, invalid, columns);
+
+    new MemoryInput(InputShape.POINTS, DuckDb.exportParquet(directory, query, ""))
+        .setOption("columns", columns)
+        .addConditions("status = ok")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "row 3", problem);
+  }
+
+  @Test
+  void appliesNoLaterConditionToARejectedParquetRow(@TempDir Path directory) throws Exception {
+    String query =
+        "FROM (VALUES (1, 2, '1s', 'failed'), (3, 4, '2ms', 'ok')) t(src, dst, x, status)";
+
+    assertThat(
+            new MemoryInput(InputShape.EDGES, DuckDb.exportParquet(directory, query, ""))
+                .setOption("columns", "src,dst")
+                .addConditions("status = ok", "x < 5ms")
+                .readRows())
+        .containsExactly(List.of(3L, 4L));
   }
 }

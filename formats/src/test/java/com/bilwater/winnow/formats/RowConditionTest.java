@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares {@code --where} in each format with the same condition in DuckDB. */
 class RowConditionTest {
@@ -143,7 +142,6 @@ class RowConditionTest {
   }
 
   @Test
-  @ExpectedToFail("A null list refuses the job although its row is rejected")
   void ignoresTheNullListOfARejectedRow(@TempDir Path directory) throws Exception {
     byte[] file =
         DuckDb.exportParquet(

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputOptionsBuilder;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.stores.InputStores;
 import com.bilwater.winnow.stores.source.ByteSource;
@@ -27,6 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table's metadata, not its paths or its first file, decides how its rows are read. */
 class TableMetadataTest {
@@ -76,6 +79,59 @@ class TableMetadataTest {
         "{protocol: {minReaderVersion: 2}} {metaData: %s} {add: {path: '%s', size: %d, partitionValues: %s}}"
             .formatted(action, path, Files.size(file), partitionValues));
     return table;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.parquet", "z.parquet"})
+  void readsAColumnThatWasAddedLaterAsNull(String newName) throws Exception {
+    Path table =
+        writeDeltaTable(
+            "old.parquet",
+            "FORMAT parquet",
+            "{name: src, type: long}, {name: dst, type: long}, {name: rtt, type: double}",
+            "{partitionColumns: []}",
+            "{}");
+    assertThat(readRows(table, selectColumns("1,2,3", "rtt >= 0"))).isEmpty();
+    Path file = table.resolve(newName);
+    DuckDb.runQuery("COPY (SELECT 3 src, 4 dst, 0.5::DOUBLE rtt) TO '%s'".formatted(file));
+    writeCommit(
+        table,
+        1,
+        "{add: {path: '%s', size: %d, partitionValues: {}}}".formatted(newName, Files.size(file)));
+    List<Object> newRow = List.of(3L, 4L, 0.5);
+
+    assertThat(readRows(table, selectColumns("src,dst,rtt", "rtt >= 0"))).containsExactly(newRow);
+    assertThat(readRows(table, InputOptions.builder().where(List.of("rtt >= 0"))))
+        .containsExactly(newRow);
+    assertThat(readRows(table, selectColumns("src,dst,rtt", "src > 1"))).containsExactly(newRow);
+    assertThat(readRows(table, selectColumns("src,dst,rtt").maxInvalidFraction(0.5)))
+        .containsExactlyInAnyOrder(newRow, List.of(1L, 2L, InputSchema.SKIPPED_WEIGHT));
+    assertRefused(
+        () -> readRows(table, selectColumns("src,dst,rtt")),
+        ErrorCode.INPUT_MALFORMED,
+        "old.parquet",
+        "its values are null");
+  }
+
+  @Test
+  void readsATableOfWhichOnlySomeFilesStoreThePartition() throws Exception {
+    Path table =
+        writeDeltaTable(
+            "region=eu/old.parquet",
+            "FORMAT parquet",
+            "{name: src, type: long}, {name: dst, type: long}, {name: region, type: string}",
+            "{partitionColumns: [region]}",
+            "{region: eu}");
+    Path file = table.resolve("region=eu/z.parquet");
+    DuckDb.runQuery("COPY (SELECT 3 src, 4 dst, 'eu' region) TO '%s'".formatted(file));
+    writeCommit(
+        table,
+        1,
+        "{add: {path: 'region=eu/z.parquet', size: %d, partitionValues: {region: eu}}}"
+            .formatted(Files.size(file)));
+
+    assertThat(readRows(table, InputOptions.builder()))
+        .containsExactlyInAnyOrder(List.of(1L, 2L), List.of(3L, 4L));
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the leaves in the order of the schema; empty before release 5.0.0
  * @param doubleColumns the columns of type DOUBLE, which older files may store as FLOAT
  * @param partitionsByName the columns that a data file may omit although they are not null
+ * @param columnsWithDefaults the columns that have a default value in the files that omit them
  */
 public record TableSnapshot(
     String id,
@@ -26,7 +27,8 @@ public record TableSnapshot(
     Map<String, String> namesByStoredName,
     List<String> columnNames,
     Set<String> doubleColumns,
-    Map<String, Partition> partitionsByName) {
+    Map<String, Partition> partitionsByName,
+    Set<String> columnsWithDefaults) {
   /**
    * What the metadata says about a partition column of the listed files.
    *
@@ -38,6 +40,13 @@ public record TableSnapshot(
   /** Returns false for a snapshot of release 4.0.0, which took partition values from paths. */
   public boolean describesPartitions() {
     return !columnNames.isEmpty();
+  }
+
+  /** Returns whether the column {@code name} is null in a data file that omits it. */
+  public boolean isNullIfOmitted(String name) {
+    return columnNames.contains(name)
+        && !partitionsByName.containsKey(name)
+        && !columnsWithDefaults.contains(name);
   }
 
   /**

@@ -10,6 +10,7 @@ import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
@@ -46,16 +47,34 @@ final class ColumnReader implements AutoCloseable {
   private int remainingPageValues;
   private long valueIndex;
 
-  /** What the columns of a split share. The arrays are temporary. */
+  /**
+   * What the columns of a split share. The arrays are temporary.
+   *
+   * @param rejectedRows the rows of the current group whose invalid values are read as nulls
+   */
   record SplitState(
-      OpenFile file, ExpansionLimit expansion, long[] words, byte[] binary, byte[] pageBytes) {
+      OpenFile file,
+      LongPredicate rejectedRows,
+      ExpansionLimit expansion,
+      long[] words,
+      byte[] binary,
+      byte[] pageBytes) {
     SplitState(OpenFile file) {
       this(file, InputLimits.MAX_ID_BYTES);
     }
 
     SplitState(OpenFile file, int maxBinaryBytes) {
+      this(file, maxBinaryBytes, _ -> false);
+    }
+
+    SplitState(OpenFile file, LongPredicate rejectedRows) {
+      this(file, InputLimits.MAX_ID_BYTES, rejectedRows);
+    }
+
+    SplitState(OpenFile file, int maxBinaryBytes, LongPredicate rejectedRows) {
       this(
           file,
+          rejectedRows,
           new ExpansionLimit(file),
           new long[ValueDecoder.Words.MAX_COUNT],
           new byte[maxBinaryBytes],
@@ -295,9 +314,32 @@ final class ColumnReader implements AutoCloseable {
     decoder.readWords(words, count);
     int validCount = converter.storeWords(words, count, startRow);
     if (validCount < count) {
-      throw InputErrors.createMalformed(
-          describeRow(valueIndex + validCount), converter.describeInvalidWord(words[validCount]));
+      storeSingleWords(validCount, count, startRow);
     }
+  }
+
+  /** Stores the decoded words [start, end), of which the first is invalid. */
+  private void storeSingleWords(int start, int end, int startRow) {
+    long[] words = split.words();
+    for (int index = start; index < end; index++) {
+      words[0] = words[index];
+      if (!skipRejectedValue(index, startRow)
+          && converter.storeWords(words, 1, startRow + index) == 0) {
+        throw InputErrors.createMalformed(
+            describeRow(valueIndex + index), converter.describeInvalidWord(words[0]));
+      }
+    }
+  }
+
+  /** Stores a null for the decoded value at {@code index}, if its row is rejected. */
+  private boolean skipRejectedValue(int index, int startRow) {
+    boolean rejected =
+        chunk.variableValueCount() == 0
+            && split.rejectedRows().test((valueIndex + index) / chunk.valuesPerRow());
+    if (rejected) {
+      converter.storeNull(startRow + index);
+    }
+    return rejected;
   }
 
   private void readBinaries(ValueDecoder.Binaries decoder, int startRow, int count) {
@@ -305,11 +347,15 @@ final class ColumnReader implements AutoCloseable {
     for (int index = 0; index < count; index++) {
       long length = decoder.readBinary(bytes);
       if (length > bytes.length) {
+        if (skipRejectedValue(index, startRow)) {
+          continue;
+        }
         throw InputErrors.createLimitExceeded(
             describeRow(valueIndex + index),
             "the value has %d bytes, but the limit is %d".formatted(length, bytes.length));
       }
-      if (!converter.storeBinary(bytes, (int) length, startRow + index)) {
+      if (!converter.storeBinary(bytes, (int) length, startRow + index)
+          && !skipRejectedValue(index, startRow)) {
         throw InputErrors.createMalformed(
             describeRow(valueIndex + index), converter.describeInvalidBinary(bytes, (int) length));
       }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.RoleChecks;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.stores.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,6 +102,49 @@ record ColumnSampler(
 
   /** Returns the size of the first vector whose values are {@code field}, or 0 if all are null. */
   int readVectorSize(int field) {
+    return readVectorSize(field, firstGroup, _ -> false, workspace.get());
+  }
+
+  /** As {@link #readVectorSize(int)}, for the selected rows of all groups, and also for a list. */
+  int readSelectedSize(int field, List<RowSelection.FieldCondition> conditions) {
+    RowSelector selector = new RowSelector(file, footer.getColumns(), conditions);
+    return footer
+        .streamRowGroups()
+        .mapToInt(
+            group ->
+                selectRows(selector, group)
+                    .map(memory -> readVectorSize(field, group, selector::isRejected, memory))
+                    .orElse(0))
+        .filter(size -> size > 0)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns whether a row of the groups that {@code groupFilter} accepts meets the conditions. */
+  boolean hasSelectedRow(
+      List<RowSelection.FieldCondition> conditions,
+      Predicate<ParquetFooter.RowGroupMetadata> groupFilter) {
+    RowSelector selector = new RowSelector(file, footer.getColumns(), conditions);
+    return footer
+        .streamRowGroups()
+        .filter(groupFilter)
+        .anyMatch(group -> selectRows(selector, group).isPresent());
+  }
+
+  private Optional<MemorySegment> selectRows(
+      RowSelector selector, ParquetFooter.RowGroupMetadata group) {
+    try {
+      return selector.selectRows(group, workspace.get());
+    } catch (WinnowException e) {
+      throw WorkspaceExceededException.convertFailure(e, workspace.get().byteSize());
+    }
+  }
+
+  private int readVectorSize(
+      int field,
+      ParquetFooter.RowGroupMetadata group,
+      LongPredicate rejectedRows,
+      MemorySegment memory) {
     InputSchema schema =
         new InputSchema(List.of(new Column("", ColumnType.FLOAT64)), false, false, 0);
     List<SelectedChunk> chunks =
@@ -106,14 +152,14 @@ record ColumnSampler(
             file,
             footer.getColumns(),
             new ColumnSelection(schema, List.of(field), List.of()),
-            firstGroup);
-    long shareBytes = (workspace.get().byteSize() / chunks.size()) & -Long.BYTES;
-    try (VectorReader reader = new VectorReader(new ColumnReader.SplitState(file))) {
+            group,
+            true);
+    long shareBytes = (memory.byteSize() / chunks.size()) & -Long.BYTES;
+    try (VectorReader reader = new VectorReader(new ColumnReader.SplitState(file, rejectedRows))) {
       for (int index = 0; index < chunks.size(); index++) {
-        reader.openChunk(
-            chunks.get(index), workspace.get().asSlice(index * shareBytes, shareBytes));
+        reader.openChunk(chunks.get(index), memory.asSlice(index * shareBytes, shareBytes));
       }
-      return reader.readFirstSize(firstGroup.rowCount());
+      return reader.readFirstSize(group.rowCount());
     } catch (WinnowException e) {
       throw WorkspaceExceededException.convertFailure(e, workspace.get().byteSize());
     }

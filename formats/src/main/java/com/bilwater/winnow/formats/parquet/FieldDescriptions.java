@@ -142,6 +142,16 @@ final class FieldDescriptions {
     }
   }
 
+  /** Replaces the length that the value count of a list suggests, which rejected rows may alter. */
+  void setListLength(int field, int length) {
+    valueCounts[field] = length;
+  }
+
+  /** Declares that only rejected rows exceed the signed 64-bit range in {@code field}. */
+  void clearLargeIntegers(int field) {
+    largeIntegers[field] = false;
+  }
+
   boolean hasRecords() {
     return hasRecords;
   }

@@ -30,12 +30,12 @@ final class InterleavedReader implements RowGroupReader {
   /** The stored columns of the batch that hold strings. */
   private final List<StringColumn> stringColumns = new ArrayList<>();
 
-  InterleavedReader(OpenFile file, ColumnSelection selection, RecordWriter writer) {
-    this.file = file;
+  InterleavedReader(ColumnReader.SplitState split, ColumnSelection selection, RecordWriter writer) {
+    this.split = split;
+    file = split.file();
     this.writer = writer;
     schema = selection.schema();
     batch = new RecordBatch(schema.getTypes());
-    split = new ColumnReader.SplitState(file);
     for (int column = 0; column < schema.columns().size(); column++) {
       if (selection.isStored(column) && batch.getTypes().get(column) == ColumnType.STRING) {
         stringColumns.add(batch.getStrings(column));

@@ -75,6 +75,11 @@ record ParquetColumn(
     return getType() == Type.BOOLEAN && nesting == Nesting.NONE;
   }
 
+  /** Returns whether the column has the Null type, which writers infer for a column of nulls. */
+  boolean hasNullType() {
+    return hasLogicalType(LogicalType::isSetUNKNOWN) && nesting == Nesting.NONE;
+  }
+
   boolean isFloat16() {
     return hasLogicalType(LogicalType::isSetFLOAT16) && getValueBytes() == Short.BYTES;
   }

@@ -4,13 +4,12 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.WeightLimits;
 import com.bilwater.winnow.formats.schema.AscendingFields;
-import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
-import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.stores.source.ByteRange;
@@ -21,11 +20,17 @@ import com.bilwater.winnow.stores.source.MetadataPermit;
 import com.bilwater.winnow.stores.source.OpenFile;
 import com.bilwater.winnow.stores.source.SourceInputStream;
 import java.lang.foreign.MemorySegment;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +49,16 @@ public final class ParquetReader {
   private final RowSelection rows;
   private final @Nullable WeightLimits weightLimits;
 
-  /** What a file shows about its input. */
+  /**
+   * What a file shows about its input.
+   *
+   * @param conclusive false if a type rests only on nulls or rejected rows, so that another part
+   *     should decide
+   */
   public record Inspection(
       ColumnSelection selection,
       boolean hasRecords,
+      boolean conclusive,
       long firstGroupRowCount,
       AscendingFields ascendingFields,
       List<Integer> keyCandidates) {}
@@ -86,40 +97,8 @@ public final class ParquetReader {
       if (footer.getColumns().isEmpty()) {
         return Optional.empty();
       }
-      FieldDescriptions descriptions = new FieldDescriptions(footer, workspace);
-      ParquetFooter.RowGroupMetadata group = descriptions.getFirstGroup();
-      ColumnSampler sampler =
-          group == null ? null : new ColumnSampler(file, footer, group, workspace);
-      List<SourceField> fields =
-          descriptions.listFields(
-              field -> {
-                if (sampler == null || request.isGraph()) {
-                  return 1;
-                }
-                permit.releasePermit();
-                return sampler.readVectorSize(field);
-              });
-      descriptions.checkRangeIndex(file.getLocation(), request, fields);
-      ColumnResolver resolver = new ColumnResolver(file.getLocation(), request, fields);
-      ColumnSelection selection = resolver.resolveColumns();
-      checkColumns(footer, fields, selection);
-      // A stalled read of a page must not block the inspections of other inputs.
-      permit.releasePermit();
-      AscendingFields ascendingFields = AscendingFields.NONE;
-      List<Integer> keyCandidates = List.of();
-      if (sampler != null) {
-        StatisticsSample sample =
-            new StatisticsSample(footer.getColumns(), sampler.firstGroup(), sampler);
-        ascendingFields = resolver.checkRoles(selection, sample);
-        keyCandidates = RoleChecks.listKeyCandidates(request, selection, sample);
-      }
       return Optional.of(
-          new Inspection(
-              selection.withSchema(addWeightBits(footer, selection)),
-              descriptions.hasRecords(),
-              group == null ? 0 : group.rowCount(),
-              ascendingFields,
-              keyCandidates));
+          new ParquetInspector(file, request, footer, permit, workspace).inspectFile());
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }
@@ -151,7 +130,8 @@ public final class ParquetReader {
   }
 
   /** Returns the schema of {@code selection} with the precision of this file's weights. */
-  private InputSchema addWeightBits(ParquetFooter footer, ColumnSelection selection) {
+  static InputSchema addWeightBits(
+      ParquetFooter footer, RowSelection rows, ColumnSelection selection) {
     InputSchema schema = selection.schema().withWeightBits(0);
     int weightColumn = schema.getValueColumnCount() - 1;
     if (!schema.weighted() || !selection.isStored(weightColumn)) {
@@ -171,7 +151,7 @@ public final class ParquetReader {
       return writer;
     }
     WeightLimits jobLimits = weightLimits.includeRoundedLimits(part.schema());
-    WeightLimits partLimits = weightLimits.includeRoundedLimits(addWeightBits(footer, part));
+    WeightLimits partLimits = weightLimits.includeRoundedLimits(addWeightBits(footer, rows, part));
     int column = part.schema().getValueColumnCount() - 1;
     if (jobLimits.equals(partLimits) || !part.isStored(column)) {
       return writer;
@@ -283,9 +263,23 @@ public final class ParquetReader {
       checkSignature(split);
       return 0;
     }
-    List<SourceField> fields = descriptions.listFields(selection.expandsVectors() ? _ -> 1 : null);
-    ColumnSelection part = selection.matchPart(file.getLocation(), fields);
-    checkColumns(footer, fields, part);
+    NullColumns nulls = new NullColumns(file.getLocation(), footer.getColumns(), rows);
+    if (rows.table() != null && nulls.bindConditions(nulls.listStoredNames()).isEmpty()) {
+      return 0;
+    }
+    if (!rows.conditions().isEmpty()) {
+      expectListLengths(footer.getColumns(), selection, descriptions);
+    }
+    List<SourceField> fields =
+        nulls.addOmittedFields(
+            descriptions.listFields(selection.expandsVectors() ? _ -> 1 : null),
+            selection.fieldNames().stream()
+                .filter(name -> !selection.partitionKeys().containsValue(name)));
+    ColumnSelection matched =
+        ignorePartitionColumns(selection, fields)
+            .matchPart(file.getLocation(), fields, nulls::isNull);
+    ColumnSelection part = matched.withStoredFieldCount(footer.getColumns().size());
+    checkColumns(file, footer, fields, part);
     permit.releasePermit();
     checkEndpointTypes(footer, part);
     List<ParquetColumn> columns =
@@ -296,27 +290,23 @@ public final class ParquetReader {
                 && columns.stream().noneMatch(ParquetColumn::isList))
             || SelectedChunk.hasVectors(footer.getColumns(), part);
     Optional<List<RowSelection.FieldCondition>> conditions =
-        rows.bindConditions(file.getLocation(), part.fieldNames());
+        nulls.bindConditions(part.fieldNames());
     if (conditions.isEmpty()) {
       return 0;
     }
-    RecordWriter writer = addLimitCheck(footer, part, output);
-    RowGroupFilter filter =
-        conditions.get().isEmpty()
-            ? null
-            : new RowGroupFilter(file, footer.getColumns(), conditions.get(), part, writer);
+    RecordWriter writer = nulls.wrapWriter(matched, addLimitCheck(footer, part, output));
+    if (!conditions.get().isEmpty()) {
+      RowSelector selector = new RowSelector(file, footer.getColumns(), conditions.get());
+      checkSignature(split);
+      return readSelectedRows(footer, part, selector, interleaved, split, source, writer);
+    }
     // A plan has each range once, and cannot know which row groups have a matching row.
-    if (filter == null && !footer.hasPoints()) {
+    if (!footer.hasPoints()) {
       source.applyPlan(() -> planFetch(footer, part, split, interleaved));
     }
     checkSignature(split);
-    ColumnSelection decoded =
-        filter == null ? part : part.withSchema(part.schema().withSkipping(true));
-    RecordWriter target = filter == null ? writer : filter;
     RowGroupReader reader =
-        interleaved
-            ? new InterleavedReader(file, decoded, target)
-            : new WindowReader(file, decoded.schema(), target);
+        createReader(new ColumnReader.SplitState(file), part, interleaved, writer);
     long recordCount =
         visitRowGroups(
             footer,
@@ -325,24 +315,90 @@ public final class ParquetReader {
             group -> {
               List<SelectedChunk> chunks =
                   SelectedChunk.selectChunks(file, footer.getColumns(), part, group);
-              if (filter == null) {
-                reader.readRowGroup(
-                    chunks,
-                    group.rowCount(),
-                    isMostlySelected(group, chunks) ? split.endByte() : 0,
-                    source.getDecodingMemory());
-              } else {
-                filter
-                    .selectRows(group, source.getDecodingMemory())
-                    .ifPresent(
-                        workspace -> {
-                          reader.readRowGroup(chunks, group.rowCount(), 0, workspace);
-                          reader.flushBatch();
-                        });
-              }
+              reader.readRowGroup(
+                  chunks,
+                  group.rowCount(),
+                  isMostlySelected(group, chunks) ? split.endByte() : 0,
+                  source.getDecodingMemory());
             });
     reader.flushBatch();
-    return filter == null ? recordCount : filter.getAcceptedCount();
+    return recordCount;
+  }
+
+  private static RowGroupReader createReader(
+      ColumnReader.SplitState state,
+      ColumnSelection part,
+      boolean interleaved,
+      RecordWriter writer) {
+    return interleaved
+        ? new InterleavedReader(state, part, writer)
+        : new WindowReader(state, part.schema(), writer);
+  }
+
+  /** A row group whose lists differ in length is read one list at a time, as vectors are. */
+  private long readSelectedRows(
+      ParquetFooter footer,
+      ColumnSelection part,
+      RowSelector selector,
+      boolean interleaved,
+      ByteRange split,
+      SplitSource source,
+      RecordWriter writer) {
+    List<ParquetColumn> columns = footer.getColumns();
+    RowGroupFilter filter = new RowGroupFilter(file, selector, part, writer);
+    ColumnSelection decoded = part.withSchema(part.schema().withSkipping(true));
+    ColumnReader.SplitState state = new ColumnReader.SplitState(file, selector::isRejected);
+    Map<Boolean, RowGroupReader> readersByKind = new HashMap<>();
+    visitRowGroups(
+        footer,
+        split.startByte(),
+        split.endByte(),
+        group -> {
+          Optional<MemorySegment> workspace = filter.selectRows(group, source.getDecodingMemory());
+          if (workspace.isPresent()) {
+            boolean irregular =
+                SelectedChunk.hasVectors(columns, part)
+                    || SelectedChunk.hasIrregularLists(columns, part, group);
+            RowGroupReader reader =
+                readersByKind.computeIfAbsent(
+                    interleaved || irregular, kind -> createReader(state, decoded, kind, filter));
+            reader.readRowGroup(
+                SelectedChunk.selectChunks(file, columns, part, group, irregular),
+                group.rowCount(),
+                0,
+                workspace.get());
+            reader.flushBatch();
+          }
+        });
+    return filter.getAcceptedCount();
+  }
+
+  /** Assumes the selected length for each list. The reader checks it in the selected rows. */
+  private static void expectListLengths(
+      List<ParquetColumn> columns, ColumnSelection selection, FieldDescriptions descriptions) {
+    for (int field = 0; field < columns.size(); field++) {
+      ParquetColumn column = columns.get(field);
+      int selectedField = column.isList() ? selection.fieldNames().indexOf(column.name()) : -1;
+      if (selectedField >= 0 && selection.fieldIndexes().contains(selectedField)) {
+        descriptions.setListLength(
+            field, Collections.frequency(selection.fieldIndexes(), selectedField));
+      }
+    }
+  }
+
+  /** Only some files of a table may store its partition columns, which selects no other columns. */
+  private ColumnSelection ignorePartitionColumns(
+      ColumnSelection selection, List<SourceField> fields) {
+    TableSnapshot table = rows.table();
+    if (table == null || !table.describesPartitions()) {
+      return selection;
+    }
+    Set<String> names =
+        fields.stream().map(SourceField::name).collect(Collectors.toCollection(HashSet::new));
+    selection.fieldNames().forEach(names::remove);
+    return table.partitionsByName().keySet().containsAll(names)
+        ? selection.withFixedColumns()
+        : selection;
   }
 
   private FetchPlan planFetch(
@@ -378,8 +434,8 @@ public final class ParquetReader {
         >= 0.9 * group.chunks().stream().mapToDouble(ChunkMetadata::compressedBytes).sum();
   }
 
-  private void checkColumns(
-      ParquetFooter footer, List<SourceField> fields, ColumnSelection selection) {
+  static void checkColumns(
+      OpenFile file, ParquetFooter footer, List<SourceField> fields, ColumnSelection selection) {
     boolean hasPoints = selection.schema().getTypes().getFirst() == ColumnType.FLOAT64;
     List<Integer> idFields =
         selection

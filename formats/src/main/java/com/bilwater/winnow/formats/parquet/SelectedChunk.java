@@ -9,6 +9,7 @@ import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.parquet.format.CompressionCodec;
@@ -43,9 +44,18 @@ record SelectedChunk(
       List<ParquetColumn> columns,
       ColumnSelection selection,
       ParquetFooter.RowGroupMetadata group) {
+    return selectChunks(file, columns, selection, group, hasVectors(columns, selection));
+  }
+
+  /** As above. If {@code hasVectors}, then all lists may differ in length. */
+  static List<SelectedChunk> selectChunks(
+      OpenFile file,
+      List<ParquetColumn> columns,
+      ColumnSelection selection,
+      ParquetFooter.RowGroupMetadata group,
+      boolean hasVectors) {
     List<SelectedChunk> chunks = new ArrayList<>();
     List<Integer> fields = selection.fieldIndexes();
-    boolean hasVectors = hasVectors(columns, selection);
     int endColumn;
     for (int batchColumn = 0; batchColumn < fields.size(); batchColumn = endColumn) {
       int field = fields.get(batchColumn);
@@ -126,6 +136,20 @@ record SelectedChunk(
     return selection.expandsVectors()
         && selection.getStoredFields().stream()
             .anyMatch(field -> columns.get(field).structure() == Structure.VECTOR);
+  }
+
+  /** Returns whether the value count of a selected list shows lists of another length. */
+  static boolean hasIrregularLists(
+      List<ParquetColumn> columns,
+      ColumnSelection selection,
+      ParquetFooter.RowGroupMetadata group) {
+    return selection.getStoredFields().stream()
+        .distinct()
+        .filter(field -> columns.get(field).isList())
+        .anyMatch(
+            field ->
+                group.chunks().get(field).valueCount()
+                    != group.rowCount() * Collections.frequency(selection.fieldIndexes(), field));
   }
 
   private static ByteRange getRange(OpenFile file, ChunkMetadata chunk) {

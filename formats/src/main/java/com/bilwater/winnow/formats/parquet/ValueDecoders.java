@@ -87,12 +87,18 @@ final class ValueDecoders {
     };
   }
 
-  /** Appends to a prefix in {@code target}, if the suffix fits, and returns the total length. */
+  /**
+   * Appends to a prefix in {@code target}, as far as the suffix fits, and returns the total length.
+   */
   private static long readSuffix(
       PageInput input, byte[] target, int prefixLength, int suffixLength) {
     long length = prefixLength + Integer.toUnsignedLong(suffixLength);
     if (length <= target.length) {
       input.readBytes(target, prefixLength, suffixLength);
+    } else {
+      int storedLength = Math.max(0, target.length - prefixLength);
+      input.readBytes(target, target.length - storedLength, storedLength);
+      input.skipBytes(length - prefixLength - storedLength);
     }
     return length;
   }

@@ -149,15 +149,24 @@ final class VectorReader implements AutoCloseable {
     return new Header(type, size, indexCount, valueCount);
   }
 
-  /** Returns the size of the first of {@code maxRowCount} vectors that is not null, or else 0. */
+  /**
+   * Returns the size of the first of {@code maxRowCount} vectors that is neither null nor rejected,
+   * or else 0.
+   */
   int readFirstSize(long maxRowCount) {
     while (rowCount < maxRowCount) {
-      double size = readVector().size();
-      if (size > 0) {
-        return (int) size;
+      Header header = readVector();
+      if (header.size() > 0 && !isRejected(header)) {
+        return (int) header.size();
       }
     }
     return 0;
+  }
+
+  /** Returns whether the last vector is in a rejected row, and has been read to its end. */
+  private boolean isRejected(Header header) {
+    return split.rejectedRows().test(rowCount - 1)
+        && Math.max(header.indexCount(), header.valueCount()) <= InputLimits.MAX_DIMENSION_COUNT;
   }
 
   /** Stores the next vectors in the rows [startRow, endRow) of {@code batch}. */
@@ -167,7 +176,11 @@ final class VectorReader implements AutoCloseable {
     ValueRange[] ranges = new ValueRange[coordinates.length];
     Arrays.setAll(ranges, index -> ValueRange.forColumn(schema, chunk.batchColumn() + index));
     for (int row = startRow; row < endRow; row++) {
-      expandVector(readVector(), coordinates);
+      Header header = readVector();
+      if (isRejected(header)) {
+        continue;
+      }
+      expandVector(header, coordinates);
       for (int index = 0; index < coordinates.length; index++) {
         double value = coordinates[index];
         if (!ranges[index].containsValue(value)

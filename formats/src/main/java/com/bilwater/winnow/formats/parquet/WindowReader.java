@@ -101,12 +101,12 @@ final class WindowReader implements RowGroupReader {
   }
 
   /** Creates a reader of points. */
-  WindowReader(OpenFile file, InputSchema schema, RecordWriter writer) {
-    this.file = file;
+  WindowReader(ColumnReader.SplitState split, InputSchema schema, RecordWriter writer) {
+    this.split = split;
+    file = split.file();
     this.schema = schema;
     this.writer = writer;
     batch = new RecordBatch(schema.getTypes());
-    split = new ColumnReader.SplitState(file);
   }
 
   /** Returns a workspace with which no page of {@code chunks} is streamed or refused. */
@@ -304,6 +304,9 @@ final class WindowReader implements RowGroupReader {
           range.equals(ValueRange.FINITE)
               ? endRow
               : range.findRefusedValue(values, startRow, endRow, schema.skipsInvalidRows());
+      while (invalidRow < endRow && split.rejectedRows().test(firstRow + invalidRow - startRow)) {
+        invalidRow = range.findRefusedValue(values, invalidRow + 1, endRow, true);
+      }
       if (invalidRow < endRow) {
         throw InputErrors.createMalformed(
             chunk.describeRow(file, firstRow + invalidRow - startRow),

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,6 +30,8 @@ public record ColumnSelection(
   public static final int NOT_STORED = -1;
 
   static final int RULE_VERSION = 3;
+
+  private static final String NULL_TYPE = "only nulls";
 
   /**
    * What the selection assumes about the other rows and parts.
@@ -113,8 +116,13 @@ public record ColumnSelection(
     return fieldNames.get(field).isEmpty() ? Integer.toString(field + 1) : fieldNames.get(field);
   }
 
-  /** Returns the same columns in a part with typed {@code fields}, which may have another order. */
-  public ColumnSelection matchPart(String location, List<SourceField> fields) {
+  /**
+   * Returns the same columns in a part with typed {@code fields}, which may have another order.
+   *
+   * @param untypedFields the fields that have only nulls, and so fit any type
+   */
+  public ColumnSelection matchPart(
+      String location, List<SourceField> fields, IntPredicate untypedFields) {
     ColumnSelection part;
     try {
       part = matchNames(fields);
@@ -124,7 +132,7 @@ public record ColumnSelection(
     for (int column = 0; column < evidence.fieldTypes().size(); column++) {
       String expectedType = evidence.fieldTypes().get(column);
       String type =
-          isStored(column)
+          isStored(column) && !untypedFields.test(part.fieldIndexes.get(column))
               ? fields.get(part.fieldIndexes.get(column)).describeType()
               : expectedType;
       if (!normalizeType(type).equals(normalizeType(expectedType))) {
@@ -161,6 +169,8 @@ public record ColumnSelection(
         names.add(matches.getFirst().name());
         types.set(column, matches.getFirst().describeType());
         keys.remove(column);
+      } else if (matches.size() == 1 && types.get(column).equals(NULL_TYPE)) {
+        types.set(column, matches.getFirst().describeType());
       }
     }
     return new ColumnSelection(
@@ -174,6 +184,53 @@ public record ColumnSelection(
             false,
             evidence.idTypeInferred(),
             evidence.ruleVersion()));
+  }
+
+  /** Returns the selection that accepts any type for the optional ones of {@code untypedFields}. */
+  public ColumnSelection withUntypedOptionalColumns(IntPredicate untypedFields) {
+    return withEvidence(
+        IntStream.range(0, fieldIndexes.size())
+            .mapToObj(
+                column ->
+                    isStored(column)
+                            && schema.isOptional(column)
+                            && untypedFields.test(fieldIndexes.get(column))
+                        ? NULL_TYPE
+                        : evidence.fieldTypes().get(column))
+            .toList(),
+        evidence.columnsInferred());
+  }
+
+  /** Returns the selection for a part whose further or absent columns can have no role. */
+  public ColumnSelection withFixedColumns() {
+    return withEvidence(evidence.fieldTypes(), false);
+  }
+
+  private ColumnSelection withEvidence(List<String> fieldTypes, boolean columnsInferred) {
+    return new ColumnSelection(
+        schema,
+        fieldIndexes,
+        fieldNames,
+        partitionKeys,
+        new Evidence(
+            fieldTypes,
+            evidence.indexFields(),
+            columnsInferred,
+            evidence.idTypeInferred(),
+            evidence.ruleVersion()));
+  }
+
+  /** Returns the selection in which only the first {@code fieldCount} fields are stored. */
+  public ColumnSelection withStoredFieldCount(int fieldCount) {
+    List<Integer> indexes = new ArrayList<>(fieldIndexes);
+    Map<Integer, String> keys = new HashMap<>(partitionKeys);
+    for (int column = 0; column < indexes.size(); column++) {
+      if (indexes.get(column) >= fieldCount) {
+        keys.put(column, describeColumn(column));
+        indexes.set(column, NOT_STORED);
+      }
+    }
+    return new ColumnSelection(schema, indexes, fieldNames.subList(0, fieldCount), keys, evidence);
   }
 
   private String normalizeType(String type) {

@@ -89,6 +89,16 @@ public record InputRequest(
     return Objects.requireNonNullElse(options.columns(), List.of());
   }
 
+  /** Returns whether an option selects the column of {@code name} and 0-based {@code index}. */
+  public boolean selectsColumn(String name, int index) {
+    return Stream.concat(
+            getRequestedColumns().stream(), Stream.of(options.weightColumn(), options.idColumn()))
+        .filter(Objects::nonNull)
+        .map(String::strip)
+        .anyMatch(
+            column -> column.equalsIgnoreCase(name) || column.equals(Integer.toString(index + 1)));
+  }
+
   /** Returns whether {@code names} include the requested columns or a known pair of names. */
   public boolean isRecognizedHeader(List<String> names) {
     List<String> requested = getRequestedColumns();

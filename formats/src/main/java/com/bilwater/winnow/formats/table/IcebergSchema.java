@@ -32,14 +32,13 @@ final class IcebergSchema {
   private final Map<Integer, String> namesByFieldId = new TreeMap<>();
   private final Map<String, Long> fieldIdsByName = new HashMap<>();
   private final Set<String> omittedNames = new HashSet<>();
-  private final Set<String> namesWithDefaults = new HashSet<>();
 
   /** Reads {@code schema}, or refuses a condition that does not fit it. */
   IcebergSchema(JsonElement schema, TableFiles files, List<RowCondition> conditions) {
     addFields(schema, "");
     columns.bindConditions(files.getLocation(), conditions);
     for (TableColumns.ColumnTest test : columns.getTests()) {
-      if (namesWithDefaults.contains(test.name())) {
+      if (columns.hasDefault(test.name())) {
         throw files.createUnsupported(
             "an initial-default for the column of " + test.condition().formatOption(),
             "export it as Parquet");
@@ -51,7 +50,7 @@ final class IcebergSchema {
     for (JsonElement field : listElements(struct, "fields")) {
       String name = prefix + requireString(field, "name");
       addType(requireMember(field, "type"), requireMember(field, "id").getAsInt(), name);
-      findMember(field, "initial-default").ifPresent(_ -> namesWithDefaults.add(name));
+      findMember(field, "initial-default").ifPresent(_ -> columns.addDefault(name));
     }
   }
 

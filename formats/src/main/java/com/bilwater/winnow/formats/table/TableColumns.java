@@ -33,7 +33,17 @@ final class TableColumns {
   /** The partition columns whose value some file's directory lacks or contradicts. */
   private final Set<String> namesWithoutDirectory = new HashSet<>();
 
+  private final Set<String> namesWithDefaults = new HashSet<>();
   private long fileCount;
+
+  /** Declares that the column {@code name} has a default value in the files that omit it. */
+  void addDefault(String name) {
+    namesWithDefaults.add(name);
+  }
+
+  boolean hasDefault(String name) {
+    return namesWithDefaults.contains(name);
+  }
 
   void addColumn(String name, String type) {
     typesByName.put(name, type);
@@ -141,6 +151,7 @@ final class TableColumns {
         typesByName.keySet().stream()
             .filter(name -> getType(name).equals("double"))
             .collect(Collectors.toUnmodifiableSet()),
-        partitions);
+        partitions,
+        Set.copyOf(namesWithDefaults));
   }
 }

@@ -5,7 +5,11 @@ import com.bilwater.winnow.core.error.WinnowException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +30,7 @@ final class ParquetSummary {
 
   private static final int FILE_PATH_HEADER = 0x18;
   private static final int MAX_PATH_BYTES = 1024;
+  private static final int BUFFER_BYTES = 256 << 10;
   private static final List<String> EXTENSIONS = List.of(".parquet", ".parq", ".pq");
 
   /** A path in the data set's directory, or in KEY=VALUE directories below that. */
@@ -54,13 +59,17 @@ final class ParquetSummary {
       }
       Set<Long> partDepths =
           listedPaths.stream().map(ParquetSummary::getDepth).collect(Collectors.toSet());
-      List<String> unlistedPaths =
+      Deque<String> unlistedPaths =
           paths.stream()
               .filter(path -> !listedPaths.contains(path))
               .filter(
                   path -> PART_PATH.matcher(path).matches() || partDepths.contains(getDepth(path)))
               .sorted()
-              .toList();
+              .collect(Collectors.toCollection(ArrayDeque::new));
+      while (!unlistedPaths.isEmpty()
+          && hasOnlyFooter(tree, directory + unlistedPaths.getFirst())) {
+        unlistedPaths.removeFirst();
+      }
       if (!unlistedPaths.isEmpty()) {
         throw new WinnowException(
             ErrorCode.INPUT_AMBIGUOUS,
@@ -70,6 +79,19 @@ final class ParquetSummary {
     } catch (IOException e) {
       throw new WinnowException(
           ErrorCode.INPUT_UNREADABLE, "Cannot read %s%s: %s".formatted(directory, NAME, e), e);
+    }
+  }
+
+  /** Returns whether a part has no page, and so no row group by which a summary could list it. */
+  private static boolean hasOnlyFooter(InputTree tree, String location) throws IOException {
+    try (InputStream part = tree.openFile(location).orElseGet(InputStream::nullInputStream)) {
+      ByteBuffer bytes =
+          ByteBuffer.wrap(part.readNBytes(BUFFER_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+      // The signature, the footer's length and the signature again surround the footer.
+      int footerBytes = bytes.limit() - 3 * Integer.BYTES;
+      return footerBytes > 0
+          && bytes.limit() < BUFFER_BYTES
+          && bytes.getInt(Integer.BYTES + footerBytes) == footerBytes;
     }
   }
 
@@ -88,7 +110,7 @@ final class ParquetSummary {
   private static boolean addListedPaths(
       InputStream summary, Set<String> paths, Set<String> listedPaths) throws IOException {
     boolean listsFiles = false;
-    try (InputStream input = new BufferedInputStream(summary, 256 << 10)) {
+    try (InputStream input = new BufferedInputStream(summary, BUFFER_BYTES)) {
       for (int value = input.read();
           value >= 0 && listedPaths.size() < paths.size();
           value = input.read()) {

@@ -165,7 +165,13 @@ class SourceComparisonTest {
   private static long digestSchema(String columnName) {
     return TableSnapshot.computeSchemaDigest(
         new TableSnapshot(
-            "1", Map.of(3, columnName), Map.of(), List.of(columnName), Set.of(), Map.of()));
+            "1",
+            Map.of(3, columnName),
+            Map.of(),
+            List.of(columnName),
+            Set.of(),
+            Map.of(),
+            Set.of()));
   }
 
   private static Verdict compareThreeHolders(
