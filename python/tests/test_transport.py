@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from winnow.transport import RequestBody, TransientError, Transport, _ClusterTlsContext
+from winnow import WinnowError
+from winnow.transport import RequestBody, RequestPendingError, RetrySchedule, TransientError, Transport, _ClusterTlsContext
 
 
 class TransportTest(unittest.TestCase):
@@ -26,6 +27,15 @@ class TransportTest(unittest.TestCase):
             with self.subTest(host), socket.socket() as plain_socket:
                 with context.wrap_socket(plain_socket, server_hostname=host) as tls_socket:
                     self.assertEqual(tls_socket.server_hostname, expected_name)
+
+    def test_restarts_the_retry_timeout_until_pending_work_fails(self) -> None:
+        schedule = RetrySchedule(120)
+        with mock.patch("winnow.transport.time") as clock:
+            clock.monotonic.side_effect = [0, 500, 1000, 1001, 1500]
+            for error_type in (TransientError, RequestPendingError, RequestPendingError, TransientError):
+                schedule.await_retry(error_type("listing"))
+            with self.assertRaisesRegex(WinnowError, "CLUSTER_UNAVAILABLE"):
+                schedule.await_retry(RequestPendingError("listing"))
 
     def test_serves_a_waiting_upload_before_the_next_chunk_of_a_running_one(self) -> None:
         with mock.patch("winnow.transport.MAX_CONCURRENT_UPLOADS", 1):

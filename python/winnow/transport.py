@@ -41,6 +41,10 @@ class TokenRejectedError(TransientError):
     """Status 401. It may be retried, because the node's own credentials may be outdated."""
 
 
+class RequestPendingError(TransientError):
+    """The cluster is still working on the request, and a retry joins that work."""
+
+
 class LocalInputError(WinnowError):
     """A failure of the client's own input file, which no retry of an upload overcomes."""
 
@@ -65,6 +69,8 @@ class RetrySchedule:
         self._retry_timeout = retry_timeout
         self._deadline: float | None = None
         self._last_reply: TransientError | None = None
+        # Until then a pending reply restarts the retry timeout. Slow work may fail every time.
+        self._pending_work_failed = False
 
     def require_accepted_token(self) -> None:
         """Raises UNAUTHENTICATED if the last node that replied rejected the token."""
@@ -77,9 +83,11 @@ class RetrySchedule:
             self._deadline += max(0.0, transfer_seconds)
 
     def await_retry(self, error: TransientError) -> None:
+        pending = isinstance(error, RequestPendingError)
         if not isinstance(error.__cause__, NETWORK_ERRORS):
+            self._pending_work_failed |= isinstance(self._last_reply, RequestPendingError) and not pending
             self._last_reply = error
-        if self._deadline is None:
+        if self._deadline is None or (pending and not self._pending_work_failed):
             self._deadline = time.monotonic() + self._retry_timeout
         elif time.monotonic() >= self._deadline:
             self.require_accepted_token()
@@ -323,4 +331,4 @@ def _check_status(url: str, response: http.client.HTTPResponse) -> None:
         raise TokenRejectedError(message)
     if response.status // 100 == 4 and response.status not in (408, 429):
         raise WinnowError(code, message)
-    raise TransientError(message)
+    raise (RequestPendingError if response.headers["Winnow-Pending"] else TransientError)(message)

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats;
 
+import com.bilwater.winnow.stores.source.MetadataStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -69,6 +70,23 @@ class S3ListingFaultTest {
       assertThat(refusal.getCode()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
       assertThat(timesByKey).containsKey(TEMPORARY_KEY);
     }
+  }
+
+  @Test
+  void reportsEachAnsweredRequestAsProgress() {
+    commitExport();
+    AtomicInteger progressCount = new AtomicInteger();
+
+    ScopedValue.where(InputStore.PROGRESS_LISTENER, progressCount::incrementAndGet)
+        .run(
+            () -> {
+              MetadataStore metadata = store.getMetadataStore("s3://bucket/pings");
+              assertThat(metadata.findFile("s3://bucket/pings/part-0")).isPresent();
+              assertThat(progressCount).hasValue(1);
+              assertThat(store.listFiles("s3://bucket/pings")).hasSize(2);
+            });
+
+    assertThat(progressCount).hasValueGreaterThan(2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.client.http;
 
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -85,7 +86,9 @@ public final class HttpTransport {
     if (statusCode / 100 == 4 && statusCode != 408 && statusCode != 429) {
       throw new WinnowException(reason);
     }
-    throw new IOException(reason.message());
+    throw connection.getHeaderField(ApiHeaders.PENDING) == null
+        ? new IOException(reason.message())
+        : new RequestPendingException(reason.message());
   }
 
   private static Reason readReason(HttpURLConnection connection) throws IOException {

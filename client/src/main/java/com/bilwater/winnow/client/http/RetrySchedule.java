@@ -24,6 +24,10 @@ public final class RetrySchedule {
   private long firstFailureNanos;
   private int failureCount;
   private @Nullable IOException lastReply;
+
+  /** Until then a pending reply restarts the retry timeout. Slow work may fail every time. */
+  private boolean pendingWorkFailed;
+
   private int timeoutMillis = INITIAL_TIMEOUT_MILLIS;
 
   public int getTimeoutMillis() {
@@ -38,10 +42,12 @@ public final class RetrySchedule {
         failure instanceof SocketException
             || failure instanceof SocketTimeoutException
             || failure instanceof UnknownHostException;
+    boolean pending = failure instanceof RequestPendingException;
     if (!unreachable) {
+      pendingWorkFailed |= lastReply instanceof RequestPendingException && !pending;
       lastReply = failure;
     }
-    if (failureCount == 0) {
+    if (failureCount == 0 || (pending && !pendingWorkFailed)) {
       firstFailureNanos = System.nanoTime();
     } else if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()) {
       requireAcceptedToken();

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Sends requests to coordinators that reject the token. */
 @Timeout(120)
 class CoordinatorConnectionTest {
+  private static final int PENDING_STATUS = 503;
   private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
 
   @TempDir Path directory;
@@ -65,6 +66,20 @@ class CoordinatorConnectionTest {
     sendRequest(connection);
     assertThatThrownBy(() -> sendRequest(connection))
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void restartsTheRetryTimeoutUntilPendingWorkFails() throws Exception {
+    CoordinatorConnection connection =
+        createConnection(
+            Duration.ZERO,
+            startServer(500, PENDING_STATUS, PENDING_STATUS, 200, PENDING_STATUS, 500));
+
+    sendRequest(connection);
+
+    assertThatThrownBy(() -> sendRequest(connection))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CLUSTER_UNAVAILABLE);
+    assertThat(sentStatuses).hasSize(6);
   }
 
   @Test
@@ -141,6 +156,9 @@ class CoordinatorConnectionTest {
               sentStatuses.add(status);
               if (version != null) {
                 exchange.getResponseHeaders().set(ApiHeaders.VERSION, version);
+              }
+              if (status == PENDING_STATUS) {
+                exchange.getResponseHeaders().set(ApiHeaders.PENDING, "true");
               }
               exchange.sendResponseHeaders(status, 0);
               exchange.close();

@@ -8,6 +8,9 @@ public final class ApiHeaders {
    */
   public static final String NODE_SCHEME = "Winnow-Node-Scheme";
 
+  /** Marks a status 503 for a request on which the cluster is still working, and a retry joins. */
+  public static final String PENDING = "Winnow-Pending";
+
   /** The node's release, such as {@code 5.0.0}. Releases before 4.0.0 do not send it. */
   public static final String VERSION = "Winnow-Version";
 

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.stores.s3;
 
+import com.bilwater.winnow.stores.source.InputStore;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.HttpResponses;
@@ -56,6 +57,9 @@ final class S3Client {
   private final String bucket;
   private final Map<String, String> regionsByBucket;
 
+  /** That of the creating thread, because scans and reads send their requests from others. */
+  private final Runnable progressListener = InputStore.PROGRESS_LISTENER.orElse(() -> {});
+
   /** Sends a request and reads from its response; an {@link IOException} is transient. */
   interface Attempt<T> {
     T run() throws IOException;
@@ -91,7 +95,9 @@ final class S3Client {
     long backoffMillis = MIN_BACKOFF_MILLIS;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return attempt.run();
+        T result = attempt.run();
+        progressListener.run();
+        return result;
       } catch (IOException e) {
         if (attemptCount == settings.maxAttemptCount()
             || runtime.getTimeNanos() - startNanos > RETRY_TIMEOUT.toNanos()

@@ -9,6 +9,9 @@ import java.util.List;
 
 /** A file system or object store that holds inputs. Thread-safe. */
 public interface InputStore extends ByteSourceOpener, ExportStore {
+  /** Where a caller binds it, it runs while a slow call keeps making lookups, on any thread. */
+  ScopedValue<Runnable> PROGRESS_LISTENER = ScopedValue.newInstance();
+
   /** Returns the store's lookups for the table at {@code location}, or refuses the location. */
   default MetadataStore getMetadataStore(String location) {
     throw InputErrors.createInvalidParameter(

@@ -71,6 +71,13 @@ final class AttachmentCheck {
   /** Covers the delay of a worker's reply, which makes its files appear that much newer. */
   private static final long CHANGE_TIME_TOLERANCE_MILLIS = 1000;
 
+  /** The reply to a retry whose check has outlasted the retry's timeout too. */
+  static final Reason RUNNING_CHECK =
+      new Reason(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          "The input of the job with this request id is still being listed; retry with the same"
+              + " submission_id");
+
   /** What the check needs of one submission, without its lists of files. */
   record Attachment(
       long jobId,
@@ -135,6 +142,10 @@ final class AttachmentCheck {
     if (!timeout.isPositive()) {
       return Optional.of(describePendingListing(attachment.jobId()));
     }
+    Reason timeoutReason =
+        pendingChecks.containsKey(attachment)
+            ? RUNNING_CHECK
+            : describePendingListing(attachment.jobId());
     CompletableFuture<Optional<Reason>> check =
         pendingChecks.computeIfAbsent(
             attachment,
@@ -142,8 +153,7 @@ final class AttachmentCheck {
                 CompletableFuture.supplyAsync(
                     () -> findRefusal(attachment), runtime::startVirtualThread));
     var _ = check.whenComplete((_, _) -> pendingChecks.remove(attachment, check));
-    return waitForValue(check, timeout)
-        .orElseGet(() -> Optional.of(describePendingListing(attachment.jobId())));
+    return waitForValue(check, timeout).orElse(Optional.of(timeoutReason));
   }
 
   private static Reason describePendingListing(long jobId) {
@@ -391,8 +401,11 @@ final class AttachmentCheck {
   /** Returns the replies of some workers, up to the first digest. */
   private List<Message> digestSharedInput(String location, FileSelection selection) {
     List<Message> replies = new ArrayList<>();
+    Message request = new TaskMessage.DigestInput(location, false, selection);
     for (WorkerEntry worker : sampleWorkers()) {
-      replies.add(digestInput(worker, new TaskMessage.DigestInput(location, false, selection)));
+      // The listing of a long history may outlast any fixed timeout.
+      Duration timeout = LISTING_TIMEOUT.multipliedBy(1L << replies.size());
+      replies.add(callWorker(worker.getProcess(), request, timeout));
       if (replies.getLast() instanceof TaskMessage.InputDigest) {
         break;
       }
@@ -428,7 +441,7 @@ final class AttachmentCheck {
         workers,
         MAX_CONCURRENT_CALLS,
         worker -> {
-          Message reply = digestInput(worker, request);
+          Message reply = callWorker(worker.getProcess(), request, LISTING_TIMEOUT);
           SourceIdentity.Listing lostListing = lostListingsByWorkerId.get(worker.getId());
           Map<String, DiskParts> currentDisks =
               reply instanceof TaskMessage.InputDigest current ? current.partsByDisk() : Map.of();
@@ -462,10 +475,6 @@ final class AttachmentCheck {
             leader.getCatalog().getWorkers().getEntries().stream()
                 .filter(worker -> worker.getState() != WorkerInfo.State.REMOVED)
                 .toList());
-  }
-
-  private Message digestInput(WorkerEntry worker, TaskMessage.DigestInput request) {
-    return callWorker(worker.getProcess(), request, LISTING_TIMEOUT);
   }
 
   /** Abandons the call once the process is declared down. */

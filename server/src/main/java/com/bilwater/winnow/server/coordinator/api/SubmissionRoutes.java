@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.api;
 
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
@@ -67,6 +68,9 @@ final class SubmissionRoutes {
             this::commitSubmission);
     // The request's heap is released by now, because a listing may be slow.
     Outcome outcome = checkAttachment(job, AttachmentCheck.REPLY_TIMEOUT);
+    if (AttachmentCheck.RUNNING_CHECK.equals(outcome.error())) {
+      call.setHeader(ApiHeaders.PENDING, "true");
+    }
     if (outcome.error() != null) {
       throw new WinnowException(outcome.error());
     }

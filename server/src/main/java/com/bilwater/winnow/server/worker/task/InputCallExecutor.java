@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.task;
 
+import com.bilwater.winnow.stores.source.InputStore;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.FileLookup;
@@ -34,9 +35,6 @@ public final class InputCallExecutor implements AutoCloseable {
 
   /** The read buffers are in the worker's reserve, which grows with its heap. */
   private static final int HEAP_BYTES_PER_READ_BUFFER_BYTE = 20;
-
-  /** Where a caller binds it, it runs on that thread while a slow call keeps making lookups. */
-  static final ScopedValue<Runnable> PROGRESS_LISTENER = ScopedValue.newInstance();
 
   /** The calls of requests that may run beside those of the tasks. */
   private static final int REQUEST_CALL_COUNT = 8;
@@ -215,7 +213,7 @@ public final class InputCallExecutor implements AutoCloseable {
           stalledPollCount = stalled ? stalledPollCount + 1 : 0;
           // The lookups before the first poll may only have led to a hung mount.
           if (polled && currentLookupCount != lastLookupCount) {
-            PROGRESS_LISTENER.orElse(() -> {}).run();
+            InputStore.PROGRESS_LISTENER.orElse(() -> {}).run();
           }
           polled = true;
           lastTicks = ticks;

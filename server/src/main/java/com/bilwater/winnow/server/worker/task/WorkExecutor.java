@@ -169,7 +169,7 @@ public final class WorkExecutor implements AttemptExecutor {
                   context.getAttempt().bufferedRecords())
               .executeOperation(work.operation());
       case TaskWork.ListInput work ->
-          ScopedValue.where(InputCallExecutor.PROGRESS_LISTENER, context::countProgress)
+          ScopedValue.where(InputStore.PROGRESS_LISTENER, context::countProgress)
               .call(() -> lister.listInput(work, context::isOtherJobQueued));
       case TaskWork.ChecksumSplits work ->
           new ChecksumTask(context, opener, memory).checksumSplits(work);

@@ -165,7 +165,7 @@ class InputListerTest {
         };
 
     boolean reported =
-        ScopedValue.where(InputCallExecutor.PROGRESS_LISTENER, () -> progress.complete(true))
+        ScopedValue.where(InputStore.PROGRESS_LISTENER, () -> progress.complete(true))
             .call(() -> calls.runCall(directory.toString(), slowListing));
 
     assertThat(reported).isTrue();
