@@ -1,5 +1,7 @@
 package com.bilwater.winnow.formats;
 
+import com.bilwater.winnow.core.input.MarkerRequirement;
+import com.bilwater.winnow.formats.table.TableWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +72,32 @@ class TableStoreTest {
       Files.copy(file, copy);
     }
     return directory.resolve(name);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "delta, 4, 5",
+    "iceberg-hadoop, 4111017272023809314, 7",
+    ICEBERG + ", 6613141995417393137, 7"
+  })
+  void awaitsASnapshotInsteadOfAMarker(String name, String existingId, String absentId) {
+    for (String location : List.of(TABLES + "/" + name, "s3://bucket/" + name)) {
+      MarkerRequirement existing = new MarkerRequirement(true, null, existingId);
+      MarkerRequirement absent = new MarkerRequirement(true, null, absentId);
+      TableStore store = new TableStore(STORE, FileSelection.ALL.withSnapshot(existingId));
+
+      assertThat(TableWait.readMarker(STORE, location, existing).version()).isEqualTo(existingId);
+      assertThat(TableWait.listExport(store, location, Long.MAX_VALUE, existing).files())
+          .isEqualTo(store.listFiles(location));
+      MemoryInput.assertRefused(
+          () -> TableWait.readMarker(STORE, location, absent),
+          ErrorCode.INPUT_NOT_READY,
+          "snapshot " + absentId);
+      MemoryInput.assertRefused(
+          () -> TableWait.readMarker(STORE, location, new MarkerRequirement(true, null)),
+          ErrorCode.INPUT_NOT_READY,
+          "--snapshot");
+    }
   }
 
   private static InputOptions createOptions(@Nullable String snapshot, String... conditions) {

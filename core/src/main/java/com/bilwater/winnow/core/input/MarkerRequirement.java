@@ -8,11 +8,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waiting whether the job waits for its input
  * @param inputVersion the token of the required seal, or null
+ * @param snapshotId the snapshot of a table that ends the wait instead of a marker, or null
  */
-public record MarkerRequirement(boolean waiting, @Nullable String inputVersion) {
+public record MarkerRequirement(
+    boolean waiting, @Nullable String inputVersion, @Nullable String snapshotId) {
+  public MarkerRequirement(boolean waiting, @Nullable String inputVersion) {
+    this(waiting, inputVersion, null);
+  }
+
   /** Returns the requirement on the main input of {@code spec}. */
   public static MarkerRequirement fromSpec(JobSpec spec) {
-    return new MarkerRequirement(spec.waitForInputSeconds() != null, spec.inputVersion());
+    boolean waiting = spec.waitForInputSeconds() != null;
+    return new MarkerRequirement(
+        waiting,
+        spec.inputVersion(),
+        waiting && spec.inputVersion() == null ? spec.inputOptions().snapshot() : null);
   }
 
   /** If false, a listing only reports a marker that exists. */

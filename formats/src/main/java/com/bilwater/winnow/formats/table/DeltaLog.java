@@ -131,6 +131,13 @@ final class DeltaLog {
     return Optional.of(log.getSchema().createSnapshot(version));
   }
 
+  /** Returns whether the input has a Delta log that has reached {@code version}. */
+  static boolean hasVersion(TableFiles files, long version) {
+    DeltaLog log = new DeltaLog(files);
+    log.listLog(version);
+    return version >= 0 && version <= log.latestVersion;
+  }
+
   private DeltaSchema getSchema() {
     return Objects.requireNonNull(schema);
   }

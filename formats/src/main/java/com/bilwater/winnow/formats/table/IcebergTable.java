@@ -78,14 +78,29 @@ final class IcebergTable {
     // A snapshot is immutable, so every metadata file that lists it gives the same data files.
     for (String candidate : versions.listCandidates()) {
       IcebergTable table = new IcebergTable(files, candidate);
-      if (table
-          .findElement("snapshots", "snapshot-id", id.split(SCHEMA_SEPARATOR, 2)[0])
-          .isPresent()) {
+      if (table.containsSnapshot(id)) {
         return Optional.of(table.readFiles(selection));
       }
     }
     throw InputErrors.createInvalidParameter(
         "%s has no snapshot %s in its latest metadata files".formatted(files.getLocation(), id));
+  }
+
+  /** Returns whether {@link #readSnapshot} finds the snapshot {@code id}. Reads no manifest. */
+  static boolean hasSnapshot(TableFiles files, String id) {
+    List<String> candidates;
+    if (TableFormats.ICEBERG_METADATA_SUFFIX.matcher(files.getLocation()).find()) {
+      candidates = files.hasFile(files.getLocation()) ? List.of(files.getLocation()) : List.of();
+    } else {
+      IcebergVersions versions = new IcebergVersions(files);
+      String current = versions.isEmpty() ? null : versions.findCurrentFile();
+      candidates = current == null ? versions.listCandidates() : List.of(current);
+    }
+    return candidates.stream().anyMatch(file -> new IcebergTable(files, file).containsSnapshot(id));
+  }
+
+  private boolean containsSnapshot(String id) {
+    return findElement("snapshots", "snapshot-id", id.split(SCHEMA_SEPARATOR, 2)[0]).isPresent();
   }
 
   @FunctionalInterface

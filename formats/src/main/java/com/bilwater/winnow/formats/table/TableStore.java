@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.table;
 
+import com.bilwater.winnow.stores.source.MetadataStore;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
@@ -106,6 +107,11 @@ public final class TableStore implements InputStore {
   @Override
   public MarkerFile requireMarker(String location, boolean partsCompared) {
     return store.requireMarker(location, partsCompared);
+  }
+
+  @Override
+  public MetadataStore getMetadataStore(String location) {
+    return store.getMetadataStore(location);
   }
 
   @Override

@@ -146,12 +146,7 @@ class SealedInputIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A job on a table without a snapshot gets the batch's --input-version, which requires a"
-              + " seal",
-      withExceptions = AssertionError.class)
-  void runsAJobOnATableWithoutASnapshotInABatchWithAnInputVersion() throws Exception {
+  void namesTheRemedyForATableWithoutASnapshotInABatchWithAnInputVersion() throws Exception {
     writeFile(
         "latest.json",
         """
@@ -160,7 +155,46 @@ class SealedInputIT {
             .formatted(
                 CommandRunner.REPOSITORY.resolve("formats/src/test/resources/tables/delta")));
 
-    runWinnow(0, "batch latest.json --output latest-results --input-version 9");
+    assertThat(
+            runWinnow(
+                ExitStatus.REFUSED, "batch latest.json --output latest-results --input-version 9"))
+        .contains("INPUT_INCOMPLETE", "is a table", "give the job a snapshot");
+  }
+
+  private static void commitVersion(String table, int version, String row) throws IOException {
+    String part = "source,target\n" + row + "\n";
+    writeFile("%s/%d.csv".formatted(table, version), part);
+    writeFile(
+        table + "/_delta_log/.commit",
+        """
+        {"protocol": {"minReaderVersion": 1}}
+        {"metaData": {"schemaString": "{\\"fields\\": []}"}}
+        {"add": {"path": "%d.csv", "size": %d}}
+        """
+            .formatted(version, part.length()));
+    Path log = directory.resolve(table + "/_delta_log");
+    Files.move(log.resolve(".commit"), log.resolve("%020d.json".formatted(version)));
+  }
+
+  @Test
+  void awaitsTheSnapshotOfATableOrElseItsMarker() throws Exception {
+    String run = "run msf --input awaited --output awaited.csv --name awaited --wait-for-input ";
+    commitVersion("awaited", 0, "1,2");
+
+    Execution snapshotJob = startWinnow(run + "5m --snapshot 1");
+    CommandRunner.waitUntil(() -> snapshotJob.readStderr().contains("snapshot 1 of the table"));
+    commitVersion("awaited", 1, "2,3");
+    snapshotJob.expectExit(0);
+    assertThat(Files.readAllLines(directory.resolve("awaited.csv"))).hasSize(3);
+
+    assertThat(runWinnow(ExitStatus.REFUSED, run + "1s")).contains("is a table", "--snapshot");
+    Execution markerJob = startWinnow(run + "5m");
+    CommandRunner.waitUntil(() -> markerJob.readStderr().contains("is a table"));
+    writeFile("awaited/_SUCCESS", "");
+    markerJob.expectExit(0);
+
+    // That job has consumed the marker.
+    runWinnow(0, run + "1s --snapshot 0");
   }
 
   private static void assertRefused(Execution night, String expectedText) throws Exception {

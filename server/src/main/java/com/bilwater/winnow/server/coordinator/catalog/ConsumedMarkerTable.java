@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -132,7 +133,7 @@ public final class ConsumedMarkerTable {
 
   private @Nullable String describeConsumption(
       long jobId, long submissionMillis, String requestId, JobSpec spec, MarkerSet markers) {
-    if (spec.waitForInputSeconds() == null || spec.reuseInput()) {
+    if (spec.waitForInputSeconds() == null || spec.reuseInput() || MarkerRequirement.fromSpec(spec).snapshotId() != null) {
       return null;
     }
     long inputHash = hashInput(spec);

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.input;
 
+import com.bilwater.winnow.formats.table.TableWait;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
@@ -24,8 +25,10 @@ public final class MarkerChecker {
       return new Message.Unreachable(true);
     }
     try {
-      ExportLister lister = new ExportLister(inputs, request.location(), request.requirement());
-      return new TaskMessage.MarkerReport(calls.runCall(request.location(), lister::readMarker));
+      return new TaskMessage.MarkerReport(
+          calls.runCall(
+              request.location(),
+              () -> TableWait.readMarker(inputs, request.location(), request.requirement())));
     } finally {
       pendingJobIds.remove(request.jobId());
     }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.task;
 
+import com.bilwater.winnow.formats.table.TableWait;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -222,7 +223,7 @@ final class InputLister {
         ScopedValue.where(TableFormats.RELOAD, work.reload())
             .call(
                 () ->
-                    ExportLister.listExport(
+                    TableWait.listExport(
                         tables, work.location(), maxListingBytes, work.requirement()));
     List<InputFile> files = changeTimeReader.apply(export.files());
     if (work.changeTimeSum() != null
