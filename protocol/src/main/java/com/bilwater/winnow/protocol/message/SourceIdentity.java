@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param partNameSum for parts on the workers' disks, the sum of the hashes of their names, without
  *     copies, and once more with their sizes and versions if they are distinct; 0 before release
  *     5.0.0
+ * @param selectedDigest for a shared input with {@code --where} that is no table, the files of the
+ *     selected partitions; null otherwise, and before release 5.0.0
  */
 public record SourceIdentity(
     List<Listing> listings,
@@ -24,13 +26,23 @@ public record SourceIdentity(
     int minCopyCount,
     Set<String> skippedWorkerIds,
     long schemaDigest,
-    long partNameSum) {
+    long partNameSum,
+    @Nullable FileSetDigest selectedDigest) {
   /** Bounds the {@link Listing#partNameHashes} that the catalog keeps for one input. */
   public static final int MAX_HASHED_PART_COUNT = 8192;
 
   public SourceIdentity(
       List<Listing> listings, boolean uploaded, int minCopyCount, Set<String> skippedWorkerIds) {
     this(listings, uploaded, minCopyCount, skippedWorkerIds, 0, 0);
+  }
+
+  public SourceIdentity(
+      List<Listing> listings, boolean uploaded, int minCopyCount, Set<String> skippedWorkerIds, long schemaDigest, long partNameSum) {
+    this(listings, uploaded, minCopyCount, skippedWorkerIds, schemaDigest, partNameSum, null);
+  }
+
+  public SourceIdentity withSelectedDigest(FileSetDigest digest) {
+    return new SourceIdentity(listings, uploaded, minCopyCount, skippedWorkerIds, schemaDigest, partNameSum, digest);
   }
 
   /**

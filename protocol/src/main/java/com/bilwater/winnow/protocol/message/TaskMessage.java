@@ -118,16 +118,18 @@ public sealed interface TaskMessage extends Message {
    *     time of day, it does not depend on the worker's clock being right
    * @param schemaDigest see {@link SourceIdentity#schemaDigest}
    * @param partsByDisk empty unless part keys were required
+   * @param selectedDigest see {@link SourceIdentity#selectedDigest}
    */
   record InputDigest(
       FileSetDigest digest,
       long[] partKeys,
       long ageMillis,
       long schemaDigest,
-      Map<String, DiskParts> partsByDisk)
+      Map<String, DiskParts> partsByDisk,
+      @Nullable FileSetDigest selectedDigest)
       implements TaskMessage {
     public InputDigest(FileSetDigest digest, long[] partKeys, long ageMillis, long schemaDigest) {
-      this(digest, partKeys, ageMillis, schemaDigest, Map.of());
+      this(digest, partKeys, ageMillis, schemaDigest, Map.of(), null);
     }
   }
 

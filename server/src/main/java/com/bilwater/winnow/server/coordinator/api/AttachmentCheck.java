@@ -361,11 +361,21 @@ final class AttachmentCheck {
     }
     FileSetDigest offer = attachment.getOffer(name);
     FileSetDigest digest = recorded == null ? null : recorded.listings().getFirst().digest();
-    // A client that sees more files than it may offer sends only their sum.
-    long offeredSum = Objects.requireNonNullElse(offer.changeTimeSum(), 0L);
+    FileSelection selection = main ? spec.inputOptions().parseSelection() : FileSelection.ALL;
+    if (recorded != null
+        && recorded.selectedDigest() != null
+        && !matchesOffer(recorded.listings().getFirst().digest(), offer)) {
+      // An offer has every partition, so a worker that sees the same files selects from them.
+      List<Message> replies = digestSharedInput(location, selection);
+      if (!replies.isEmpty()
+          && replies.getLast() instanceof TaskMessage.InputDigest current
+          && matchesOffer(current.digest(), offer)) {
+        return SourceComparison.compareSharedListing(recorded, current);
+      }
+    }
     if (offer.fileCount() > 0) {
       return SourceComparison.compareFiles(digest, offer);
-    } else if (digest != null && offeredSum != 0 && !digest.matchesChangeTimes(offer)) {
+    } else if (digest != null && !matchesOffer(digest, offer)) {
       return SourceComparison.ofChange("the client's files have other change times");
     }
     boolean localPath = !location.contains("://");
@@ -378,8 +388,14 @@ final class AttachmentCheck {
         return SourceComparison.ofChange("the client has only a part of the job's inputs");
       }
     }
-    FileSelection selection = main ? spec.inputOptions().parseSelection() : FileSelection.ALL;
     return compareSharedInput(location, selection, recorded, localPath);
+  }
+
+  /** A client that sees more files than it may offer sends only their sum, which is 0 for none. */
+  private static boolean matchesOffer(FileSetDigest digest, FileSetDigest offer) {
+    return offer.fileCount() > 0
+        ? digest.matchesFiles(offer)
+        : Objects.equals(offer.changeTimeSum(), 0L) || digest.matchesChangeTimes(offer);
   }
 
   private SourceComparison compareSharedInput(

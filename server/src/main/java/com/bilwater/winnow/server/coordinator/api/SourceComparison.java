@@ -126,6 +126,10 @@ record SourceComparison(Verdict verdict, String detail) {
     if (recorded == null) {
       return compareReply(null, current);
     }
+    FileSetDigest selected = current.selectedDigest();
+    if (recorded.selectedDigest() != null && selected != null) {
+      return selected.fileCount() == 0 ? GONE : compareFiles(recorded.selectedDigest(), selected);
+    }
     SourceComparison files = compareReply(recorded.listings().getFirst().digest(), current);
     if (files.verdict != Verdict.UNCHANGED || recorded.schemaDigest() == current.schemaDigest()) {
       return files;

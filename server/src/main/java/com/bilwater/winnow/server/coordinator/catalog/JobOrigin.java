@@ -67,7 +67,8 @@ public record JobOrigin(
         source.minCopyCount(),
         source.skippedWorkerIds(),
         source.schemaDigest(),
-        source.partNameSum());
+        source.partNameSum(),
+ source.selectedDigest());
   }
 
   JobOrigin withSources(DriverMessage.@Nullable ListedSources sources) {

@@ -45,11 +45,17 @@ public final class SourceIdentifier {
           FileSetDigest.ofOffer(sources.getFiles(), offeredChangeTimeSum), true, 0);
     }
     SourceIdentity identity = loader.getLocator().findWorkerPartIdentity();
-    return identity != null
-        ? identity
-        : SourceIdentity.ofSingleListing(
+    if (identity != null) {
+      return identity;
+    }
+    SourceIdentity shared =
+        SourceIdentity.ofSingleListing(
             FileSetDigest.ofFiles(sources.getFiles()),
             false,
             TableSnapshot.computeSchemaDigest(loader.getLocator().getTable()));
+    return loader.getLocator().getTable() != null
+            || loader.getLocator().getSelection().conditions().isEmpty()
+        ? shared
+        : shared.withSelectedDigest(FileSetDigest.ofFiles(loader.getSources().getFiles()));
   }
 }

@@ -1,5 +1,8 @@
 package com.bilwater.winnow.server.worker.task;
 
+import org.jspecify.annotations.Nullable;
+import com.bilwater.winnow.formats.schema.RowSelection;
+import java.util.Map;
 import com.bilwater.winnow.formats.table.TableWait;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -90,11 +93,14 @@ final class InputLister {
           List<InputFile> files = tables.listFiles(request.location(), maxBytes);
           long schemaDigest = TableSnapshot.computeSchemaDigest(tables.getSnapshot());
           if (!request.partKeysRequired()) {
+            List<InputFile> timedFiles = addChangeTimes(files);
             return new TaskMessage.InputDigest(
-                FileSetDigest.ofFiles(addChangeTimes(files)),
+                FileSetDigest.ofFiles(timedFiles),
                 new long[0],
                 NodeRuntime.getCurrent().getWallTimeMillis(),
-                schemaDigest);
+                schemaDigest,
+                Map.of(),
+                tables.getSnapshot() == null ? digestSelectedFiles(request, timedFiles) : null);
           }
           long changeMillis = ChangeTimes.findLatestMillis(files);
           DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().identity());
@@ -103,8 +109,26 @@ final class InputLister {
               files.stream().mapToLong(FileSetDigest::computePartKey).toArray(),
               NodeRuntime.getCurrent().getWallTimeMillis() - changeMillis,
               schemaDigest,
-              collector.getPartsByDisk());
+              collector.getPartsByDisk(),
+              null);
         });
+  }
+
+  private static @Nullable FileSetDigest digestSelectedFiles(
+      TaskMessage.DigestInput request, List<InputFile> files) {
+    if (request.selection().conditions().isEmpty()) {
+      return null;
+    }
+    try {
+      return FileSetDigest.ofFiles(
+          RowSelection.prunePartitions(
+              request.location(), files, file -> file, request.selection()));
+    } catch (WinnowException failure) {
+      if (failure.getCode() != ErrorCode.INPUT_INCOMPLETE) {
+        throw failure;
+      }
+      return FileSetDigest.EMPTY;
+    }
   }
 
   /** Passes {@code listing} its limit: first the small one, and then {@code maxListingBytes}. */
