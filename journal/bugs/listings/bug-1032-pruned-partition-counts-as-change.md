@@ -10,4 +10,4 @@
 
 **Still open** for uploads and `worker://` inputs, where the refusal loses nothing. An offer has one sum of the change times of all files, and without it a part that was rewritten with the same size and modification time would attach to a stale result. The listings of worker parts are also the evidence for lost disks, which needs every part.
 
-**Tests.** `ResubmissionIT.ignoresAnExcludedPartitionOfASharedInput`. `ignoresAnExcludedPartitionOfAnUnsharedInput` is expected to fail.
+**Tests.** `ExcludedPartitionIT.ignoresAnExcludedPartitionOfASharedInput`. `ignoresAnExcludedPartitionOfAnUpload` and `ignoresAnExcludedPartitionOfWorkerParts` are expected to fail.

@@ -1,12 +1,12 @@
 package com.bilwater.winnow.formats;
 
-import com.bilwater.winnow.stores.source.MetadataStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.stores.InputStores;
 import com.bilwater.winnow.stores.source.InputStore;
+import com.bilwater.winnow.stores.source.MetadataStore;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;

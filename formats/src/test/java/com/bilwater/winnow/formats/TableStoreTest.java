@@ -1,15 +1,15 @@
 package com.bilwater.winnow.formats;
 
-import com.bilwater.winnow.core.input.MarkerRequirement;
-import com.bilwater.winnow.formats.table.TableWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.table.TableStore;
+import com.bilwater.winnow.formats.table.TableWait;
 import com.bilwater.winnow.stores.InputStores;
 import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.InputTree;

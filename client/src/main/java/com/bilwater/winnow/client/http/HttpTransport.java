@@ -1,12 +1,12 @@
 package com.bilwater.winnow.client.http;
 
-import com.bilwater.winnow.protocol.api.ApiHeaders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.HttpResponses;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.google.gson.JsonParseException;

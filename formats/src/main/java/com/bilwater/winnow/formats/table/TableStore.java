@@ -1,6 +1,5 @@
 package com.bilwater.winnow.formats.table;
 
-import com.bilwater.winnow.stores.source.MetadataStore;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
@@ -14,6 +13,7 @@ import com.bilwater.winnow.stores.listing.TableInputException;
 import com.bilwater.winnow.stores.source.ByteSource;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
+import com.bilwater.winnow.stores.source.MetadataStore;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
 import java.util.List;

@@ -37,12 +37,18 @@ public record SourceIdentity(
   }
 
   public SourceIdentity(
-      List<Listing> listings, boolean uploaded, int minCopyCount, Set<String> skippedWorkerIds, long schemaDigest, long partNameSum) {
+      List<Listing> listings,
+      boolean uploaded,
+      int minCopyCount,
+      Set<String> skippedWorkerIds,
+      long schemaDigest,
+      long partNameSum) {
     this(listings, uploaded, minCopyCount, skippedWorkerIds, schemaDigest, partNameSum, null);
   }
 
   public SourceIdentity withSelectedDigest(FileSetDigest digest) {
-    return new SourceIdentity(listings, uploaded, minCopyCount, skippedWorkerIds, schemaDigest, partNameSum, digest);
+    return new SourceIdentity(
+        listings, uploaded, minCopyCount, skippedWorkerIds, schemaDigest, partNameSum, digest);
   }
 
   /**

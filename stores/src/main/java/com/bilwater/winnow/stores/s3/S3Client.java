@@ -1,10 +1,10 @@
 package com.bilwater.winnow.stores.s3;
 
-import com.bilwater.winnow.stores.source.InputStore;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.HttpResponses;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.stores.source.InputStore;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -119,42 +119,6 @@ class ResubmissionIT {
     server.putObject(name + "/" + index + ".csv", Files.readAllBytes(file));
   }
 
-  private void writePartition(String day, String row) throws Exception {
-    Path file = Files.createDirectories(directory.resolve(name + "/day=" + day)).resolve("0.csv");
-    Files.setLastModifiedTime(Files.writeString(file, HEADER + row + "\n"), FileTime.fromMillis(1));
-    server.putObject("%s/day=%s/0.csv".formatted(name, day), Files.readAllBytes(file));
-  }
-
-  private void assertOnlySelectedPartitionsAreCompared(String scheme, String options)
-      throws Exception {
-    String run =
-        "run msf --input %s --where day=d1 --output %s.csv --request-id %2$s%s"
-            .formatted(getLocation(scheme), name, options);
-    writePartition("d1", "1,2,5");
-    String jobId = runJob(run);
-
-    writePartition("d2", "2,3,5");
-    assertThat(runJob(run)).isEqualTo(jobId);
-
-    writePartition("d1", "1,2,6");
-    assertThat(runOnCluster(1, run).readStdout()).contains("INPUT_CHANGED");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "s3://"})
-  void ignoresAnExcludedPartitionOfASharedInput(String scheme) throws Exception {
-    assertOnlySelectedPartitionsAreCompared(scheme, "");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"'', ' --upload'", "worker://, ''"})
-  @ExpectedToFail(
-      value = "The identity of an upload and of worker parts covers every partition",
-      withExceptions = AssertionError.class)
-  void ignoresAnExcludedPartitionOfAnUnsharedInput(String scheme, String options) throws Exception {
-    assertOnlySelectedPartitionsAreCompared(scheme, options);
-  }
-
   private void deletePart(int index) throws Exception {
     Files.delete(directory.resolve(name).resolve(index + ".csv"));
     server.deleteObject(name + "/" + index + ".csv");

@@ -1,11 +1,11 @@
 package com.bilwater.winnow.server.coordinator.api;
 
-import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.BatchSubmission;
 import com.bilwater.winnow.protocol.api.BatchSubmission.Outcome;
 import com.bilwater.winnow.protocol.api.JobState;

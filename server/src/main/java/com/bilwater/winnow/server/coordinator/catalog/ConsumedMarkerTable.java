@@ -1,7 +1,7 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
-import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.input.MarkerIdentity;
+import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -133,7 +133,9 @@ public final class ConsumedMarkerTable {
 
   private @Nullable String describeConsumption(
       long jobId, long submissionMillis, String requestId, JobSpec spec, MarkerSet markers) {
-    if (spec.waitForInputSeconds() == null || spec.reuseInput() || MarkerRequirement.fromSpec(spec).snapshotId() != null) {
+    if (spec.waitForInputSeconds() == null
+        || spec.reuseInput()
+        || MarkerRequirement.fromSpec(spec).snapshotId() != null) {
       return null;
     }
     long inputHash = hashInput(spec);

@@ -68,7 +68,7 @@ public record JobOrigin(
         source.skippedWorkerIds(),
         source.schemaDigest(),
         source.partNameSum(),
- source.selectedDigest());
+        source.selectedDigest());
   }
 
   JobOrigin withSources(DriverMessage.@Nullable ListedSources sources) {

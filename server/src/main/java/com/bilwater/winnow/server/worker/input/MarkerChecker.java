@@ -4,7 +4,6 @@ import com.bilwater.winnow.formats.table.TableWait;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
-import com.bilwater.winnow.stores.listing.ExportLister;
 import com.bilwater.winnow.stores.source.InputStore;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

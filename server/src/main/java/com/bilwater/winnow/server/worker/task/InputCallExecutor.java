@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.worker.task;
 
-import com.bilwater.winnow.stores.source.InputStore;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.FileLookup;
@@ -8,6 +7,7 @@ import com.bilwater.winnow.runtime.NodeRuntime;
 import com.bilwater.winnow.server.storage.store.BufferPool;
 import com.bilwater.winnow.stores.local.LocalInputStore;
 import com.bilwater.winnow.stores.s3.S3Location;
+import com.bilwater.winnow.stores.source.InputStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

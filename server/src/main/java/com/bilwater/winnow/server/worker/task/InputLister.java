@@ -1,9 +1,5 @@
 package com.bilwater.winnow.server.worker.task;
 
-import org.jspecify.annotations.Nullable;
-import com.bilwater.winnow.formats.schema.RowSelection;
-import java.util.Map;
-import com.bilwater.winnow.formats.table.TableWait;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -13,7 +9,9 @@ import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.memory.HeapAccount;
 import com.bilwater.winnow.core.memory.HeapUse;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.table.TableStore;
+import com.bilwater.winnow.formats.table.TableWait;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -27,12 +25,14 @@ import com.bilwater.winnow.stores.source.InputStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one worker's listing tasks, and bounds the heap that they take together. The drivers of all
