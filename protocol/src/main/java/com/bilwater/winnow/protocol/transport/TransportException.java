@@ -66,6 +66,18 @@ public final class TransportException extends IOException {
     return kind;
   }
 
+  /**
+   * Returns whether the peer's host has answered that nothing listens on the port. An unresolved
+   * name, a missing route or a reset does not show that the peer's process has ended.
+   */
+  public boolean isPortClosed() {
+    Throwable cause = getCause();
+    // The JDK also reports a timeout of the kernel as a ConnectException.
+    return kind == Kind.CONNECTION_REFUSED
+        && cause != null
+        && String.valueOf(cause.getMessage()).startsWith("Connection refused");
+  }
+
   /** Returns whether the connection was refused or reset, as when the peer's process has ended. */
   public boolean isConnectionFailure() {
     return kind == Kind.CONNECTION_REFUSED || kind == Kind.CONNECTION_RESET;

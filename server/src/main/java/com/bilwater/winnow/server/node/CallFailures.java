@@ -9,6 +9,16 @@ import com.bilwater.winnow.protocol.transport.TransportException;
 public final class CallFailures {
   private CallFailures() {}
 
+  /**
+   * Like {@link #convertFailure}, but reports every failure that a live peer can cause as a
+   * timeout. A caller may take the other {@link Message.Unreachable} for the peer's exit.
+   */
+  public static Message convertFailureStrictly(Throwable failure) {
+    return failure instanceof TransportException exception && exception.isConnectionFailure()
+        ? new Message.Unreachable(!exception.isPortClosed())
+        : convertFailure(failure);
+  }
+
   public static Message convertFailure(Throwable failure) {
     if (failure instanceof TransportException exception
         && (exception.isConnectionFailure()

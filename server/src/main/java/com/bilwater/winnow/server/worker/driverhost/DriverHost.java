@@ -357,7 +357,7 @@ public final class DriverHost implements AutoCloseable {
     }
 
     private Message convertFailure(Throwable failure) {
-      Message reply = CallFailures.convertFailure(failure);
+      Message reply = CallFailures.convertFailureStrictly(failure);
       if (reply instanceof Message.Failure) {
         LOG.warn("job={} {}", assignment.lease().jobId(), failure.toString());
       }

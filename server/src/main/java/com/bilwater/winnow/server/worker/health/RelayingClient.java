@@ -106,6 +106,12 @@ final class RelayingClient extends DelegatingRpcClient<Message> {
             (message, failure) -> {
               if (relay == null && !reply.isDone() && isRerouted(address, failure)) {
                 startCall(address, request, timeout, reply);
+              } else if (relay != null
+                  && failure instanceof TransportException e
+                  && e.isPortClosed()) {
+                // The closed port is that of the relay.
+                reply.completeExceptionally(
+                    createException(address, relay, new Message.Unreachable(false)));
               } else if (failure != null) {
                 reply.completeExceptionally(failure);
               } else if (relay != null && message instanceof Message.Unreachable unreachable) {

@@ -18,6 +18,7 @@ import com.bilwater.winnow.protocol.transport.StreamHandler;
 import com.bilwater.winnow.protocol.transport.StreamPriority;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.ResourceStack;
+import com.bilwater.winnow.server.node.CallFailures;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -111,6 +112,22 @@ class RelayingClientTest {
     client.setRelays(Map.of());
     assertThat(client.call(targetAddress, new Message.Ack(), TIMEOUT)).isEqualTo(new Message.Ack());
     assertThat(forwardCount).hasValue(1);
+  }
+
+  @Test
+  void reportsAnExitOnlyForTheClosedPortOfTheTarget() {
+    target.close();
+    assertThat(callStrictly(targetAddress)).isEqualTo(new Message.Unreachable(false));
+
+    client.setRelays(Map.of(relayAddress, targetAddress));
+    assertThat(callStrictly(relayAddress)).isEqualTo(new Message.Unreachable(true));
+  }
+
+  private Message callStrictly(String address) {
+    return client
+        .callAsync(address, new Message.Ack(), TIMEOUT)
+        .exceptionally(CallFailures::convertFailureStrictly)
+        .join();
   }
 
   @Test
