@@ -372,6 +372,23 @@ public final class FailureDetector {
     return livenessByProcess.values().stream().anyMatch(liveness -> liveness.hostProbeAnswered);
   }
 
+  /** Returns whether a live worker has failed this leader's last probe of it as a driver's host. */
+  public boolean hasFailedHostProbe() {
+    return livenessByProcess.values().stream()
+        .anyMatch(liveness -> liveness.failedHostProbeCount > 0);
+  }
+
+  /** Probes every live worker as a driver's host. One that fails that probe is unreachable. */
+  public void probeAllHosts() {
+    workers.getEntries().stream()
+        .filter(worker -> !worker.down())
+        .map(this::getLiveness)
+        .forEach(
+            liveness ->
+                liveness.failedHostProbeCount =
+                    Math.max(liveness.failedHostProbeCount, Timeouts.MAX_FAILED_HOST_PROBES - 1));
+  }
+
   /** Returns whether a live worker has answered no probe for about the worker timeout. */
   public boolean isUnreachable(WorkerEntry worker) {
     return isUnreachable(getLiveness(worker));

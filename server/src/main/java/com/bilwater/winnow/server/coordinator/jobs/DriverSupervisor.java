@@ -369,11 +369,6 @@ public final class DriverSupervisor {
         : "a worker that accepts requests from the leading coordinator";
   }
 
-  /** A new leader assumes that workers are reachable, but this requires an answer from one. */
-  boolean hasReachableHost() {
-    return detector.hasReachableHost();
-  }
-
   public boolean isDriverHost(WorkerProcess process) {
     return statesByHost.containsKey(process);
   }

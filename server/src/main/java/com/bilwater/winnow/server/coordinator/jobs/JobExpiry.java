@@ -9,6 +9,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
+import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ public final class JobExpiry {
 
   private static final long BATCH_CHECK_INTERVAL_MILLIS = 5_000;
   private static final long MIN_CLOCK_RECORD_INTERVAL_MILLIS = 5_000;
+  private static final long OUTAGE_CLOCK_RECORD_INTERVAL_MILLIS = 500;
   private static final long MAX_CLOCK_RECORD_INTERVAL_MILLIS = 60_000;
   private static final long LOADING_NO_WORKER_TIMEOUT_MILLIS = 120_000;
   private static final long ACCEPTED_NO_WORKER_TIMEOUT_MILLIS = 3_600_000;
@@ -43,11 +45,14 @@ public final class JobExpiry {
   private final Catalog catalog;
   private final RecordAppender appender;
   private final DriverSupervisor supervisor;
+  private final FailureDetector detector;
   private final long termStartMillis;
   private long workerAvailableMillis;
+  private boolean allHostsProbed;
   private long nextBatchCheckMillis;
 
-  public JobExpiry(Catalog catalog, RecordAppender appender, DriverSupervisor supervisor) {
+  public JobExpiry(Catalog catalog, RecordAppender appender, DriverSupervisor supervisor, FailureDetector detector) {
+    this.detector = detector;
     this.supervisor = supervisor;
     this.catalog = catalog;
     this.appender = appender;
@@ -94,13 +99,25 @@ public final class JobExpiry {
     expireBatches(nowMillis);
   }
 
-  /** Logs an outage that delays a job, so that the next leader continues its timeout. */
+  /**
+   * Logs an outage that delays a job, so that the next leader continues its timeout. It starts with
+   * a failed probe while no host of a driver answers. Once it has lasted for the timeout, one probe
+   * of each worker confirms or ends it, so a short term suffices.
+   */
   private void trackWorkerOutage(long nowMillis) {
     boolean available =
         supervisor.describeMissingHost() == null
-            && (catalog.getWorkerOutageStartMillis() == null || supervisor.hasReachableHost());
+            && (detector.hasReachableHost()
+                || (catalog.getWorkerOutageStartMillis() == null
+                    && !detector.hasFailedHostProbe()));
     if (available) {
       workerAvailableMillis = nowMillis;
+      allHostsProbed = false;
+    } else if (!allHostsProbed
+        && catalog.getWorkerOutageStartMillis() != null
+        && nowMillis - workerAvailableMillis >= LOADING_NO_WORKER_TIMEOUT_MILLIS) {
+      allHostsProbed = true;
+      detector.probeAllHosts();
     }
     Long startMillis =
         available || supervisor.getActiveJobCount() == 0 ? null : workerAvailableMillis;
@@ -115,15 +132,16 @@ public final class JobExpiry {
    */
   private boolean isClockRecordDue(long nowMillis) {
     long recordedMillis = catalog.getClusterMillis();
+    boolean outage = catalog.getWorkerOutageStartMillis() != null;
     boolean timeoutRunning =
-        catalog.getWorkerOutageStartMillis() != null
+        outage
             || catalog.getJobs().stream()
                 .anyMatch(
                     job -> !job.isFinished() && job.submission().spec().timeoutSeconds() != null);
     return nowMillis - recordedMillis
         > Math.clamp(
             timeoutRunning ? recordedMillis - termStartMillis : Long.MAX_VALUE,
-            MIN_CLOCK_RECORD_INTERVAL_MILLIS,
+            outage ? OUTAGE_CLOCK_RECORD_INTERVAL_MILLIS : MIN_CLOCK_RECORD_INTERVAL_MILLIS,
             MAX_CLOCK_RECORD_INTERVAL_MILLIS);
   }
 

@@ -87,7 +87,7 @@ public final class Leader {
         new DriverSupervisor(catalog, environment, appender, detector, placement, diskQueue);
     submitter = new JobSubmitter(catalog, algorithms, budget, placement, supervisor);
     repairs = new RepairSupervisor(catalog, environment, appender, supervisor, detector);
-    expiry = new JobExpiry(catalog, appender, supervisor);
+    expiry = new JobExpiry(catalog, appender, supervisor, detector);
     crashes = new CrashCounter(catalog, appender);
     inputs = new InputMonitor(catalog, environment, appender);
     exportCleaner = new ExportCleaner(catalog, environment, appender);

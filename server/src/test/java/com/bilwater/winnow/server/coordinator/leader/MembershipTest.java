@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c");
@@ -296,9 +295,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No leader lasts long enough to find the workers unreachable",
-      withExceptions = AssertionError.class)
   void refusesAJobWithoutReachableWorkersDespiteShortTerms() throws IOException {
     LeaderHarness isolatedCluster = new LeaderHarness("a", "b");
     isolatedCluster.workers.values().forEach(worker -> worker.unreachable = true);
