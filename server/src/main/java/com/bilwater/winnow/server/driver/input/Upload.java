@@ -70,7 +70,7 @@ public final class Upload {
   private final Map<Long, Chunk> chunksByBlockId = new HashMap<>();
   private final boolean capped;
   private final long totalBytes;
-  private final long maxMachineBytes;
+  private long maxMachineBytes;
   private boolean complete;
   private boolean uploadsFailed;
 
@@ -124,6 +124,13 @@ public final class Upload {
       chunks.addAll(fileChunks);
       chunksByLocation.put(file.location(), fileChunks);
     }
+  }
+
+  /** Raises the chunks' share of a machine to that on {@code machineCount} machines. */
+  public void reduceMachineCount(int machineCount) {
+    RecordCap cap =
+        RecordCap.create(context.assignment.maxInputFraction(), totalBytes, machineCount);
+    maxMachineBytes = Math.max(maxMachineBytes, UploadCap.getChunkShare(cap));
   }
 
   /** Returns what the chunks leave of {@code cap}, for an input of {@code recordCount} records. */

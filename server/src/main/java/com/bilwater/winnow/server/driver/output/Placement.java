@@ -64,6 +64,7 @@ public final class Placement {
   private long inheritedBufferLimit;
   private boolean prefetchExtensible = true;
   private boolean limitsChanged;
+  private boolean bufferShareReduced;
   private boolean avoidingUnaccountedMachines;
   private boolean zonesRequiredForAll = true;
   private boolean zonesRequiredForDurable;
@@ -147,7 +148,7 @@ public final class Placement {
 
   /** Returns the most records that the tasks of one machine may buffer. */
   public long getBufferLimit() {
-    return limitsChanged
+    return limitsChanged || bufferShareReduced
         ? cap.bufferedRecords()
         : Math.max(cap.bufferedRecords(), inheritedBufferLimit);
   }
@@ -239,8 +240,20 @@ public final class Placement {
 
   /** A plan for fewer machines gives blocks a part of what the earlier plan's attempts buffer. */
   private boolean hasOversizedBuffers(MachineLedger machine) {
-    return limitsChanged
-        && inheritedLimitsByMachine.getOrDefault(machine, 0L) > cap.bufferedRecords();
+    return exceedsReducedBufferShare(machine)
+        || (limitsChanged
+            && inheritedLimitsByMachine.getOrDefault(machine, 0L) > cap.bufferedRecords());
+  }
+
+  /** Records that the cap gives blocks a part of what running attempts may still buffer. */
+  public void recordReducedBufferShare() {
+    bufferShareReduced = true;
+  }
+
+  /** Returns whether {@code machine} stores nothing until some of those attempts have ended. */
+  public boolean exceedsReducedBufferShare(MachineLedger machine) {
+    return bufferShareReduced
+        && machine.getBufferedRecords() > cap.bufferedRecords() + cap.writeBufferRecords();
   }
 
   boolean isFull(WorkerState worker) {

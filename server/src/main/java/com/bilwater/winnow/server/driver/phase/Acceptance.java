@@ -60,6 +60,11 @@ final class Acceptance implements CommitQueue.Commit {
   private final List<String> columns;
   private final InputStatistics statistics;
   private final Planner planner;
+
+  /** Plans as if the load had not reduced its machine count. */
+  private final Planner unreducedPlanner;
+
+  private boolean reloadRequired;
   private final int replicaCount;
   private List<List<ClusterLimits>> checkedTiers = List.of();
   private Planner.@Nullable Choice choice;
@@ -114,6 +119,7 @@ final class Acceptance implements CommitQueue.Commit {
             .getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()))
             .withSideTables(sideTables);
     planner = new Planner(algorithm, spec, loadedStatistics, machineCount, maxSlotCount);
+    unreducedPlanner = planner.withMaxMachineCount(loader.getMachineCount());
   }
 
   /**
@@ -135,7 +141,8 @@ final class Acceptance implements CommitQueue.Commit {
       checkedTiers = List.of(healthyTiers, upTiers, memberTiers);
       choice = planner.findPlan(healthyTiers).or(() -> planner.findPlan(upTiers)).orElse(null);
       if (choice == null) {
-        planner.requirePlan(memberTiers);
+        unreducedPlanner.requirePlan(memberTiers);
+        reloadRequired = unreducedPlanner.findPlan(upTiers).isPresent();
       } else {
         choice = findEarlierChoice(healthyTiers.isEmpty() ? upTiers : healthyTiers).orElse(choice);
       }
@@ -150,6 +157,11 @@ final class Acceptance implements CommitQueue.Commit {
                   job.workers.describeBlockingWorkers()));
     }
     return choice != null;
+  }
+
+  /** Returns whether the job has no plan only because its blocks are sized for fewer machines. */
+  boolean isReloadRequired() {
+    return choice == null && reloadRequired;
   }
 
   /** Returns the choice of an earlier driver, if the workers of {@code tiers} can carry it out. */

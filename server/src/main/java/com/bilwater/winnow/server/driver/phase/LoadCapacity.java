@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -15,6 +16,7 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskAttempt;
 import com.bilwater.winnow.server.policy.ReplicaPlanner;
+import com.bilwater.winnow.server.policy.Timeouts;
 import com.bilwater.winnow.server.policy.WorkerEligibility;
 import java.util.List;
 import java.util.function.Predicate;
@@ -36,9 +38,105 @@ final class LoadCapacity {
   /** The machines over which replicas spread evenly, or 0 until they are counted. */
   private int spreadMachineCount;
 
+  private int reducedMachineCount = Integer.MAX_VALUE;
+
   LoadCapacity(JobServices job, SourceLoader loader) {
     this.job = job;
     this.loader = loader;
+  }
+
+  /** Returns the number of machines that the cap is divided for. No plan may count more. */
+  int getMachineCount() {
+    return Math.min(reducedMachineCount, loader.getMachineCount());
+  }
+
+  /**
+   * Lowers the machine count of a finished load until the share for blocks covers what earlier
+   * drivers, which may have counted fewer machines, have stored.
+   */
+  void fitMachineCountToBlocks() {
+    long storedRecords = Math.min(findMaxInheritedRecords(), createCap(1).storedRecords());
+    int machineCount = getMachineCount();
+    while (createCap(machineCount).storedRecords() < storedRecords) {
+      machineCount--;
+    }
+    if (machineCount < getMachineCount()) {
+      reduceMachineCount(machineCount);
+    }
+  }
+
+  /** Returns the records of the fullest machine if the job had an earlier driver, or else 0. */
+  private long findMaxInheritedRecords() {
+    return job.context.lease.epoch() == 1 || job.context.assignment.maxInputFraction() >= 1
+        ? 0
+        : job.workers.getRing().stream()
+            .mapToLong(worker -> worker.getMachine().getChargedRecords())
+            .max()
+            .orElse(0);
+  }
+
+  /** Takes what a machine stores beyond its share from the buffers, down to their minimum. */
+  private RecordCap reduceBuffers(RecordCap cap) {
+    long excessRecords = findMaxInheritedRecords() - cap.storedRecords();
+    if (excessRecords <= 0) {
+      return cap;
+    }
+    return new RecordCap(
+        Math.max(createCap(1).bufferedRecords(), cap.bufferedRecords() - excessRecords),
+        0,
+        cap.storedRecords(),
+        cap.blockRecords(),
+        cap.clusterStoredRecords());
+  }
+
+  /**
+   * Divides the cap of a stalled load for the machines that can store, if that gives blocks a
+   * larger share, and returns whether it did.
+   */
+  boolean reduceMachineCountIfStalled(@Nullable Stage loadStage) {
+    if ((loadStage == null && loader.getUpload() == null)
+        || !job.context.hasWaitedFor(
+            ErrorCode.INSUFFICIENT_WORKERS, Timeouts.RELAXED_PLACEMENT_MILLIS)
+        || job.workers.isMajorityUnreachable()) {
+      return false;
+    }
+    int machineCount = countStoringMachines();
+    if (machineCount == 0
+        || createCap(machineCount).storedRecords()
+            <= createCap(getMachineCount()).storedRecords()) {
+      return false;
+    }
+    reduceMachineCount(machineCount);
+    updateCap(loadStage);
+    return true;
+  }
+
+  private void reduceMachineCount(int machineCount) {
+    job.context.logEvent("divides the cap of its load for " + machineCount + " machines");
+    reducedMachineCount = machineCount;
+    spreadMachineCount = 0;
+    job.storage.placement.recordReducedBufferShare();
+    if (loader.getUpload() != null) {
+      loader.getUpload().reduceMachineCount(machineCount);
+    }
+  }
+
+  /** Returns whether more machines can store than the cap was last reduced to. */
+  boolean haveMachinesReturned() {
+    return countStoringMachines() > reducedMachineCount;
+  }
+
+  /** Returns 0 if they are too few for an input. */
+  private int countStoringMachines() {
+    List<ClusterLimits> tiers =
+        job.workers.listDurableMemoryTiers(
+            worker -> !worker.isLost() && !worker.getDiskFault().failing());
+    return tiers.isEmpty() ? 0 : tiers.getFirst().machineCount();
+  }
+
+  private RecordCap createCap(int machineCount) {
+    return RecordCap.create(
+        job.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
   }
 
   /**
@@ -62,9 +160,7 @@ final class LoadCapacity {
     }
     provenRecordCount =
         Math.max(provenRecordCount, Math.max(loadedCount, loader.getCountedRecords()));
-    RecordCap cap =
-        RecordCap.create(
-            job.context.assignment.maxInputFraction(), provenRecordCount, loader.getMachineCount());
+    RecordCap cap = reduceBuffers(createCap(getMachineCount()));
     Upload upload = loader.getUpload();
     job.storage.placement.setCap(
         upload == null
@@ -86,7 +182,7 @@ final class LoadCapacity {
           Math.clamp(
               countSpreadMachines(worker -> WorkerEligibility.isInService(worker.getInfo())),
               1,
-              loader.getMachineCount());
+              getMachineCount());
     }
     boolean narrow =
         loadStage != null
@@ -109,7 +205,7 @@ final class LoadCapacity {
    * only anticipate the size that the final cap is expected to allow.
    */
   private long getMaxBlockRecords(RecordCap cap) {
-    int machineCount = loader.getMachineCount();
+    int machineCount = getMachineCount();
     long maxRecords = RecordCap.getMaxInputBlockRecords(cap.storedRecords(), machineCount);
     if (machineCount > NetworkModel.CONNECTED_PEER_COUNT) {
       return maxRecords;
@@ -140,7 +236,7 @@ final class LoadCapacity {
    * that can finish is left to admission, which names the exact remedy.
    */
   void checkCap() {
-    if (job.context.getWaitMillis() == 0) {
+    if (job.context.getWaitMillis() == 0 || getMachineCount() < loader.getMachineCount()) {
       return;
     }
     RecordCap cap = job.storage.placement.getCap();

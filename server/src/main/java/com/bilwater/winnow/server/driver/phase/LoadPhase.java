@@ -21,6 +21,8 @@ import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.input.WidthPolicy;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
@@ -69,6 +71,9 @@ public final class LoadPhase implements Phase {
   private @Nullable DiskReservation reservation;
   private @Nullable Phase computePhase;
   private boolean loadAdmitted;
+
+  /** The blocks of a load for fewer machines, which occupy the next load's share for buffers. */
+  private List<Block> discardedBlocks = List.of();
 
   /** A failure that awaits {@link SourceLocator#isSettled}. A later pass may not repeat it. */
   private @Nullable WinnowException deferredFailure;
@@ -155,7 +160,20 @@ public final class LoadPhase implements Phase {
 
   @Override
   public Phase advancePhase() {
+    if (discardedBlocks.stream()
+        .flatMap(block -> block.listWorkers().stream())
+        .anyMatch(WorkerState::isResponsive)) {
+      return this;
+    }
+    discardedBlocks = List.of();
     getActiveUploads().forEach(Upload::refreshChunks);
+    if (computePhase == null && capacity.reduceMachineCountIfStalled(loadStage)) {
+      acceptance = null;
+      if (mainLoader.getUpload() == null) {
+        // A successor would take the larger buffer limit of the running attempts for proven.
+        discardLoadStage();
+      }
+    }
     if (acceptance == null) {
       // A load that has started reads each part from one copy, and so needs no second checksum.
       if (mainLoader.getLocator().pollDiscardedCopies() && loadStage == null) {
@@ -175,6 +193,7 @@ public final class LoadPhase implements Phase {
       if (!isProvenComplete() && !confirmListing()) {
         return this;
       }
+      capacity.fitMachineCountToBlocks();
       acceptance =
           new Acceptance(
               job,
@@ -186,11 +205,16 @@ public final class LoadPhase implements Phase {
               sideCollectors.entrySet().stream()
                   .collect(
                       Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getTable())),
-              mainLoader.getMachineCount());
+              capacity.getMachineCount());
       reservation = null;
     }
     if (reservation == null) {
       if (!acceptance.ensurePlanned()) {
+        if (acceptance.isReloadRequired() && capacity.haveMachinesReturned()) {
+          job.context.logEvent("loads again for the machines that have returned");
+          discardedBlocks = List.copyOf(job.storage.blocks.getBlocks());
+          resetLoad(null);
+        }
         return this;
       }
       HeapDemand demand =
@@ -219,6 +243,13 @@ public final class LoadPhase implements Phase {
         return this;
       }
       if (!planned.ensureGranted()) {
+        return this;
+      }
+      // The plan is final from here on, and the copies of an upload may need a larger share.
+      if (mainLoader.getUpload() != null
+          && job.context.assignment.maxInputFraction() < 1
+          && !acceptance.ensureDurable()) {
+        capacity.checkCap();
         return this;
       }
       computePhase = acceptance.createComputePhase(algorithm, !getUploads().isEmpty());

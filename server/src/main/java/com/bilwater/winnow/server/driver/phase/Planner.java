@@ -29,6 +29,10 @@ record Planner(
     return new Planner(algorithm, spec, statistics, maxMachineCount, slotCount);
   }
 
+  Planner withMaxMachineCount(int machineCount) {
+    return new Planner(algorithm, spec, statistics, machineCount, preferredSlotCount);
+  }
+
   /** Returns the plan for the first of {@code tiers} that admits the job. */
   Optional<Choice> findPlan(List<ClusterLimits> tiers) {
     return streamPlans(tiers).findFirst();

@@ -127,6 +127,9 @@ final class GrantAllocator {
         placement.disablePrefetchExtension();
         return null;
       }
+      if (placement.exceedsReducedBufferShare(attempt.worker.getMachine())) {
+        return null;
+      }
       deferred = true;
       return new DriverMessage.GrantDeferred();
     }
