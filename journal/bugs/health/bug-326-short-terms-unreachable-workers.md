@@ -1,13 +1,14 @@
 # Bug 326: with 10 s terms, a job without reachable workers is not refused
 
-**Open.**
-
 **Found by** a model, in a check of the fix of bug 250.
 
 **Symptom.** Workers sent heartbeats but accepted no connection, and the coordinator restarted every 10 s. A job was still `LOADING` after 261 s.
 
-**Cause, from the code.** Only a leader that has itself found every worker unreachable logs the outage or refuses the job. That takes two probes of 5 s per driver host.
+**Cause.** Only a leader that had itself found every worker unreachable logged the outage or refused the job. That took two probes of 5 s per driver host.
 
-**Fix left to try.** Log the failed probes, so that the next leader continues from them. This was not attempted. Refusing on less evidence could refuse a job although an unprobed worker is healthy.
+**Fix.** The outage is logged at the first failed probe while no driver's host answers. Once it has lasted 120 s, a leader probes all workers at once, and one failure makes a worker unreachable.
+So a job is still refused only by a leader that has reached no worker, and a term needs to last for one probe. During an outage, the clock is first logged after 0.5 s of a term.
 
-**Test.** `MembershipTest.refusesAJobWithoutReachableWorkersDespiteShortTerms` is marked `@ExpectedToFail`. The script of bug 250 with 10 s terms exits with 1.
+**Test.** `MembershipTest.refusesAJobWithoutReachableWorkersDespiteShortTerms` was expected to fail, and passes unchanged.
+
+**Cost.** Two more log entries when the only host of a driver fails, and four more per term during an outage.

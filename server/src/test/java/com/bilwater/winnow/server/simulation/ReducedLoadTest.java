@@ -97,6 +97,19 @@ class ReducedLoadTest extends ZoneScenario {
     assertJobSucceeds();
   }
 
+  /** No machine count with the reduced load's share for blocks holds the plan's 8 copies. */
+  @ParameterizedTest
+  @CsvSource({"SHARED, 37", "CLIENT, 35"})
+  void loadsAgainForAPlanThatNeedsASmallerShare(Location location, int stoppedCount) {
+    startWithStoppedWorkers(40, stoppedCount);
+    submitJob(new JobShape(2, 8, 4, 100, true, 8), location, 0.9);
+    loop.advanceTime(30_000);
+    assertThat(getEntry().getState()).isEqualTo(JobState.LOADING);
+    stoppedWorkers.forEach(cluster::restartWorker);
+
+    assertJobSucceeds();
+  }
+
   @ParameterizedTest
   @CsvSource({"SHARED, 13", "CLIENT, 11", "CLIENT, 13"})
   void namesTheMachinesThatAJobLacks(Location location, int stoppedCount) {

@@ -8,8 +8,8 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
-import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
+import com.bilwater.winnow.server.coordinator.term.RecordAppender;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,7 +51,11 @@ public final class JobExpiry {
   private boolean allHostsProbed;
   private long nextBatchCheckMillis;
 
-  public JobExpiry(Catalog catalog, RecordAppender appender, DriverSupervisor supervisor, FailureDetector detector) {
+  public JobExpiry(
+      Catalog catalog,
+      RecordAppender appender,
+      DriverSupervisor supervisor,
+      FailureDetector detector) {
     this.detector = detector;
     this.supervisor = supervisor;
     this.catalog = catalog;
