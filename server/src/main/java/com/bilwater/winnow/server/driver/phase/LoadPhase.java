@@ -160,20 +160,11 @@ public final class LoadPhase implements Phase {
 
   @Override
   public Phase advancePhase() {
-    if (discardedBlocks.stream()
-        .flatMap(block -> block.listWorkers().stream())
-        .anyMatch(WorkerState::isResponsive)) {
+    if (!pollDiscardedBlocksDeleted()) {
       return this;
     }
-    discardedBlocks = List.of();
     getActiveUploads().forEach(Upload::refreshChunks);
-    if (computePhase == null && capacity.reduceMachineCountIfStalled(loadStage)) {
-      acceptance = null;
-      if (mainLoader.getUpload() == null) {
-        // A successor would take the larger buffer limit of the running attempts for proven.
-        discardLoadStage();
-      }
-    }
+    reduceMachineCountIfStalled();
     if (acceptance == null) {
       // A load that has started reads each part from one copy, and so needs no second checksum.
       if (mainLoader.getLocator().pollDiscardedCopies() && loadStage == null) {
@@ -210,11 +201,7 @@ public final class LoadPhase implements Phase {
     }
     if (reservation == null) {
       if (!acceptance.ensurePlanned()) {
-        if (acceptance.isReloadRequired() && capacity.haveMachinesReturned()) {
-          job.context.logEvent("loads again for the machines that have returned");
-          discardedBlocks = List.copyOf(job.storage.blocks.getBlocks());
-          resetLoad(null);
-        }
+        reloadIfMachinesReturned(acceptance);
         return this;
       }
       HeapDemand demand =
@@ -266,6 +253,34 @@ public final class LoadPhase implements Phase {
     }
     capacity.chargeUndeletedChunks();
     return computePhase;
+  }
+
+  private void reduceMachineCountIfStalled() {
+    if (computePhase == null && capacity.reduceMachineCountIfStalled(loadStage)) {
+      acceptance = null;
+      if (mainLoader.getUpload() == null) {
+        // A successor would take the larger buffer limit of the running attempts for proven.
+        discardLoadStage();
+      }
+    }
+  }
+
+  private void reloadIfMachinesReturned(Acceptance unplanned) {
+    if (unplanned.isReloadRequired() && capacity.haveMachinesReturned()) {
+      job.context.logEvent("loads again for the machines that have returned");
+      discardedBlocks = List.copyOf(job.storage.blocks.getBlocks());
+      resetLoad(null);
+    }
+  }
+
+  /** Returns whether every responsive worker has deleted the {@link #discardedBlocks}. */
+  private boolean pollDiscardedBlocksDeleted() {
+    if (discardedBlocks.stream()
+        .flatMap(block -> block.listWorkers().stream())
+        .noneMatch(WorkerState::isResponsive)) {
+      discardedBlocks = List.of();
+    }
+    return discardedBlocks.isEmpty();
   }
 
   /** Grows with each step that prepares the load. */
