@@ -21,7 +21,7 @@ The checks for row numbers and times among inferred columns still see rejected r
 
 ## Tests
 
-`RejectedRowTest.readsParquetAsWithoutItsRejectedRows` and the two tests after it.
+`RejectedRowTest.readsParquetAsWithoutItsRejectedRows` and the tests after it. `ignoresRejectedListsWhoseLengthsAddUpToTheRegularCount` is an expected failure.
 
 ## Cost
 

@@ -17,10 +17,9 @@ The inspection did not apply the conditions to its sample, and the header checks
 A field without a selected value is described by all rows. If that makes the ids strings, `StringIdCheck` refuses a split that starts with numeric ids only.
 Reading on to the first selected row was rejected, because one worker might then read the whole input.
 
-A rejected row with two column names and no number is refused as a second header, unless it equals the first.
+A rejected row with two column names or the names of two endpoints, and no number, is refused as a second header, unless it equals the first.
 
 The delimiter, the quoting, the header and the members of JSON Lines still come from all rows, because a condition cannot be applied without them.
-In a file without a header, a rejected row is not compared with known names.
 
 ## Tests
 
@@ -28,4 +27,4 @@ In a file without a header, a rejected row is not compared with known names.
 
 ## Cost
 
-A job with conditions hashes three bytes of each field of a rejected row. Mixed ids after a sample without a selected row may need `--id-type`.
+A job with conditions examines the outer bytes of each field of a rejected row. Mixed ids after a sample without a selected row may need `--id-type`.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row that {@code --where} rejects decides nothing about the selected rows. */
 class RejectedRowTest {
@@ -141,6 +142,29 @@ class RejectedRowTest {
         .setOption("columns", columns)
         .addConditions("status = ok")
         .assertRefused(ErrorCode.INPUT_MALFORMED, "row 3", problem);
+  }
+
+  @Test
+  @ExpectedToFail("Only the value count of a row group shows that its lists differ in length")
+  void ignoresRejectedListsWhoseLengthsAddUpToTheRegularCount(@TempDir Path directory)
+      throws Exception {
+    String query =
+        "FROM (VALUES ([1], 'failed'), ([1, 2], 'ok'), ([1, 2, 3], 'failed')) t(x, status)";
+
+    assertThat(
+            new MemoryInput(InputShape.POINTS, DuckDb.exportParquet(directory, query, ""))
+                .setOption("columns", "x")
+                .addConditions("status = ok")
+                .readRows())
+        .containsExactly(List.of(1.0, 2.0));
+  }
+
+  @Test
+  void refusesAHeaderAmongTheRejectedRowsOfAFileWithoutOne() {
+    createEdges("1,2,3,ok\n".repeat(300) + "rtt,src,dst,status\n70,3,4,ok\n")
+        .setOption("columns", "1,2,3")
+        .addConditions("4 = ok")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "line 301", "a second header");
   }
 
   @Test

@@ -245,6 +245,29 @@ class TableMetadataTest {
   }
 
   @Test
+  void readsNoNullsForAnAddedIcebergColumnWithADefault() throws IOException {
+    Path table = copyTable(IMPORTED, directory);
+    Path file = table.resolve("metadata/v1.metadata.json");
+    JsonObject metadata = JsonParser.parseString(Files.readString(file)).getAsJsonObject();
+    for (String field : List.of("id: 98, name: loss", "id: 99, name: cost, initial-default: 5")) {
+      metadata
+          .getAsJsonArray("schemas")
+          .get(1)
+          .getAsJsonObject()
+          .getAsJsonArray("fields")
+          .add(JsonParser.parseString("{%s, type: double}".formatted(field)));
+    }
+    Files.writeString(file, metadata.toString());
+
+    assertThat(readRows(table, selectColumns("src,dst,loss").maxInvalidFraction(1.0)))
+        .containsExactly(List.of(1L, 2L, InputSchema.SKIPPED_WEIGHT));
+    assertRefused(
+        () -> readRows(table, selectColumns("src,dst,cost").maxInvalidFraction(1.0)),
+        ErrorCode.INVALID_PARAMETER,
+        "matches 0 columns");
+  }
+
+  @Test
   void refusesARootOfBothFormatsUnlessTheSnapshotDecides() throws IOException {
     Path table = copyTable("delta", directory);
     Path iceberg = copyTable(IMPORTED, directory);

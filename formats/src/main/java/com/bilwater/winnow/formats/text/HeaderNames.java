@@ -44,16 +44,19 @@ final class HeaderNames {
    */
   void checkRejectedRow(FieldTokenizer row) {
     int nameCount = 0;
+    int endpointCount = 0;
     for (int field = 0; field < fieldNames.size(); field++) {
       int start = row.getOffset(field);
       int end = row.getOffset(field + 1);
       nameCount += start < end && nameHashes.get(hashName(row.getValues(), start, end)) ? 1 : 0;
+      endpointCount += ColumnRole.mayBeEndpointWord(row.getValues(), start, end - start) ? 1 : 0;
     }
-    if (nameCount >= 2) {
+    if (nameCount >= 2 || endpointCount >= 2) {
       List<String> fields = row.getTexts();
       NameKeys keys = new NameKeys(List.of(fieldNames));
       if (!keys.listKeys(fields).equals(keys.listKeys(fieldNames))
-          && fields.stream().noneMatch(NumberParser::isNumber)) {
+          && fields.stream().noneMatch(NumberParser::isNumber)
+          && (nameCount >= 2 || !HeaderDetector.resemblesVertexNames(fields))) {
         checkInvalidRow(fields);
       }
     }
