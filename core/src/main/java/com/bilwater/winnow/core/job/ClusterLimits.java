@@ -39,8 +39,26 @@ public record ClusterLimits(
 
   /** Returns the input-fraction cap of an input of {@code recordCount} records. */
   public RecordCap getRecordCap(long recordCount) {
-    RecordCap cap =
-        RecordCap.create(maxInputFraction, recordCount, machineCount, reservedMachineCount);
+    return subtractInputCopies(
+        RecordCap.create(maxInputFraction, recordCount, machineCount, reservedMachineCount),
+        recordCount);
+  }
+
+  /**
+   * Returns the cap under which a plan of {@code storedRecords} runs. It has smaller blocks, and so
+   * more capacity, only if the plan needs that.
+   */
+  public RecordCap fitRecordCap(long recordCount, long storedRecords) {
+    RecordCap cap = getRecordCap(recordCount);
+    return storedRecords <= cap.clusterStoredRecords()
+        ? cap
+        : subtractInputCopies(
+            RecordCap.createWithSmallBlocks(
+                maxInputFraction, recordCount, machineCount, reservedMachineCount),
+            recordCount);
+  }
+
+  private RecordCap subtractInputCopies(RecordCap cap, long recordCount) {
     return maxInputFraction >= 1
         ? cap
         : new RecordCap(

@@ -100,7 +100,7 @@ public record RecordCap(
     }
     long capRecords = computeTotalRecords(fraction, recordCount);
     double copies = fraction * machineCount;
-    long buffered = (long) (capRecords * Math.clamp(1 - STORED_COPIES / copies, 0.125, 0.5));
+    long buffered = (long) (capRecords * computeTaskShare(copies));
     long stored = capRecords - buffered;
     // Each remote block costs round trips, so capacity that plans do not need goes to larger
     // blocks.
@@ -113,6 +113,46 @@ public record RecordCap(
         writeBuffer,
         stored,
         block,
-        (stored - block) * (machineCount - Math.max(machineCount / 32, reservedMachineCount)));
+        (stored - block) * countUsableMachines(machineCount, reservedMachineCount));
+  }
+
+  /**
+   * Returns the shares of {@link #create} with smaller blocks, for a plan that needs their room.
+   * Its {@code clusterStoredRecords} never falls when the machine count grows, or the fraction
+   * raises the cap.
+   */
+  static RecordCap createWithSmallBlocks(
+      double fraction, long recordCount, int machineCount, int reservedMachineCount) {
+    RecordCap cap = create(fraction, recordCount, machineCount, reservedMachineCount);
+    if (fraction >= 1) {
+      return cap;
+    }
+    int usableCount = countUsableMachines(machineCount, reservedMachineCount);
+    double usableRecords = (double) computeTotalRecords(fraction, recordCount) * usableCount;
+    // The share of tasks grows with all machines, so blocks of down to a 32nd of a machine's share
+    // make up for those in reserve.
+    double targetRecords = usableRecords * (1 - computeTaskShare(fraction * usableCount)) * 15 / 16;
+    long block =
+        Math.clamp(
+            cap.storedRecords - (long) Math.ceil(targetRecords / Math.max(1, usableCount)),
+            cap.storedRecords / 32,
+            cap.storedRecords / 16);
+    return new RecordCap(
+        cap.bufferedRecords,
+        cap.writeBufferRecords,
+        cap.storedRecords,
+        block,
+        (cap.storedRecords - block) * usableCount);
+  }
+
+  /**
+   * Returns the share of tasks in the cap of a cluster that holds the input {@code copies} times.
+   */
+  private static double computeTaskShare(double copies) {
+    return Math.clamp(1 - STORED_COPIES / copies, 0.125, 0.5);
+  }
+
+  private static int countUsableMachines(int machineCount, int reservedMachineCount) {
+    return machineCount - Math.max(machineCount / 32, reservedMachineCount);
   }
 }

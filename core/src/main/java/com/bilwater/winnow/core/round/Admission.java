@@ -58,7 +58,8 @@ public final class Admission {
 
   private JobPlan planJob(JobSpec spec, ClusterLimits limits) {
     JobPlan plan = algorithm.planJob(spec, statistics, limits);
-    long capacity = limits.getRecordCap(statistics.recordCount()).clusterStoredRecords();
+    long capacity =
+        limits.fitRecordCap(statistics.recordCount(), plan.storedRecords()).clusterStoredRecords();
     if (plan.storedRecords() > capacity) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,6 +78,42 @@ class CapSimulationTest {
                 .isBetween(capRecords / 3, capRecords);
           }
         });
+  }
+
+  /** The plan and the input's third replica need the room that larger blocks would take. */
+  @Test
+  void planThatNeedsSmallBlocksStaysWithinTheCapUnderFaults() {
+    Map<String, String> inputs =
+        ClusterSimulationTest.generateEdges(16_000, PART_COUNT, ROW_COUNT / PART_COUNT);
+    Set<String> digests = ConcurrentHashMap.newKeySet();
+    Seeds.runSeeds(
+        6,
+        simulation -> {
+          RandomGenerator random = simulation.getRandom();
+          int workerCount = random.nextInt(14, 36);
+          double fraction = random.nextInt(100, 135) / 10.0 / workerCount;
+          SimulatedCluster cluster = new SimulatedCluster(simulation, workerCount, inputs);
+          CapChecker checker = new CapChecker(cluster);
+          FaultSchedule faults =
+              new FaultSchedule(
+                  simulation, cluster.getNodes(), Duration.ofMillis(1000), Duration.ofMillis(100));
+          Future<?> injection =
+              simulation.addMachine("clients").startProcess().submitTask(faults::injectFaults);
+          JobStatus status =
+              cluster.runJob(
+                  "msf",
+                  createSpec("msf", fraction).toBuilder()
+                      .parameter("pair_weight", "median")
+                      .inputReplicas(3)
+                      .build());
+          digests.add(ClusterSimulationTest.requireDigest(status));
+          faults.stopFaults();
+          injection.get();
+
+          assertThat(checker.computePeakRecords(Long.parseLong(status.id())))
+              .isLessThanOrEqualTo(RecordCap.computeTotalRecords(fraction, ROW_COUNT));
+        });
+    assertThat(digests).hasSize(1);
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.bilwater.winnow.algorithms.kmeans.KMeansAlgorithm;
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.algorithms.names.NamedVertexAlgorithm;
+import com.bilwater.winnow.algorithms.pairs.PairWeightAlgorithm;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -42,7 +43,8 @@ final class SimulatedCluster {
   static final AlgorithmRegistry ALGORITHMS =
       new AlgorithmRegistry(
           List.of(
-              new ObservedAlgorithm(new NamedVertexAlgorithm(new MsfAlgorithm())),
+              new ObservedAlgorithm(
+                  new NamedVertexAlgorithm(new PairWeightAlgorithm(new MsfAlgorithm()))),
               new ObservedAlgorithm(new NamedVertexAlgorithm(new MatchingAlgorithm())),
               new ObservedAlgorithm(new KMeansAlgorithm()),
               new ObservedAlgorithm(new RepartitionAlgorithm())));

@@ -109,7 +109,7 @@ final class ComputePhase implements Phase {
                     bound.shuffleRecords() + ReplicaCounts.FULL_REPLICAS * bound.outputRecords())
             .max()
             .orElseThrow();
-    cap = choice.limits().getRecordCap(statistics.recordCount());
+    cap = choice.limits().fitRecordCap(statistics.recordCount(), plan.storedRecords());
     plannedRecords = plan.storedRecords() + 2 * statistics.recordCount();
     if (plan.storedRecords() + cap.storedRecords() > cap.clusterStoredRecords()) {
       job.stoppedWorkers.logHost();

@@ -25,11 +25,13 @@ record ThirdReplicaCapacity(
         diskBytes += worker.disk.getLimitBytes();
       }
     }
-    RecordCap cap = choice.limits().withExtraInputCopies(1).getRecordCap(recordCount);
+    RecordCap cap = choice.limits().fitRecordCap(recordCount, choice.plan().storedRecords());
+    long unplannedRecords = (1L - choice.limits().extraInputCopyCount()) * recordCount;
     long lostRecords =
         (choice.limits().machineCount() - machines.size())
             * (cap.storedRecords() - cap.blockRecords());
-    return choice.plan().storedRecords() <= cap.clusterStoredRecords() - lostRecords
+    return choice.plan().storedRecords() + unplannedRecords
+            <= cap.clusterStoredRecords() - lostRecords
         && choice.plan().diskBytes() + inputBytes <= diskBytes;
   }
 }
