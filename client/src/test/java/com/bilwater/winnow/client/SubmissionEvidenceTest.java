@@ -52,6 +52,6 @@ class SubmissionEvidenceTest {
         .containsExactly("previous");
     Files.writeString(previousFile, "abd");
     assertThat(SubmissionEvidence.addDiscardedResult(client, job, request).sideInputResultJobId())
-        .isNull();
+        .isEmpty();
   }
 }

@@ -9,7 +9,9 @@ package com.bilwater.winnow.core.job;
  * See journal/network-model.md.
  */
 public record NetworkModel(int machineCount) {
-  public static final int CONNECTED_PEER_COUNT = 32;
+  /** Tests lower it, so that a small cluster runs the code of a large one. */
+  public static final int CONNECTED_PEER_COUNT =
+      Integer.getInteger("winnow.test.connectedPeerCount", 32);
 
   /** One connection between two machines carries 80 MB/s. */
   public static final long LINK_BYTES_PER_MILLI = 80_000;

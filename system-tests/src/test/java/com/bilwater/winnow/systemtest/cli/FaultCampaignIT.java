@@ -30,6 +30,22 @@ class FaultCampaignIT {
         .contains("4 schedules without a violation");
   }
 
+  /**
+   * The properties give a small cluster the relays, block sizes and split updates of a large one.
+   */
+  @Test
+  void seededSchedulesKeepEveryPromiseOnThePathsOfALargeCluster() throws Exception {
+    String properties =
+        "-Dwinnow.test.connectedPeerCount=2 -Dwinnow.test.minimalRelays=true"
+            + " -Dwinnow.test.maxUpdateBytes=1";
+    assertThat(
+            runFaults(
+                "run --output run --workload shapes --scale 0.005 --seed 51 --schedules 2"
+                    + " --faults KILL,PAUSE,PARTITION,RACK_PARTITION,EMPTY_DISK",
+                Map.of("WINNOW_NODE_JAVA_OPTIONS", properties)))
+        .contains("2 schedules without a violation");
+  }
+
   /** The schedules of these two seeds include all six kinds. */
   @Test
   void seededSchedulesKeepEveryPromiseBesideDegradedWorkers() throws Exception {
@@ -126,8 +142,12 @@ class FaultCampaignIT {
   }
 
   private String runFaults(String arguments) throws Exception {
+    return runFaults(arguments, Map.of());
+  }
+
+  private String runFaults(String arguments, Map<String, String> environment) throws Exception {
     return new CommandRunner(directory)
-        .startProgram(CommandRunner.REPOSITORY.resolve("bench/faults"), arguments, Map.of())
+        .startProgram(CommandRunner.REPOSITORY.resolve("bench/faults"), arguments, environment)
         .expectExit(0)
         .readStdout();
   }

@@ -51,7 +51,8 @@ final class StageMessenger {
    * and its worker have all of them in their heaps at once. The encoding takes at most half as
    * much.
    */
-  private static final long MAX_UPDATE_HEAP_BYTES = 4 << 20;
+  private static final long MAX_UPDATE_HEAP_BYTES =
+      Long.getLong("winnow.test.maxUpdateBytes", 4 << 20);
 
   private final DriverContext context;
   private final WorkerTable workers;

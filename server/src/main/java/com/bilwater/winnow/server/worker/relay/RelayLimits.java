@@ -10,8 +10,9 @@ package com.bilwater.winnow.server.worker.relay;
  * @param groupSize the least number of workers per relay, except in the last group
  */
 public record RelayLimits(int maxFanOut, int maxPeerCount, int groupSize) {
-  public static final RelayLimits DEFAULTS = new RelayLimits(64, 256, 32);
-
   /** Makes a small cluster use two levels of relays, as the largest clusters do. */
   public static final RelayLimits MINIMAL = new RelayLimits(1, 0, 1);
+
+  public static final RelayLimits DEFAULTS =
+      Boolean.getBoolean("winnow.test.minimalRelays") ? MINIMAL : new RelayLimits(64, 256, 32);
 }
