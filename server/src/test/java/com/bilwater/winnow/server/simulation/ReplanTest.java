@@ -70,6 +70,34 @@ class ReplanTest extends ScriptedScenario {
   }
 
   @Test
+  void countsTheMachinesThatHaveReturnedSinceTheLastPlan() {
+    startCluster(16, 1, LARGE_DISK_BYTES);
+    SyntheticAlgorithm algorithm = new SyntheticAlgorithm(1, true);
+    // The plan for small workers needs more than the 5 machines of the first plan.
+    algorithm.extraStoredRecords =
+        limits -> limits.taskMemoryBytes() < LARGE_TASK_BYTES ? 900_000 : 0;
+    cluster.algorithms = new AlgorithmRegistry(List.of(algorithm));
+    List<SimulatedWorker> stopped = List.copyOf(cluster.getWorkers()).subList(5, 16);
+    stopped.forEach(SimulatedWorker::killProcess);
+    cluster.getWorker("worker-0").killProcess();
+    cluster.taskMemoryBytes = LARGE_TASK_BYTES;
+    cluster.restartWorker(cluster.getWorker("worker-0"), 32);
+    cluster.taskMemoryBytes = SMALL_TASK_BYTES;
+    loop.advanceTime(20_000);
+    delayTasks(_ -> true, 500);
+    submitJob(new JobShape(3, 6, 2, 10, false, 8), 300_000, 0.9);
+    waitForAcceptance();
+    assertThat(getTaskMemoryBytes()).isEqualTo(LARGE_TASK_BYTES);
+
+    stopped.forEach(cluster::restartWorker);
+    cluster.getWorker("worker-0").killProcess();
+
+    waitUntil("the job ends", () -> getEntry().isFinished());
+    assertThat(getEntry().getResult()).isNotNull();
+    assertThat(getTaskMemoryBytes()).isEqualTo(SMALL_TASK_BYTES);
+  }
+
+  @Test
   void plansForTheRemainingWorkersOnceForAllSuccessors() {
     waitUntil("the job is planned again", () -> getTaskMemoryBytes() == SMALL_TASK_BYTES);
     waitUntil("the rounds are discarded", () -> getEntry().execution().rounds().isEmpty());

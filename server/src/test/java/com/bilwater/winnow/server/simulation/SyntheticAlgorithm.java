@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** A multi-round algorithm with shuffles, broadcasts and retained output, and exact plan bounds. */
 final class SyntheticAlgorithm implements Algorithm {
@@ -37,6 +38,9 @@ final class SyntheticAlgorithm implements Algorithm {
 
   /** Whether the program keeps its rounds when the limits change, as that of k-means does. */
   boolean replannable;
+
+  /** The records that a plan under the given limits needs beyond those of its shape. */
+  ToLongFunction<ClusterLimits> extraStoredRecords = _ -> 0;
 
   /** Decides whether the next result contradicts the input's statistics. */
   BooleanSupplier rejectsResult = () -> false;
@@ -92,7 +96,7 @@ final class SyntheticAlgorithm implements Algorithm {
             statistics.byteCount() / Math.max(1, statistics.recordCount()));
     return new JobPlan(
         plan.rounds(),
-        plan.storedRecords(),
+        plan.storedRecords() + extraStoredRecords.applyAsLong(limits),
         plan.storedRecords() * recordBytes,
         plan.resultBytes() / SimulatedAttempt.STORED_RECORD_BYTES * recordBytes);
   }

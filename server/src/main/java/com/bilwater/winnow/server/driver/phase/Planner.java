@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.statistics.InputStatistics;
@@ -13,7 +14,8 @@ import java.util.stream.Stream;
 /**
  * Chooses the limits of a loaded job among the memory tiers of a set of workers.
  *
- * @param maxMachineCount the machines that the input's blocks were sized for
+ * @param maxMachineCount the machines that the stored blocks were sized for; a plan counts more
+ *     only if it needs them, and as far as a machine's share for blocks stays the same
  * @param preferredSlotCount a plan uses more slots only if it needs them
  */
 record Planner(
@@ -40,14 +42,32 @@ record Planner(
 
   /** Lazily returns the plans for {@code tiers} that admit the job, the preferred one first. */
   Stream<Choice> streamPlans(List<ClusterLimits> tiers) {
-    return tiers.stream()
-        .map(tier -> tier.withMaxMachineCount(maxMachineCount))
+    return Stream.concat(
+            tiers.stream().map(tier -> tier.withMaxMachineCount(maxMachineCount)),
+            tiers.stream()
+                .filter(tier -> tier.machineCount() > maxMachineCount)
+                .map(this::limitToSameShare))
         .flatMap(limits -> Stream.of(limits.withMaxSlotCount(preferredSlotCount), limits))
         .flatMap(
             limits ->
                 Admission.findPlan(algorithm, spec, statistics, limits)
                     .map(plan -> new Choice(limits, plan))
                     .stream());
+  }
+
+  /** More machines can get a smaller share for blocks, which the stored ones may exceed. */
+  private ClusterLimits limitToSameShare(ClusterLimits tier) {
+    long storedRecords = computeStoredRecords(tier, maxMachineCount);
+    int machineCount = tier.machineCount();
+    while (computeStoredRecords(tier, machineCount) < storedRecords) {
+      machineCount--;
+    }
+    return tier.withMaxMachineCount(machineCount);
+  }
+
+  private long computeStoredRecords(ClusterLimits tier, int machineCount) {
+    return RecordCap.create(tier.maxInputFraction(), statistics.recordCount(), machineCount)
+        .storedRecords();
   }
 
   /**
