@@ -113,3 +113,15 @@ Their workers took 69.4, 73.4 and 69.2 CPU-seconds with the settings, and 70.9, 
 At e5b07db2, an hour of the same load with TLS and 4 cores per worker ran 7,314 jobs, on 6 cores that other tests shared. Another 27 were refused. The workers peaked at 246,712 and 244,592 KiB, which leaves 5.9%,
 and the coordinator at 222,736. Ten minutes without TLS reached 239,044 KiB.
 At 4735776a, ten minutes reached 243,472 KiB with TLS and 245,552 without.
+
+## An hour with tables, JSON Lines and many parts
+
+At 5993ca0e, the same load also read Delta tables of 10 and 500 files, an Iceberg table, three JSON Lines files, and inputs of 600 CSV and 600 Parquet parts.
+Each cluster had two workers with `--cores 4`, and ran for an hour on 2 cores that builds shared.
+
+| | Jobs | Workers' highest `VmHWM`, KiB | Slack | Coordinator |
+|---|---|---|---|---|
+| Without TLS | 8,593 | 252,732; 252,892 | 3.5% | 193,484 |
+| With TLS | 7,221 | 250,492; 249,332 | 4.4% | 224,260 |
+
+No node exited. Another 52 jobs were the correct refusals described above. Without TLS, the peak grew by 1 MB in the second half hour, so a longer run may leave less.

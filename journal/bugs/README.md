@@ -100,7 +100,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [630](s3-output/bug-630-stale-key-leaves-tables.md): a worker with a revoked key leaves obsolete immutable tables
 - [631](s3-output/bug-631-stale-key-fails-export.md): a worker with a revoked key fails exports on a busy cluster
 
-## waiting-for-input (38)
+## waiting-for-input (40)
 
 **Invariant.** A job reads an export only once it is complete.
 
@@ -142,8 +142,10 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [506](waiting-for-input/bug-506-stale-marker-ends-wait.md): A waiting job takes last night's export
 - [506b](waiting-for-input/bug-506b-deferred-failure-is-lost.md): A loading job hangs after a failure that precedes the consumption of its markers
 - [557](waiting-for-input/bug-557-client-refuses-waiting-job.md): A client's listing refuses a job that should wait
+- [1025](waiting-for-input/bug-1025-wait-for-input-refuses-table.md): A complete table waits for `_SUCCESS`
+- [1044](waiting-for-input/bug-1044-reuse-input-conflict.md): After a restore, no command completes a night with waiting jobs
 
-## input-detection (40)
+## input-detection (44)
 
 **Invariant.** A file is read as its author meant it, or refused.
 
@@ -187,8 +189,12 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1024](input-detection/bug-1024-rejected-row-decides-id-type.md): A row that `--where` rejects decides how the others are read
 - [1026](input-detection/bug-1026-json-candidates-ignore-partition.md): JSON Lines candidates lose their partition columns
 - [1031](input-detection/bug-1031-date-condition-ignores-named-zone.md): A date in `--where` ignores the offset of a time that names its zone
+- [1021](input-detection/bug-1021-untyped-columns-refuse-job.md): Bugs 1021 and 1027: A column without values in one part refuses the job
+- [1022](input-detection/bug-1022-first-part-decides-weight-limit.md): The first Parquet part's float width decides the weight limits of all parts
+- [1023](input-detection/bug-1023-rejected-parquet-row-refuses-job.md): In Parquet, a row that `--where` rejects refuses the job
+- [K53](input-detection/bug-k53-empty-part-beside-summary.md): Known issue K53: A Parquet part without a row group is refused beside `_metadata`
 
-## batches (49)
+## batches (50)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -241,8 +247,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1081](batches/bug-1081-refused-retry-moves-result.md): A refused batch retry moves a valid result aside
 - [1082](batches/bug-1082-cancel-omits-replacement.md): `cancel --request-id` omits the replacement that it cancels
 - [751](batches/bug-751-distinct-part-in-another-mode.md): A restored distinct part is refused in another mode
+- [1191](batches/bug-1191-pending-replacement-counts-twice.md): A batch of 3 jobs reports 4 during `--retry-failed`
 
-## listings (38)
+## listings (41)
 
 **Invariant.** A job reads each part of its input exactly once, and all parts are of one version.
 
@@ -284,8 +291,11 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [862](listings/bug-862-refusal-names-later-row.md): A refusal named a later invalid row, depending on the parts' holders
 - [863](listings/bug-863-run-per-part-exceeds-message.md): k-means on very many alternating parts exceeded the message limit
 - [1113](listings/bug-1113-unreadable-mount-table.md): A failed read of the mount table makes a worker forget its parts
+- [1032](listings/bug-1032-pruned-partition-counts-as-change.md): An excluded partition counts as a change
+- [1161](listings/bug-1161-side-input-inherits-worker-parts.md): A side input at the main input's location inherits its options
+- [1162](listings/bug-1162-directory-glob-selects-files.md): A glob for directories also selects files
 
-## health (34)
+## health (35)
 
 **Invariant.** One faulty worker, link or mount delays no job indefinitely.
 
@@ -323,6 +333,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [W3](health/bug-w3-driver-exception-fails-job.md): An exception in a driver fails its job
 - [1112](health/bug-1112-mount-name-ends-workers.md): A mount whose name has a carriage return ends every worker
 - [R4](health/bug-r4-task-without-thread.md): A task whose thread cannot start keeps its core and memory
+- [1045](health/bug-1045-hung-disk-never-drains.md): A worker whose disk hangs during a job is never `DRAINED`
 
 ## coordinator-restart (36)
 
@@ -365,7 +376,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [901](coordinator-restart/bug-901-unconfirmed-replacement.md): A coordinator that missed the confirmation undoes a replacement
 - [961](coordinator-restart/bug-961-abandoned-replacement-evicts-original.md): An abandoned replacement evicts the original after a partition
 
-## catalog-identity (32)
+## catalog-identity (36)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
 
@@ -401,6 +412,10 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [843](catalog-identity/bug-843-removed-workers-hide-rollback.md): removed workers hide a later rollback
 - [K23](catalog-identity/bug-k23-foreign-input-manifest.md): Another catalog's manifest of equal size passes as a job's
 - [1061](catalog-identity/bug-1061-change-without-witnesses.md): A change is reported before any worker has stored it
+- [1046](catalog-identity/bug-1046-recover-before-workers.md): `cluster recover` reports no loss before the workers have started
+- [1047](catalog-identity/bug-1047-restore-with-other-settings.md): A restore stops the coordinators if a setting has changed since the backup
+- [1141](catalog-identity/bug-1141-restore-replaces-newer-backup.md): After a restore of an older backup, `cluster backup` replaces a newer one
+- [1142](catalog-identity/bug-1142-restore-confirms-disk-changes.md): Step 4 of a restore also confirms changed disks
 
 ## algorithms (31)
 
@@ -475,7 +490,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [921](memory/bug-921-row-group-buffer-refuses-wide-jobs.md): A download's row group buffer delays wide jobs
 - [922](memory/bug-922-download-fails-accepted-jobs.md): A slow download fails accepted jobs
 
-## admission (28)
+## admission (31)
 
 **Invariant.** A job that cannot fit is refused, and an accepted job fits.
 
@@ -507,8 +522,11 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [646](admission/bug-646-drain-fails-job-that-waited.md): A drain fails an accepted job that had waited for its input
 - [647](admission/bug-647-drain-refuses-loading-job.md): A drain refuses an earlier job that is loading
 - [1071](admission/bug-1071-input-blocks-result-replica.md): Another job's input keeps a result from its third machine
+- [1042](admission/bug-1042-upgrade-fails-accepted-matching.md): The upgrade from 4.0.0 fails an accepted job with `--maximize-pairs`
+- [1111](admission/bug-1111-long-name-refuses-components.md): One long name refuses a job with `--list-components`
+- [1171](admission/bug-1171-replan-ignores-returned-machines.md): A new plan ignores machines that have returned
 
-## interfaces (26)
+## interfaces (27)
 
 **Invariant.** Commands, clients, alerts and the web page do what the manual says.
 
@@ -538,6 +556,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [626](interfaces/bug-626-offer-exceeds-request.md): Neither client can submit a shared input of about 45,000 parts
 - [627](interfaces/bug-627-python-parquet-retry.md): Python gives up a long Parquet download at its second interruption
 - [708](interfaces/bug-708-upload-hangs-after-fork.md): The Python client's upload hangs in a forked process
+- [1028](interfaces/bug-1028-python-tls-underscore-host.md): Python cannot reach a TLS host with an underscore
 
 ## local-output (25)
 
@@ -589,7 +608,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [538](credentials/bug-538-world-readable-data.md): Every local user can read blocks, logs and backups
 - [539](credentials/bug-539-revoked-token-accepted.md): A node that is cut off or restarted accepts a revoked token
 
-## old-directories (15)
+## old-directories (16)
 
 **Invariant.** A file counts as a replica only if it belongs to this catalog.
 
@@ -608,8 +627,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K8](old-directories/bug-k8-displaced-result.md): another catalog's copies hide an old result
 - [962](old-directories/bug-962-unregistered-worker-fails-client.md): An unregistered worker fails a client for good
 - [K42](old-directories/bug-k42-quarantine-blocks-purge.md): Quarantined files block the replica that their purge requires
+- [1043](old-directories/bug-1043-upgrade-on-full-disk.md): A worker with a full disk exits at the upgrade
 
-## input-fraction (10)
+## input-fraction (13)
 
 **Invariant.** No machine holds more of a job than its cap.
 
@@ -623,8 +643,11 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [565](input-fraction/bug-565-reported-peak-above-cap.md): The status reports a peak above the cap
 - [602](input-fraction/bug-602-admission-counts-full-machines.md): A successor accepts a job that cannot run beside stopped workers
 - [note](input-fraction/replan-page-exceeds-buffer.md): After a replan for fewer machines, a stored page exceeds a task's buffered records
+- [1001](input-fraction/bug-1001-added-machine-refuses-job.md): Another machine, or a larger fraction, refuses a job that fitted
+- [1002](input-fraction/bug-1002-load-counts-down-machines.md): A load divides the cap among machines that are down
+- [R8](input-fraction/bug-r8-missing-route-passes-for-exit.md): A missing route passes for a worker's exit
 
-## waits (7)
+## waits (8)
 
 **Invariant.** A wait measures the thing that it waits for.
 
@@ -635,3 +658,4 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [558](waits/bug-558-retries-ignore-wait-timeout.md): retries ignored `wait-timeout`
 - [710](waits/bug-710-submit-fails-but-job-runs.md): `submit` fails during a pause of workers, and its job runs
 - [941](waits/bug-941-restarted-rack-repeats-its-load.md): A rack that restarts with the driver repeats its finished load tasks
+- [1029](waits/bug-1029-table-listing-counts-no-progress.md): A listing on S3 counts no progress
