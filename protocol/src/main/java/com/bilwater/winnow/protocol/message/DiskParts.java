@@ -1,19 +1,54 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of one {@code worker://} input whose real paths are on one disk of a worker. A disk is
- * named by its key in {@link DiskIdentity#mountsByPath}. Empty files are omitted, because one may
- * be the mount point of a lost part.
+ * named by its mount point, or by an input root on it. Empty files are omitted, because one may be
+ * the mount point of a lost part.
  *
  * @param mountId see {@link DiskIdentity#identifyMount}
  * @param nameSum the sum of the hashes of the parts' locations
- * @param oldestChangeMillis the earliest inode change time of a part
+ * @param versionSum also covers their sizes, modification times and inode change times
+ * @param oldestChangeMillisByDirectory the earliest inode change time of a part, by the hash of its
+ *     directory. Directories beyond {@link #MAX_DIRECTORY_COUNT} share {@link #OTHER_DIRECTORIES}
  * @param listingMillis the worker's wall-clock time at the listing
  */
-public record DiskParts(long mountId, long nameSum, long oldestChangeMillis, long listingMillis) {
+public record DiskParts(
+    long mountId,
+    long nameSum,
+    long versionSum,
+    Map<Long, Long> oldestChangeMillisByDirectory,
+    long listingMillis) {
+  private static final int MAX_DIRECTORY_COUNT = 8;
+  private static final long OTHER_DIRECTORIES = 0;
+
+  /** The version of {@code file} must include its change time. */
+  public static DiskParts ofFile(
+      long mountId, InputFile file, long changeMillis, long listingMillis) {
+    String location = file.location();
+    long nameHash = MarkerIdentity.hashText(location);
+    return new DiskParts(
+        mountId,
+        nameHash,
+        Hashing.hashLong(
+            Hashing.hashLong(nameHash, MarkerIdentity.hashText(file.version())), file.sizeBytes()),
+        Map.of(
+            MarkerIdentity.hashText(location.substring(0, location.lastIndexOf('/') + 1)),
+            changeMillis),
+        listingMillis);
+  }
+
+  public static DiskParts createEmpty(long mountId, long listingMillis) {
+    return new DiskParts(mountId, 0, 0, Map.of(), listingMillis);
+  }
+
   /** Returns the innermost of {@code disks} at or above the normalized {@code path}, or "/". */
   public static String findDisk(Set<String> disks, String path) {
     for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
@@ -26,14 +61,48 @@ public record DiskParts(long mountId, long nameSum, long oldestChangeMillis, lon
 
   /** Returns the union with the disjoint {@code other} parts of the same listing and disk. */
   public DiskParts addParts(DiskParts other) {
+    Map<Long, Long> times = new TreeMap<>(oldestChangeMillisByDirectory);
+    other.oldestChangeMillisByDirectory.forEach(
+        (directory, millis) ->
+            times.merge(
+                times.size() < MAX_DIRECTORY_COUNT || times.containsKey(directory)
+                    ? directory
+                    : OTHER_DIRECTORIES,
+                millis,
+                Math::min));
     return new DiskParts(
-        mountId,
-        nameSum + other.nameSum,
-        Math.min(oldestChangeMillis, other.oldestChangeMillis),
-        listingMillis);
+        mountId, nameSum + other.nameSum, versionSum + other.versionSum, times, listingMillis);
   }
 
-  public boolean matchesMountAndNames(@Nullable DiskParts other) {
-    return other != null && mountId == other.mountId && nameSum == other.nameSum;
+  public boolean isEmpty() {
+    return oldestChangeMillisByDirectory.isEmpty();
+  }
+
+  public boolean matchesMountAndFiles(@Nullable DiskParts other) {
+    return other != null && mountId == other.mountId && versionSum == other.versionSum;
+  }
+
+  /**
+   * Returns whether one of these parts may be a file that the mount of {@code lost} was hiding.
+   * Such a file predates that listing, unlike a restored or corrected part.
+   *
+   * @param earlier the parts of this disk in the listing of {@code lost}
+   */
+  public boolean mayHaveExposedFiles(DiskParts lost, @Nullable DiskParts earlier) {
+    DiskParts known =
+        earlier != null && earlier.mountId == mountId ? earlier : createEmpty(mountId, 0);
+    if (mountId == lost.mountId || nameSum == known.nameSum) {
+      return false;
+    }
+    // The lost mount hid nothing in a directory that had parts only on this disk.
+    Set<Long> lostDirectories = lost.oldestChangeMillisByDirectory.keySet();
+    Map<Long, Long> times = new TreeMap<>(oldestChangeMillisByDirectory);
+    if (!lostDirectories.contains(OTHER_DIRECTORIES)) {
+      known.oldestChangeMillisByDirectory.keySet().stream()
+          .filter(directory -> directory != OTHER_DIRECTORIES)
+          .filter(directory -> !lostDirectories.contains(directory))
+          .forEach(times::remove);
+    }
+    return times.values().stream().anyMatch(millis -> millis < lost.listingMillis);
   }
 }

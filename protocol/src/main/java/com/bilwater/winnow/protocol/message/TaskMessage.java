@@ -102,11 +102,17 @@ public sealed interface TaskMessage extends Message {
   /** The files and the marker at a path, if any. */
   record PartList(List<InputFile> files, @Nullable MarkerIdentity marker) implements TaskMessage {}
 
-  /** Asks for the {@link InputDigest} of an input. It fails as the listing of a job would. */
-  record DigestInput(String location, boolean partKeysRequired, FileSelection selection)
+  /**
+   * Asks for the {@link InputDigest} of an input. It fails as the listing of a job would.
+   *
+   * @param recordedDisks the disks that {@link InputDigest#partsByDisk} has even if they store no
+   *     part. If there are any, an absent input is no failure
+   */
+  record DigestInput(
+      String location, boolean partKeysRequired, FileSelection selection, Set<String> recordedDisks)
       implements TaskMessage {
     public DigestInput(String location, boolean partKeysRequired) {
-      this(location, partKeysRequired, FileSelection.ALL);
+      this(location, partKeysRequired, FileSelection.ALL, Set.of());
     }
   }
 

@@ -417,7 +417,7 @@ final class AttachmentCheck {
   /** Returns the replies of some workers, up to the first digest. */
   private List<Message> digestSharedInput(String location, FileSelection selection) {
     List<Message> replies = new ArrayList<>();
-    Message request = new TaskMessage.DigestInput(location, false, selection);
+    Message request = new TaskMessage.DigestInput(location, false, selection, Set.of());
     for (WorkerEntry worker : sampleWorkers()) {
       // The listing of a long history may outlast any fixed timeout.
       Duration timeout = LISTING_TIMEOUT.multipliedBy(1L << replies.size());
@@ -443,11 +443,9 @@ final class AttachmentCheck {
                             leader.getCatalog().getPartLosses().hasLostParts(listing, startMillis))
                     .collect(
                         Collectors.toMap(SourceIdentity.Listing::workerId, listing -> listing)));
-    TaskMessage.DigestInput request =
-        new TaskMessage.DigestInput(
-            location,
-            !lostListingsByWorkerId.isEmpty()
-                || (recorded != null && !recorded.skippedWorkerIds().isEmpty()));
+    boolean partKeysRequired =
+        !lostListingsByWorkerId.isEmpty()
+            || (recorded != null && !recorded.skippedWorkerIds().isEmpty());
     JobEntry.Acceptance acceptance = job.execution().acceptance();
     long listingMillis =
         Math.min(
@@ -457,8 +455,13 @@ final class AttachmentCheck {
         workers,
         MAX_CONCURRENT_CALLS,
         worker -> {
-          Message reply = callWorker(worker.getProcess(), request, LISTING_TIMEOUT);
           SourceIdentity.Listing lostListing = lostListingsByWorkerId.get(worker.getId());
+          Set<String> disks = lostListing == null ? Set.of() : lostListing.partsByDisk().keySet();
+          Message reply =
+              callWorker(
+                  worker.getProcess(),
+                  new TaskMessage.DigestInput(location, partKeysRequired, FileSelection.ALL, disks),
+                  LISTING_TIMEOUT);
           Map<String, DiskParts> currentDisks =
               reply instanceof TaskMessage.InputDigest current ? current.partsByDisk() : Map.of();
           return new WorkerReply(

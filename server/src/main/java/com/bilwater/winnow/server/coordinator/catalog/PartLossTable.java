@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
 import com.bilwater.winnow.protocol.message.DiskChange;
-import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import java.nio.file.Path;
@@ -9,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -43,26 +41,24 @@ public final class PartLossTable {
 
   /**
    * Returns whether losses alone have reduced the parts of {@code listing} to those on {@code
-   * currentDisks}. A loss takes all parts of a disk, and a mount that has returned explains none.
+   * currentDisks}, which also has the disks of {@code listing} that are empty now. A loss takes all
+   * parts of a disk, and a mount that is intact or has returned explains none.
    */
   public boolean explainsMissingParts(
       SourceIdentity.Listing listing, long startMillis, Map<String, DiskParts> currentDisks) {
-    Map<String, DiskParts> disks = listing.partsByDisk();
     return hasLostParts(listing, startMillis)
+        && currentDisks.keySet().containsAll(listing.partsByDisk().keySet())
         && currentDisks.entrySet().stream()
-            .allMatch(disk -> disk.getValue().matchesMountAndNames(disks.get(disk.getKey())))
-        && disks.keySet().stream()
-            .allMatch(
-                disk -> currentDisks.containsKey(disk) || isAbsent(listing, startMillis, disk));
+            .allMatch(disk -> isIntactOrLost(listing, startMillis, disk.getKey(), disk.getValue()));
   }
 
-  private boolean isAbsent(SourceIdentity.Listing listing, long startMillis, String disk) {
-    WorkerEntry worker = workers.findWorker(listing.workerId());
-    DiskIdentity identity = worker == null ? null : worker.registration().disks();
-    long mountId = identity == null ? 0 : identity.identifyMount(disk);
-    boolean mounted =
-        mountId != 0
-            && mountId == Objects.requireNonNull(listing.partsByDisk().get(disk)).mountId();
+  private boolean isIntactOrLost(
+      SourceIdentity.Listing listing, long startMillis, String disk, DiskParts current) {
+    DiskParts recorded = listing.partsByDisk().get(disk);
+    if (recorded == null || !current.isEmpty()) {
+      return current.matchesMountAndFiles(recorded);
+    }
+    boolean mounted = current.mountId() != 0 && current.mountId() == recorded.mountId();
     return hasChange(
         listing.workerId(),
         startMillis,
@@ -100,7 +96,7 @@ public final class PartLossTable {
 
   /**
    * Returns a lost disk of {@code listing} in whose place {@code current} may have files that the
-   * mount was hiding, or null. Such files predate the listing, unlike restored or corrected parts.
+   * mount was hiding, or null.
    */
   @Nullable String findDiskWithExposedFiles(
       SourceIdentity.Listing listing, long startMillis, SourceIdentity.Listing current) {
@@ -109,9 +105,7 @@ public final class PartLossTable {
       String currentDisk = DiskParts.findDisk(current.partsByDisk().keySet(), disk);
       DiskParts parts = current.partsByDisk().get(currentDisk);
       if (parts != null
-          && parts.mountId() != entry.getValue().mountId()
-          && parts.oldestChangeMillis() < entry.getValue().listingMillis()
-          && !parts.matchesMountAndNames(listing.partsByDisk().get(currentDisk))
+          && parts.mayHaveExposedFiles(entry.getValue(), listing.partsByDisk().get(currentDisk))
           && !current.digest().matchesFiles(listing.digest())
           && hasChange(listing.workerId(), startMillis, change -> coversDisk(change, disk))) {
         return disk;

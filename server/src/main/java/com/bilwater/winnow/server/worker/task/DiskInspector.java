@@ -40,8 +40,13 @@ public final class DiskInspector implements AutoCloseable {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_PART_DIRECTORY_COUNT = 256;
 
-  /** The disks after {@code mountVersion} changes. */
-  public record Snapshot(int mountVersion, DiskIdentity identity) {}
+  /**
+   * The disks after {@code mountVersion} changes.
+   *
+   * @param ungroupedDisks has each mount separately, also beyond {@link
+   *     DiskIdentity#MAX_MOUNT_COUNT}
+   */
+  public record Snapshot(int mountVersion, DiskIdentity identity, DiskIdentity ungroupedDisks) {}
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final Path dataDirectory;
@@ -126,7 +131,8 @@ public final class DiskInspector implements AutoCloseable {
   /** Reads the mounts, and returns the version of the snapshot that has them. */
   synchronized int refreshMounts() {
     List<MountTable.Entry> table = tableReader.get();
-    Map<String, DiskIdentity.Mount> mounts = findMounts(table);
+    Map<String, DiskIdentity.Mount> ungroupedMounts = new TreeMap<>();
+    Map<String, DiskIdentity.Mount> mounts = findMounts(table, ungroupedMounts);
     Snapshot previous = snapshot;
     if (previous == null) {
       // Release 4.0.0 reported only the local mounts below a root.
@@ -135,6 +141,7 @@ public final class DiskInspector implements AutoCloseable {
               0,
               readBirthMillis(dataDirectory, false),
               mounts,
+              ungroupedMounts,
               path ->
                   table.stream()
                       .anyMatch(
@@ -148,14 +155,8 @@ public final class DiskInspector implements AutoCloseable {
     }
     Map<String, DiskIdentity.Mount> previousMounts =
         Objects.requireNonNull(previous.identity().mountsByPath());
-    previousMounts.forEach(
-        (path, mount) -> {
-          if (MountTable.findMount(table, mount.mountPoint())
-              .filter(MountTable.Entry::isAutomounter)
-              .isPresent()) {
-            mounts.put(path, mount);
-          }
-        });
+    retainAutomounts(table, previous.identity(), mounts);
+    retainAutomounts(table, previous.ungroupedDisks(), ungroupedMounts);
     if (mounts.equals(previousMounts)) {
       return previous.mountVersion();
     }
@@ -165,6 +166,7 @@ public final class DiskInspector implements AutoCloseable {
             version,
             previous.identity().directoryBirthMillis(),
             mounts,
+            ungroupedMounts,
             path -> partDirectories.stream().noneMatch(directory -> directory.startsWith(path)));
     // The loss of these parts is recorded now, so the return of their disk is no further change.
     previousMounts.forEach(
@@ -177,10 +179,25 @@ public final class DiskInspector implements AutoCloseable {
     return version;
   }
 
+  /** An expired automount returns at the next access, so it keeps its {@code previous} identity. */
+  private static void retainAutomounts(
+      List<MountTable.Entry> table, DiskIdentity previous, Map<String, DiskIdentity.Mount> mounts) {
+    Objects.requireNonNull(previous.mountsByPath())
+        .forEach(
+            (path, mount) -> {
+              if (MountTable.findMount(table, mount.mountPoint())
+                  .filter(MountTable.Entry::isAutomounter)
+                  .isPresent()) {
+                mounts.put(path, mount);
+              }
+            });
+  }
+
   private static Snapshot createSnapshot(
       int version,
       long directoryBirthMillis,
       Map<String, DiskIdentity.Mount> mounts,
+      Map<String, DiskIdentity.Mount> ungroupedMounts,
       Predicate<String> isHarmless) {
     return new Snapshot(
         version,
@@ -189,7 +206,8 @@ public final class DiskInspector implements AutoCloseable {
             mounts,
             mounts.keySet().stream()
                 .filter(isHarmless)
-                .collect(Collectors.toCollection(TreeSet::new))));
+                .collect(Collectors.toCollection(TreeSet::new))),
+        new DiskIdentity(directoryBirthMillis, ungroupedMounts));
   }
 
   /** Remembers where a listing has found {@code files}, which a later mount may hide. */
@@ -213,9 +231,10 @@ public final class DiskInspector implements AutoCloseable {
 
   /**
    * Returns the mount of each root and those below it, both by their path under that root and by
-   * their real path.
+   * their real path. Also adds them to {@code ungroupedMounts}, without a bound.
    */
-  private Map<String, DiskIdentity.Mount> findMounts(List<MountTable.Entry> table) {
+  private Map<String, DiskIdentity.Mount> findMounts(
+      List<MountTable.Entry> table, Map<String, DiskIdentity.Mount> ungroupedMounts) {
     Map<String, DiskIdentity.Mount> mountsByPath = new TreeMap<>();
     Map<Path, DiskIdentity.Mount> nestedMounts = new TreeMap<>();
     List<MountTable.Entry> automounters =
@@ -242,6 +261,8 @@ public final class DiskInspector implements AutoCloseable {
                     mountsByPath.put(realRoot.toString(), mount);
                   });
         });
+    ungroupedMounts.putAll(mountsByPath);
+    nestedMounts.forEach((path, mount) -> ungroupedMounts.put(path.toString(), mount));
     PathCover cover = new PathCover(DiskIdentity.MAX_MOUNT_COUNT);
     nestedMounts.keySet().forEach(cover::addPath);
     nestedMounts.forEach(

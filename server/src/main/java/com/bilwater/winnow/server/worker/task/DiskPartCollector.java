@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.worker.task;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.FileLookup;
 import com.bilwater.winnow.core.input.InputFile;
-import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.runtime.NodeRuntime;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Groups the files of one {@code worker://} listing by the disk that stores them. */
 final class DiskPartCollector {
@@ -33,24 +33,26 @@ final class DiskPartCollector {
    * @param linked false if their paths have no symbolic link, which saves one lookup per file
    */
   List<InputFile> addFiles(List<InputFile> files, boolean linked) {
-    return files.stream()
-        .map(file -> ChangeTimes.addToVersion(file, millis -> addFile(file, millis, linked)))
-        .toList();
+    return files.stream().map(file -> addFile(file, linked)).toList();
   }
 
-  private void addFile(InputFile file, long changeMillis, boolean linked) {
-    if (file.sizeBytes() > 0) {
+  private InputFile addFile(InputFile file, boolean linked) {
+    AtomicLong changeMillis = new AtomicLong();
+    InputFile timedFile = ChangeTimes.addToVersion(file, changeMillis::set);
+    if (file.sizeBytes() > 0 && ChangeTimes.isInVersion(timedFile)) {
       Path path = NodeRuntime.parsePath(file.location());
       String disk = disks.findDisk((linked ? resolveLinks(path) : path.normalize()).toString());
       partsByDisk.merge(
           disk,
-          new DiskParts(
-              disks.identifyMount(disk),
-              MarkerIdentity.hashText(file.location()),
-              changeMillis,
-              listingMillis),
+          DiskParts.ofFile(disks.identifyMount(disk), timedFile, changeMillis.get(), listingMillis),
           DiskParts::addParts);
     }
+    return timedFile;
+  }
+
+  /** Reports the mount that has the path {@code disk}, even if it stores no part. */
+  void addDisk(String disk) {
+    partsByDisk.putIfAbsent(disk, DiskParts.createEmpty(disks.identifyMount(disk), listingMillis));
   }
 
   private Path resolveLinks(Path file) {

@@ -90,7 +90,7 @@ final class InputLister {
         () -> true,
         maxBytes -> {
           TableStore tables = new TableStore(store, request.selection());
-          List<InputFile> files = tables.listFiles(request.location(), maxBytes);
+          List<InputFile> files = listDigestedFiles(tables, request, maxBytes);
           long schemaDigest = TableSnapshot.computeSchemaDigest(tables.getSnapshot());
           if (!request.partKeysRequired()) {
             List<InputFile> timedFiles = addChangeTimes(files);
@@ -103,7 +103,9 @@ final class InputLister {
                 tables.getSnapshot() == null ? digestSelectedFiles(request, timedFiles) : null);
           }
           long changeMillis = ChangeTimes.findLatestMillis(files);
-          DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().identity());
+          var _ = disks.refreshMounts();
+          DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().ungroupedDisks());
+          request.recordedDisks().forEach(collector::addDisk);
           return new TaskMessage.InputDigest(
               FileSetDigest.ofFiles(collector.addFiles(files, true)),
               files.stream().mapToLong(FileSetDigest::computePartKey).toArray(),
@@ -197,7 +199,7 @@ final class InputLister {
   /** Also says which disks the listing has seen, because an absent path may be on a lost one. */
   private FileListing listWorkerParts(TaskWork.ListInput work, long maxListingBytes) {
     int mountVersion = disks.refreshMounts();
-    DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().identity());
+    DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().ungroupedDisks());
     PathCover linkTargets = new PathCover(MAX_LINK_TARGET_COUNT);
     CallTarget target = new CallTarget(work.location());
     BiConsumer<Path, Path> linkListener =
@@ -232,6 +234,18 @@ final class InputLister {
         linkTargets.listPaths(),
         disks.refreshMounts() == mountVersion ? mountVersion : -1,
         collector.getPartsByDisk());
+  }
+
+  private static List<InputFile> listDigestedFiles(
+      TableStore tables, TaskMessage.DigestInput request, long maxBytes) {
+    try {
+      return tables.listFiles(request.location(), maxBytes);
+    } catch (WinnowException failure) {
+      if (failure.getCode() != ErrorCode.INPUT_NOT_FOUND || request.recordedDisks().isEmpty()) {
+        throw failure;
+      }
+      return List.of();
+    }
   }
 
   private static List<InputFile> addChangeTimes(List<InputFile> files) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -277,7 +278,11 @@ class DiskChangesTest {
     for (String path : paths) {
       partsByDisk.merge(
           getDisks().findDisk(path),
-          new DiskParts(getDisks().identifyMount(path), path.hashCode(), changeMillis, incarnation),
+          DiskParts.ofFile(
+              getDisks().identifyMount(path),
+              new InputFile(path, 1, "#" + changeMillis),
+              changeMillis,
+              incarnation),
           DiskParts::addParts);
     }
     return new SourceIdentity.Listing(
@@ -321,9 +326,57 @@ class DiskChangesTest {
   }
 
   private boolean explainsParts(SourceIdentity.Listing recorded, String... currentPaths) {
-    return catalog
-        .getPartLosses()
-        .explainsMissingParts(recorded, 0, listParts(currentPaths).partsByDisk());
+    Map<String, DiskParts> disks = new HashMap<>(listParts(currentPaths).partsByDisk());
+    for (String disk : recorded.partsByDisk().keySet()) {
+      disks.putIfAbsent(disk, DiskParts.createEmpty(getDisks().identifyMount(disk), incarnation));
+    }
+    return catalog.getPartLosses().explainsMissingParts(recorded, 0, disks);
+  }
+
+  @Test
+  void explainsNoMissingPartIfTheOnlySubdirectoryContainsBothMounts() {
+    registerMounts(Map.of("/data/disk1", 7L, "/data/disk2", 6L));
+    var parts = listParts("/data/a", "/data/disk1/b", "/data/disk2/c", "/data/disk2/d");
+    var recorded =
+        new SourceIdentity.Listing(
+            "a", FileSetDigest.EMPTY, List.of("/"), List.of(), parts.partsByDisk(), "machine");
+    registerMounts(Map.of("/data/disk1", 8L, "/data/disk2", 6L));
+
+    assertThat(explainsParts(recorded, "/data/a", "/data/disk2/c", "/data/disk2/d")).isTrue();
+    assertThat(explainsParts(recorded, "/data/a", "/data/disk2/c")).isFalse();
+  }
+
+  @Test
+  void explainsNoOtherFileWithTheSameNameBesideALostDisk() {
+    registerMounts(Map.of("/data/disk1", 7L));
+    var recorded = listParts("/data/disk1/a", "/data/current/b");
+    registerMounts(Map.of());
+    assertThat(explainsParts(recorded, "/data/current/b")).isTrue();
+
+    changeMillis = -1;
+
+    assertThat(explainsParts(recorded, "/data/current/b")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/data/disk, /data/disk/a, /data/late, false",
+    "/data/disk, /data/disk/a, /data/disk/a, true",
+    "/data/disk, /data/disk/a, /data/disk/other/c, true",
+    "/data/a, /data/a, /data/a, true"
+  })
+  void findsNoExposedFileInADirectoryThatHadPartsOnlyOnAnIntactDisk(
+      String mountPoint, String lostPart, String addedPart, boolean expected) {
+    changeMillis = -1;
+    registerMounts(Map.of(mountPoint, 7L));
+    var recorded = listParts(lostPart, "/data/b");
+    registerMounts(Map.of());
+
+    assertThat(
+            catalog
+                .getPartLosses()
+                .findDiskWithExposedFiles(recorded, 0, listParts("/data/b", addedPart)))
+        .isEqualTo(expected ? mountPoint : null);
   }
 
   @Test

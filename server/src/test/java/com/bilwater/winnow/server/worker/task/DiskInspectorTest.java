@@ -10,7 +10,9 @@ import com.bilwater.winnow.protocol.message.DiskChange;
 import com.bilwater.winnow.protocol.message.DiskIdentity;
 import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.FileListing;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -26,6 +28,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -193,6 +196,47 @@ class DiskInspectorTest {
                 MarkerIdentity.hashText(input + "/linked/a.csv")
                     + MarkerIdentity.hashText(input + "/linked/b.csv"));
       }
+    }
+  }
+
+  @Test
+  void distinguishesLostDisksFromEmptiedOnesAmongGroupedMounts() throws IOException {
+    List<Path> parts = new ArrayList<>();
+    for (int index = 0; index <= DiskIdentity.MAX_MOUNT_COUNT; index++) {
+      Path disk = Files.createDirectories(directory.resolve("disks/" + index));
+      parts.add(Files.writeString(disk.resolve("part.csv"), "1,2\n"));
+      mountDisk("disks/" + index, "ext4");
+    }
+    startWorker(directory);
+    Map<String, DiskParts> disks = digestDisks(Set.of());
+    var recorded =
+        new SourceIdentity.Listing(
+            "a", FileSetDigest.EMPTY, List.of(directory + "/disks"), List.of(), disks, "a");
+
+    table.removeLast();
+    Files.delete(parts.removeLast());
+    registerWorker();
+    assertThat(
+            catalog.getPartLosses().explainsMissingParts(recorded, 0, digestDisks(disks.keySet())))
+        .isTrue();
+
+    for (Path part : parts) {
+      Files.delete(part);
+    }
+    assertThat(digestDisks(disks.keySet())).hasSameSizeAs(disks);
+    assertThat(
+            catalog.getPartLosses().explainsMissingParts(recorded, 0, digestDisks(disks.keySet())))
+        .isFalse();
+  }
+
+  private Map<String, DiskParts> digestDisks(Set<String> recordedDisks) {
+    var request =
+        new TaskMessage.DigestInput(
+            "worker://" + directory + "/disks", true, FileSelection.ALL, recordedDisks);
+    try (var calls = new InputCallExecutor(1, 0)) {
+      return new InputLister(InputStores.createUnrestricted(Map.of()), calls, inspector, 64 << 20)
+          .digestInput(request)
+          .partsByDisk();
     }
   }
 
