@@ -341,6 +341,25 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(first, dict(second, upload=None))
         self.assertEqual([file["location"] for file in second["upload"]["files"]], [str(export / "part.csv")])
 
+    def test_tells_the_cluster_once_what_an_awaited_export_lacks(self) -> None:
+        export = self.directory / "export"
+        export.mkdir()
+        (export / "part.csv").write_bytes(RESULT)
+        (export / "_SUCCESS").touch()
+        waiting = (200, encode_job("LOADING", progress={"phase": "awaiting input"}))
+        url = self.start_server(*[waiting] * 4, (200, encode_job("REFUSED")))
+        Client(url, self.directory).submit_job("msf", export, wait_for_input="1m", input_version="9")
+        first, second = (json.loads(body)["upload"] for body in self.request_bodies if body)
+        self.assertEqual((first, second["files"], second["failure"]["code"]), (None, [], "INPUT_NOT_READY"))
+        self.assertIn(str(export), second["failure"]["message"])
+
+    def test_names_the_request_id_of_a_submission_without_a_reply(self) -> None:
+        client = Client(self.start_server((503, b"")), self.directory, retry_timeout=0)
+        with self.assertRaisesRegex(WinnowError, "CLUSTER_UNAVAILABLE: .*may still run; repeat it with the request id 'own'"):
+            client.submit_job("msf", "worker:///edges", request_id="own")
+        with self.assertRaisesRegex(WinnowError, "request id 'night'"):
+            client.submit_batch("night", [{"name": "a", "type": "msf", "input": "worker:///edges"}], self.directory)
+
     def test_offers_no_file_of_a_table_with_a_transaction_log(self) -> None:
         table_directory = self.directory / "table"
         (table_directory / "_delta_log").mkdir(parents=True)

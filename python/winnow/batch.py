@@ -7,12 +7,14 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
+from contextlib import contextmanager
 from typing import Any
 
-from .model import Job
+from .model import Job, WinnowError
 from .transport import Transport
+from .upload import describe_failure
 
 POLL_SECONDS = 1.0
 MAX_JOB_COUNT = 512
@@ -147,12 +149,25 @@ class BatchRequest:
                 free_bytes -= byte_count
                 requests_by_index[index] = request
         body = dict(self._run, jobs=list(requests_by_index.values()))
-        outcomes = self._transport.request_json("POST", "/v1/batches/submit", body, REPLY_WAIT_SECONDS)["outcomes"]
+        with add_request_id(str(self._run["batch_id"])):
+            outcomes = self._transport.request_json("POST", "/v1/batches/submit", body, REPLY_WAIT_SECONDS)["outcomes"]
         jobs = [Job.from_json(outcome["job"]) for outcome in outcomes if outcome["job"]]
         job_ids = [job.id for job in jobs if not job.is_terminal]
         # The poll delivers each status once, so a job that is listed twice polls separately.
         self.poll.start_poll({job_id for job_id in job_ids if job_ids.count(job_id) == 1})
         return dict(zip(requests_by_index, outcomes))
+
+
+@contextmanager
+def add_request_id(request_id: str) -> Iterator[None]:
+    """A submission without a reply may have been committed, so its error names the way to it."""
+    try:
+        yield
+    except WinnowError as error:
+        if error.code != "CLUSTER_UNAVAILABLE":
+            raise
+        remedy = f"If a coordinator received the submission, it may still run; repeat it with the request id '{request_id}'"
+        raise WinnowError(error.code, f"{describe_failure(error)['message']}. {remedy}") from error
 
 
 def is_upload_required(job: Job) -> bool:

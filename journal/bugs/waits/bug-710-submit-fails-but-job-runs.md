@@ -10,7 +10,8 @@
 
 **Rejected.** Status 503 within 2 s would fail plain HTTP clients whenever an fsync is slow, and would not cover a paused coordinator that reads the request later.
 
-**What remains.** A submission that fails after the whole retry timeout may have been committed. A repetition needs the same `--request-id`.
+**What remains.** A submission that fails after the whole retry timeout may have been committed. The error of both clients says so, and names the request id with which to repeat it
+(`BatchSubmitterTest.namesTheRequestIdOfASubmissionWithoutAReply`, and the same in `test_client.py`).
 
 **Tests.** `CoordinatorConnectionTest`. The script's `submit` exits with 0 after 20.4 s.
 

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.client;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.client.http.CoordinatorConnection.Request;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
@@ -136,13 +137,18 @@ final class BatchSubmitter {
             Stream.concat(run.jobNames().stream(), jobs.stream().map(JobSpec::name))
                 .distinct()
                 .toList());
-    List<BatchSubmission.Outcome> outcomes =
+    List<BatchSubmission.Outcome> outcomes;
+    try {
+      outcomes =
         client
             .getCoordinators()
             .requestJson(
                 new Request("POST", "/v1/batches/submit", body, REPLY_WAIT_MILLIS),
                 BatchSubmission.Outcomes.class)
             .outcomes();
+    } catch (WinnowException failure) {
+      throw JobSubmission.addRequestId(failure, run.batchId());
+    }
     Map<JobSubmission, BatchSubmission.Outcome> outcomesBySubmission = new HashMap<>();
     Set<String> jobIds = new HashSet<>();
     Set<String> polledIds = new LinkedHashSet<>();

@@ -32,6 +32,8 @@ final class JobSubmission {
   /** The first request, which has the first offer. */
   private final SubmitRequest request;
 
+  private @Nullable Reason reportedWaitReason;
+
   /** Lists the local files, which blocks while their file system does not respond. */
   JobSubmission(
       WinnowClient client,
@@ -67,9 +69,20 @@ final class JobSubmission {
   JobStatus sendRequest() throws InterruptedException {
     try {
       return client.sendSubmission(request);
-    } catch (WinnowException refusal) {
-      return handleRefusal(refusal);
+    } catch (WinnowException failure) {
+      return handleRefusal(addRequestId(failure, request.requestId()));
     }
+  }
+
+  /** A submission without a reply may have been committed, so its error names the way to it. */
+  static WinnowException addRequestId(WinnowException failure, String requestId) {
+    return failure.getCode() != ErrorCode.CLUSTER_UNAVAILABLE
+        ? failure
+        : new WinnowException(
+            ErrorCode.CLUSTER_UNAVAILABLE,
+            "%s. If a coordinator received the submission, it may still run; repeat it with the request id '%s'"
+                .formatted(failure.getReason().message(), requestId),
+            failure);
   }
 
   /** Like {@link #sendRequest}, after the request was sent as a part of a batch. */
@@ -134,6 +147,10 @@ final class JobSubmission {
           boolean waiting = client.sendSubmission(request.withUpload(offer)).isWaitingForInput();
           waitingOffer =
               waiting || (offer.files().isEmpty() && offer.failure() == null) ? offer : null;
+          reportedWaitReason = null;
+        }
+        if (status.isWaitingForInput()) {
+          reportWaitReason(offer);
         }
       }
       if (offer != null && isUploadRequired(status)) {
@@ -161,6 +178,16 @@ final class JobSubmission {
       listener.accept(status);
     }
     return status;
+  }
+
+  /** The workers may not see the export, so only this client can tell what it lacks. */
+  private void reportWaitReason(@Nullable UploadOffer offer) throws InterruptedException {
+    Reason reason = offers.getWaitReason();
+    if (!Objects.equals(reason, reportedWaitReason)) {
+      UploadOffer report = Objects.requireNonNullElse(offer, UploadOffer.EMPTY);
+      var _ = client.sendSubmission(request.withUpload(reason == null ? report : report.withFailure(reason)));
+      reportedWaitReason = reason;
+    }
   }
 
   static boolean isUploadRequired(JobStatus status) {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.client;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,6 +99,21 @@ class BatchSubmitterTest {
   /** A job's id is its name. */
   private static Object describeJob(String requestIdPrefix, String name, JobState state) {
     return Map.of("id", name, "request_id", requestIdPrefix + name, "state", state);
+  }
+
+  @Test
+  void namesTheRequestIdOfASubmissionWithoutAReply() throws IOException {
+    server.removeContext("/");
+    server.createContext("/", HttpExchange::close);
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    client = new WinnowClient(List.of(url), ClientCredentials.load(directory), Duration.ZERO);
+    JobSpec spec = JobSpec.builder("msf", "s3://bucket/links").build();
+
+    assertThatThrownBy(() -> client.submitJob("own", spec, false, _ -> {}))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CLUSTER_UNAVAILABLE)
+        .hasMessageContaining("may still run; repeat it with the request id 'own'");
+    assertThatThrownBy(() -> submitJobs(2, "s3://bucket/links"))
+        .hasMessageContaining("may still run; repeat it with the request id 'night'");
   }
 
   private List<Future<JobStatus>> submitJobs(int count, String input) throws InterruptedException {

@@ -67,6 +67,8 @@ public final class OfferLister {
   private final boolean forced;
   private final Map<String, InputFile> offeredFiles = new HashMap<>();
 
+  private @Nullable Reason waitReason;
+
   public OfferLister(JobSpec spec, boolean forced) {
     this.spec = spec;
     this.forced = forced;
@@ -104,6 +106,7 @@ public final class OfferLister {
   private @Nullable UploadOffer createOffer(Supplier<ExportLister.Export> exportLister) {
     boolean waiting = spec.waitForInputSeconds() != null;
     offeredFiles.clear();
+    waitReason = null;
     try {
       ExportLister.Export export = exportLister.get();
       List<InputFile> files = export.files();
@@ -174,6 +177,11 @@ public final class OfferLister {
         : previous.withFailure(failure);
   }
 
+  /** Returns why the last offer lacked the files of an awaited export with a marker, or null. */
+  public @Nullable Reason getWaitReason() {
+    return waitReason;
+  }
+
   /** Returns the files of the last offer by location, with change times in their versions. */
   public Map<String, InputFile> getOfferedFiles() {
     return offeredFiles;
@@ -203,6 +211,7 @@ public final class OfferLister {
       boolean notReady = failure.getCode() == ErrorCode.INPUT_NOT_READY;
       // A lookup of the marker may fail until the export's file system is mounted.
       if (requirement.waiting() && (notReady || !hasMarker())) {
+        waitReason = notReady && hasMarker() ? failure.getReason() : null;
         return NO_EXPORT;
       }
       if (!forced

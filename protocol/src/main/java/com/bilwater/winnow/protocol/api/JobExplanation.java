@@ -25,9 +25,10 @@ public record JobExplanation(
    * One stage, or the time between two.
    *
    * @param worker the first worker of the task that finished last, or the one whose block was
-   *     replicated last
-   * @param lastTaskSeconds the run time of that task
-   * @param queueSeconds the time that this task spent in its worker's queue and in messages
+   *     replicated last, or the driver's host if that caused most of the step's delay
+   * @param lastTaskSeconds the run time of that task; 0 for the driver's host
+   * @param queueSeconds the time that this task spent in its worker's queue and in messages, or the
+   *     delay of the driver's host
    */
   public record Step(
       String name,

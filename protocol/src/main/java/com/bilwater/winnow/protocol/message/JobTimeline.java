@@ -35,10 +35,19 @@ public record JobTimeline(byte[] encoded) {
      * Adds a step that lasts until {@code elapsedMillis} after the submission, if that is later.
      */
     public Contents extendTo(long elapsedMillis, String name, JobExplanation.Activity activity) {
+      return extendTo(elapsedMillis, name, activity, null);
+    }
+
+    /** Like {@link #extendTo(long, String, JobExplanation.Activity)}, naming {@code workerId}. */
+    public Contents extendTo(
+        long elapsedMillis,
+        String name,
+        JobExplanation.Activity activity,
+        @Nullable String workerId) {
       long millis =
           elapsedMillis - steps.stream().mapToLong(step -> Math.round(1000 * step.seconds())).sum();
       return millis > 0
-          ? addStep(JobExplanation.Step.createWait(name, activity, millis / 1e3))
+          ? addStep(new JobExplanation.Step(name, activity, millis / 1e3, workerId, 0, 0, 0, 0))
           : this;
     }
 

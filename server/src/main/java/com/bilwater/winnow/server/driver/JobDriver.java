@@ -127,6 +127,7 @@ public final class JobDriver {
   }
 
   private void runTick() {
+    job.context.timeline.recordHostDelay(nextTickMillis, job.context.getTimeMillis());
     job.context.updateWaitClock();
     if (job.context.getWaitSubject() != null
         && job.context.getWaitMillis() + job.context.getLeaderOutageMillis()
@@ -182,6 +183,7 @@ public final class JobDriver {
   }
 
   private void advanceJob() {
+    job.context.timeline.recordHostDelay(nextTickMillis, job.context.getTimeMillis());
     if (!ticking) {
       lastEventMillis = job.context.getTimeMillis();
       scheduleTick(DriverContext.TICK_MILLIS);

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExplanationTest extends ScriptedScenario {
   private static final long DELAY_MILLIS = 3000;
@@ -64,9 +63,11 @@ class ExplanationTest extends ScriptedScenario {
     startJob();
     waitForAcceptance();
     waitUntil("a round is committed", () -> getEntry().execution().rounds().size() == 1);
-    faults.destroyWorker(getDriverHost());
+    SimulatedWorker host = getDriverHost();
+    faults.destroyWorker(host);
 
     assertThat(finishJob().steps())
+        .anyMatch(step -> step.name().equals("until driver 2") && host.info.id().equals(step.worker()))
         .extracting(JobExplanation.Step::name)
         .containsSubsequence("loading", "until driver 2");
   }
@@ -98,9 +99,6 @@ class ExplanationTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A step names the worker of its last task, although its status waited for the driver",
-      withExceptions = AssertionError.class)
   void namesAPausedDriverHost() {
     startJob();
     var _ = waitForDelayedWorker();
@@ -109,6 +107,32 @@ class ExplanationTest extends ScriptedScenario {
     faults.injectFault(FaultInjector.Fault.PAUSE, host, 1500);
 
     assertThat(findDelayedStep(finishJob()).worker()).isEqualTo(host.info.id());
+  }
+
+  @Test
+  void namesADriverHostWhosePauseIsTooShortForAReplacement() {
+    startJob();
+    var _ = waitForDelayedWorker();
+    var attempts = getStartedAttempts(task -> task.roundIndex() == 1 && task.isReduceTask());
+    waitUntil("the task's status is sent", () -> !getWrittenBlocks(attempts).isEmpty());
+    SimulatedWorker host = getDriverHost();
+    faults.injectFault(FaultInjector.Fault.PAUSE, host, 500);
+
+    JobExplanation.Step step = findDelayedStep(finishJob());
+
+    assertThat(getEntry().driver().epoch()).isOne();
+    assertThat(step.worker()).isEqualTo(host.info.id());
+  }
+
+  @Test
+  void namesTheWorkerIfThePauseOfTheDriverHostEndsBeforeItsTask() {
+    startJob();
+    String workerId = waitForDelayedWorker();
+    assertThat(cluster.getWorker(workerId)).isNotSameAs(getDriverHost());
+    loop.advanceTime(200);
+    faults.injectFault(FaultInjector.Fault.PAUSE, getDriverHost(), 500);
+
+    assertThat(findDelayedStep(finishJob()).worker()).isEqualTo(workerId);
   }
 
   private static JobExplanation.Step findDelayedStep(JobExplanation explanation) {

@@ -472,6 +472,11 @@ class WebPageIT {
     browser.driver().get(pageUrl + "#fleet");
     browser.waitForText("main", "Down 0");
     LocalNode worker = cluster.listNodes().getLast();
+    JobStatus hostedJob =
+        client.listJobs("blocked").stream()
+            .filter(job -> worker.getId().equals(job.progress().driverWorkerId()))
+            .findFirst()
+            .orElseThrow();
     ProcessHandle.of(findLeader().pid()).orElseThrow().destroyForcibly();
     worker.findProcess().orElseThrow().destroyForcibly();
 
@@ -492,6 +497,12 @@ class WebPageIT {
     browser.driver().get(pageUrl + "#jobs/" + rerunJob.id());
     browser.waitForText("main", "Reruns from");
     assertThat(browser.getText("tbody tr")).startsWith("1. ").contains(worker.getId());
+    assertThat(browser.getText("main"))
+        .containsPattern("Repeated tasks Step Worker Cause .*" + worker.getId());
+    browser.driver().get(pageUrl + "#jobs/" + hostedJob.id());
+    browser.waitForText("main", "until driver");
+    assertThat(browser.getText("main"))
+        .containsPattern("until driver \\d+ [^a-z]+ m?s " + worker.getId());
     assertThat(client.getJob(lateJob.id()).isWaitingForInput()).isTrue();
   }
 

@@ -286,7 +286,8 @@ public record JobEntry(
         .extendTo(
             assignedMillis - submission.time().wallMillis(),
             first ? FIRST_STEP : "until driver " + driver.epoch(),
-            first ? Activity.QUEUEING : Activity.RECOVERING);
+            first ? Activity.QUEUEING : Activity.RECOVERING,
+            JobTransitions.findReplacedHostId(this));
   }
 
   /** Returns the critical path, which ends at {@code nowMillis} unless the job has ended. */

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -32,6 +34,9 @@ final class JobTransitions {
 
   /** This many retryable failures of drivers without a commit end a job. */
   private static final int MAX_DRIVER_ERROR_COUNT = 3;
+
+  private static final Pattern ASSIGNMENT_MESSAGE =
+      Pattern.compile("Epoch \\d+ on (?<host>\\S+): (?<cause>.*)", Pattern.DOTALL);
 
   private JobTransitions() {}
 
@@ -114,6 +119,22 @@ final class JobTransitions {
             time,
             "DRIVER_ASSIGNED",
             "Epoch " + epoch + " on " + assign.host().workerId() + ": " + assign.cause());
+  }
+
+  /** Returns the previous driver's host if the cause of the latest assignment names it, or null. */
+  static @Nullable String findReplacedHostId(JobEntry job) {
+    List<Matcher> assignments =
+        job.events().reversed().stream()
+            .filter(event -> event.type().equals("DRIVER_ASSIGNED"))
+            .map(event -> ASSIGNMENT_MESSAGE.matcher(event.message()))
+            .filter(Matcher::matches)
+            .limit(2)
+            .toList();
+    if (assignments.size() < 2) {
+      return null;
+    }
+    String hostId = assignments.getLast().group("host");
+    return (" " + assignments.getFirst().group("cause")).contains(" " + hostId + " ") ? hostId : null;
   }
 
   /**

@@ -102,7 +102,7 @@ public final class DriverContext {
     algorithmVersion = assignment.algorithmVersion();
     originMillis = environment.getTimeMillis();
     random = new SplittableRandom(Hashing.deriveKey(lease.jobId(), lease.epoch()));
-    timeline = new TimelineRecorder(assignment.counters().timeline());
+    timeline = new TimelineRecorder(assignment.counters().timeline(), environment.getHost().id());
     taskCount = assignment.counters().taskCount();
     adoptedTaskCount = assignment.counters().adoptedTaskCount();
     peakHeldRecords = assignment.counters().peakHeldRecords();
@@ -277,7 +277,7 @@ public final class DriverContext {
     // INPUT_NOT_READY returns the job to its wait for input.
     Reason reason =
         failure.code() == ErrorCode.INPUT_NOT_READY && assignment.inputPolicy().lastListing()
-            ? SuccessMarker.createRefusal(assignment.spec(), failure.message())
+            ? SuccessMarker.createRefusal(assignment.spec(), assignment.inputPolicy().addClientSubject(failure.message()))
             : failure;
     logEvent("ends with " + reason.code());
     endJob(new CatalogMessage.FailJob(lease, reason, getCounters()), () -> {});

@@ -15,6 +15,17 @@ public final class TimelineRecorder {
 
   private static final int MAX_RERUN_CAUSES = 16;
 
+  /** A healthy host's timers can be this late. */
+  private static final long MIN_HOST_DELAY_MILLIS = 50;
+
+  /** Bounds the timeouts and retries of a task that was waiting for the replaced driver's host. */
+  private static final long MAX_RECOVERY_MILLIS = 5_000;
+
+  private final String hostId;
+
+  /** The host whose fault caused the replacement of the previous driver, or null. */
+  private final @Nullable String replacedHostId;
+
   private JobTimeline.Contents finished;
   private final List<JobExplanation.Rerun> reruns;
 
@@ -27,10 +38,22 @@ public final class TimelineRecorder {
   private long totalRunMillis;
   private long lastRunMillis;
   private long lastQueueMillis;
+  private long hostDelayMillis;
+  private long longestDelayMillis;
+  private long longestDelayEndMillis;
 
-  TimelineRecorder(@Nullable JobTimeline earlierTimeline) {
+  /** The end of the latest recorded delay of the host. */
+  private long hostDelayEndMillis;
+
+  TimelineRecorder(@Nullable JobTimeline earlierTimeline, String hostId) {
+    this.hostId = hostId;
     finished = JobTimeline.decodeTimeline(earlierTimeline);
     reruns = new ArrayList<>(finished.reruns());
+    JobExplanation.Step lastStep = finished.steps().isEmpty() ? null : finished.steps().getLast();
+    replacedHostId =
+        lastStep != null && lastStep.activity() == JobExplanation.Activity.RECOVERING
+            ? lastStep.worker()
+            : null;
   }
 
   /** Starts a step at {@code nowMillis}, unless it is the current one. */
@@ -41,6 +64,8 @@ public final class TimelineRecorder {
     if (taskCount > 0 || nowMillis - startMillis >= MIN_WAIT_MILLIS) {
       finished = finished.addStep(createStep(nowMillis));
       startMillis = nowMillis;
+      hostDelayMillis = 0;
+      longestDelayMillis = 0;
     }
     name = stepName;
     activity = stepActivity;
@@ -60,6 +85,19 @@ public final class TimelineRecorder {
       totalRunMillis += runMillis;
       lastRunMillis = runMillis;
       lastQueueMillis = Math.max(0, queueMillis);
+    }
+  }
+
+  /** Records that the driver's timer for {@code dueMillis} had not run before {@code nowMillis}. */
+  public void recordHostDelay(long dueMillis, long nowMillis) {
+    long delayMillis = nowMillis - Math.max(dueMillis, hostDelayEndMillis);
+    if (delayMillis > 0) {
+      hostDelayMillis += delayMillis;
+      hostDelayEndMillis = nowMillis;
+    }
+    if (delayMillis > longestDelayMillis) {
+      longestDelayMillis = delayMillis;
+      longestDelayEndMillis = nowMillis;
     }
   }
 
@@ -94,14 +132,39 @@ public final class TimelineRecorder {
   }
 
   private JobExplanation.Step createStep(long nowMillis) {
+    long stepMillis = nowMillis - startMillis;
+    long meanRunMillis = Math.floorDiv(totalRunMillis, Math.max(1, taskCount));
+    // The clock starts with this driver, so such a task began under the replaced one.
+    if (replacedHostId != null && lastRunMillis > nowMillis && nowMillis <= MAX_RECOVERY_MILLIS) {
+      return createStep(stepMillis, replacedHostId, meanRunMillis, 0, stepMillis);
+    }
+    // A delay of the host costs nothing while the last task runs, unless that ends soon afterwards,
+    // as one does that has waited for a grant.
+    long delayMillis =
+        Math.max(
+            Math.min(hostDelayMillis, stepMillis - lastRunMillis),
+            nowMillis - longestDelayEndMillis < longestDelayMillis ? longestDelayMillis : 0);
+    // The host is named if its delay exceeds all else by which the step outlasts a mean task.
+    return delayMillis >= Math.max(MIN_HOST_DELAY_MILLIS, stepMillis / 10)
+            && delayMillis > stepMillis - delayMillis - Math.min(meanRunMillis, lastRunMillis)
+        ? createStep(stepMillis, hostId, meanRunMillis, 0, delayMillis)
+        : createStep(stepMillis, worker, meanRunMillis, lastRunMillis, lastQueueMillis);
+  }
+
+  private JobExplanation.Step createStep(
+      long stepMillis,
+      @Nullable String workerId,
+      long meanRunMillis,
+      long runMillis,
+      long queueMillis) {
     return new JobExplanation.Step(
         name,
         activity,
-        (nowMillis - startMillis) / 1e3,
-        worker,
+        stepMillis / 1e3,
+        workerId,
         taskCount,
-        Math.floorDiv(totalRunMillis, Math.max(1, taskCount)) / 1e3,
-        lastRunMillis / 1e3,
-        lastQueueMillis / 1e3);
+        meanRunMillis / 1e3,
+        runMillis / 1e3,
+        queueMillis / 1e3);
   }
 }
