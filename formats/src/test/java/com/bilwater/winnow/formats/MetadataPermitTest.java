@@ -1,5 +1,7 @@
 package com.bilwater.winnow.formats;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.input.InputFile;
@@ -117,6 +119,26 @@ class MetadataPermitTest {
 
     assertThat(reservedBytes).singleElement().matches(byteCount -> byteCount > 600 * 1000);
     assertThat(HeapAccount.getInstance().getReservedBytes(HeapUse.FOOTERS)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "A stalled read keeps its footer, and a worker of 256 MiB has heap for one of the widest", withExceptions = AssertionError.class)
+  void admitsAWideFooterBesideThatOfAStalledRead(@TempDir Path directory) throws Exception {
+    String columns =
+        IntStream.range(0, 4096)
+            .mapToObj("0.5::FLOAT AS f%0255d"::formatted)
+            .collect(Collectors.joining(","));
+    byte[] content = DuckDb.exportParquet(directory, "SELECT " + columns, "");
+    ProbingSource source = new ProbingSource(content, new AtomicInteger());
+    InputFile file = new InputFile("s3://bucket/wide", content.length, "");
+    AtomicLong footerBytes = new AtomicLong();
+    new InputReader(_ -> source)
+        .readSplit(inspectSource(source), file, 0, content.length,
+            _ -> footerBytes.set(HeapAccount.getInstance().getReservedBytes(HeapUse.FOOTERS)));
+    HeapAccount account = new HeapAccount(35 << 20);
+    var _ = account.tryReserve(HeapUse.FOOTERS, footerBytes.get());
+
+    assertThat(account.tryReserve(HeapUse.FOOTERS, footerBytes.get())).isNotNull();
   }
 
   private static InputLayout inspectSource(ProbingSource source) {

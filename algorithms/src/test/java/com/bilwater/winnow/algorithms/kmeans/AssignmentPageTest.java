@@ -1,5 +1,7 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import java.util.Arrays;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
@@ -34,6 +36,20 @@ class AssignmentPageTest {
   void pagesHaveConsecutiveRowsAndFitThePlan() {
     SplittableRandom random = new SplittableRandom(1);
     double[][] points = {random.doubles(200_000).toArray(), random.doubles(200_000).toArray()};
+
+    assertPlanFitsPages(points);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Admission cannot know how well the distances compress", withExceptions = AssertionError.class)
+  void plansCompressibleDistancesAtTheirSize() {
+    double[] coordinates = new double[200_000];
+    Arrays.setAll(coordinates, row -> row % 20);
+
+    assertPlanFitsPages(new double[][] {coordinates, coordinates});
+  }
+
+  private void assertPlanFitsPages(double[][] points) {
     LoadedInput input = LoadedInput.storeUnchanged(JobInput.createPoints(points, null, false));
     JobSpec spec =
         JobFixtures.createSpec("kmeans", 0, Map.of("k", "20", "list_assignments", "true"));

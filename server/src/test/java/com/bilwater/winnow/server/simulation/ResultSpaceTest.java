@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.ClusterStatus;
@@ -70,6 +71,26 @@ class ResultSpaceTest extends ScriptedScenario {
 
     assertThat(getEntry().getState()).isEqualTo(JobState.SUCCEEDED);
     assertThat(cluster.catalog.getJob(1).isFinished()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Nothing moves a retained result to a disk with space", withExceptions = AssertionError.class)
+  void retainedResultsLeaveRoomForTheResultOfAnAcceptedJob() {
+    startCluster(4, 1, 16 * DISK_BYTES);
+    for (int count = 0; count < 12; count++) {
+      publishResult();
+    }
+    loop.advanceTime(30_000);
+    List<SimulatedDisk> disks = cluster.getWorkers().stream().skip(2).map(worker -> worker.disk).toList();
+    long resultBytes = disks.stream().mapToLong(SimulatedDisk::getStoredBytes).min().orElseThrow();
+    delayTasks(_ -> true, 10_000);
+    submitJob(new JobShape(1, 8, 16, 100, false, 8), 2_000_000, 1);
+    waitForAcceptance();
+    // One of these disks would have room if its results moved to the large disks that lack them.
+    disks.forEach(disk -> disk.capacityBytes = resultBytes);
+    loop.runUntil(() -> getEntry().isFinished(), 3 * HostedDriver.SETTINGS.waitTimeoutMillis());
+
+    assertThat(getEntry().getReason()).isNull();
   }
 
   @Test

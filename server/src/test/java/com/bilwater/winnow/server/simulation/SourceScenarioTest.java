@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.simulation;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -441,6 +442,26 @@ class SourceScenarioTest {
     submitJob(input).allowedRefusals.add(ErrorCode.INPUT_INCOMPLETE);
 
     assertThat(waitForJob().getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void loadsAnUnchangedPartThatDiffersFromItsSealOnlyOnce() {
+    SimulatedInput input = new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 1000, 1, 16);
+    input.inputVersion = "9";
+    input.markerByAddress =
+        _ ->
+            new MarkerIdentity("1", new SealHeader("9", 0, 0, 1, 1), false, null, null, "00000000");
+    input.checksumByAddress = _ -> 1;
+    input.inputWait = Duration.ofHours(1);
+    AtomicInteger loadCount = new AtomicInteger();
+    cluster.launchListener = (_, attempt) -> loadCount.addAndGet(attempt.work() instanceof TaskWork.LoadInput ? 1 : 0);
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
+    loop.advanceTime(600_000);
+
+    assertThat(getJob().events())
+        .filteredOn(event -> event.type().equals("INPUT_NOT_READY"))
+        .hasSizeGreaterThan(5);
+    assertThat(loadCount).hasValue(1);
   }
 
   @Test

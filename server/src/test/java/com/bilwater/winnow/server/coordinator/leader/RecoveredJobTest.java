@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.input.InputFile;
@@ -60,6 +62,21 @@ class RecoveredJobTest {
     spec = original.toBuilder().sideInput("previous", "/copy.csv").build();
     jobId = submitJob("copy", jobId);
     acceptJob(jobId, "3");
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.ACCEPTED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The backup has no listing with which the intact file could be compared", withExceptions = AssertionError.class)
+  void acceptsTheIntactPreviousResultOfAJobThatWasLoadingAtTheBackup() {
+    spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
+    long jobId = submitJob("first", 0);
+    harness.commitRecord(
+        new CatalogRecord.ResumeCatalog(
+            List.of(), CatalogRecord.ResumeCatalog.Cause.RECOVERY, 0, null));
+
+    jobId = submitJob("second", jobId);
+    acceptJob(jobId, "1");
+
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.ACCEPTED);
   }
 

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.service;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -66,6 +67,35 @@ class ReplacementHistoryTest {
             .containsExactly(latestHolder.address);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "A confirmation that one peer has stored outranks the original once it spreads", withExceptions = AssertionError.class)
+  void peersKeepTheOriginalIfAReplacementDiesJustAfterItsConfirmation() throws IOException {
+    random = new Random(0);
+    for (int index = 0; index < ADDRESSES.size(); index++) {
+      new Member(index, ADDRESSES.get(index)).takeFloors();
+    }
+    Member original = latestHolder;
+    original.partition = 2;
+    Member replacement = new Member(REPLACED_INDEX, "f");
+    replacement.pollPeers();
+    membersByAddress.values().forEach(Member::pollPeers);
+    for (int index = 0; index < FLOOR_PEER_COUNT; index++) {
+      replacement.network.callMember(index, new byte[0], Duration.ZERO);
+    }
+    replacement.takeFloors();
+    replacement.network.callMember(0, new byte[0], Duration.ZERO);
+    membersByAddress.remove(replacement.address);
+
+    membersByAddress.get("a").partition = 1;
+    original.partition = 0;
+    original.restartProcess();
+    exchangeMessages();
+    membersByAddress.get("a").partition = 0;
+    exchangeMessages();
+
+    assertThat(countAcceptingPeers(original)).isEqualTo(REPLACED_INDEX);
   }
 
   private void injectFault() throws IOException {
