@@ -1,7 +1,7 @@
 package com.bilwater.winnow.client;
 
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.client.http.CoordinatorConnection.Request;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.BatchRun;
@@ -140,12 +140,12 @@ final class BatchSubmitter {
     List<BatchSubmission.Outcome> outcomes;
     try {
       outcomes =
-        client
-            .getCoordinators()
-            .requestJson(
-                new Request("POST", "/v1/batches/submit", body, REPLY_WAIT_MILLIS),
-                BatchSubmission.Outcomes.class)
-            .outcomes();
+          client
+              .getCoordinators()
+              .requestJson(
+                  new Request("POST", "/v1/batches/submit", body, REPLY_WAIT_MILLIS),
+                  BatchSubmission.Outcomes.class)
+              .outcomes();
     } catch (WinnowException failure) {
       throw JobSubmission.addRequestId(failure, run.batchId());
     }

@@ -185,7 +185,9 @@ final class JobSubmission {
     Reason reason = offers.getWaitReason();
     if (!Objects.equals(reason, reportedWaitReason)) {
       UploadOffer report = Objects.requireNonNullElse(offer, UploadOffer.EMPTY);
-      var _ = client.sendSubmission(request.withUpload(reason == null ? report : report.withFailure(reason)));
+      var _ =
+          client.sendSubmission(
+              request.withUpload(reason == null ? report : report.withFailure(reason)));
       reportedWaitReason = reason;
     }
   }

@@ -1,7 +1,5 @@
 package com.bilwater.winnow.formats;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.input.InputFile;
@@ -27,11 +25,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataPermitTest {
   @Test
@@ -122,7 +122,10 @@ class MetadataPermitTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A stalled read keeps its footer, and a worker of 256 MiB has heap for one of the widest", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value =
+          "A stalled read keeps its footer, and a worker of 256 MiB has heap for one of the widest",
+      withExceptions = AssertionError.class)
   void admitsAWideFooterBesideThatOfAStalledRead(@TempDir Path directory) throws Exception {
     String columns =
         IntStream.range(0, 4096)
@@ -133,7 +136,11 @@ class MetadataPermitTest {
     InputFile file = new InputFile("s3://bucket/wide", content.length, "");
     AtomicLong footerBytes = new AtomicLong();
     new InputReader(_ -> source)
-        .readSplit(inspectSource(source), file, 0, content.length,
+        .readSplit(
+            inspectSource(source),
+            file,
+            0,
+            content.length,
             _ -> footerBytes.set(HeapAccount.getInstance().getReservedBytes(HeapUse.FOOTERS)));
     HeapAccount account = new HeapAccount(35 << 20);
     var _ = account.tryReserve(HeapUse.FOOTERS, footerBytes.get());

@@ -1,7 +1,5 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
-import java.util.Arrays;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
@@ -23,10 +21,12 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the encoded pages of a table of assignments with its plan. */
 class AssignmentPageTest {
@@ -41,7 +41,9 @@ class AssignmentPageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Admission cannot know how well the distances compress", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Admission cannot know how well the distances compress",
+      withExceptions = AssertionError.class)
   void plansCompressibleDistancesAtTheirSize() {
     double[] coordinates = new double[200_000];
     Arrays.setAll(coordinates, row -> row % 20);

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
-import org.jspecify.annotations.Nullable;
 import com.bilwater.winnow.core.job.JobSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog's part in the decision whether a job's input may be loaded.

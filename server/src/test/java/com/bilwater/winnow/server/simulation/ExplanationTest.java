@@ -67,7 +67,8 @@ class ExplanationTest extends ScriptedScenario {
     faults.destroyWorker(host);
 
     assertThat(finishJob().steps())
-        .anyMatch(step -> step.name().equals("until driver 2") && host.info.id().equals(step.worker()))
+        .anyMatch(
+            step -> step.name().equals("until driver 2") && host.info.id().equals(step.worker()))
         .extracting(JobExplanation.Step::name)
         .containsSubsequence("loading", "until driver 2");
   }

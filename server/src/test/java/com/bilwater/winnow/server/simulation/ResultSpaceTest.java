@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.ClusterStatus;
@@ -10,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The holders of published results restart while disk space is scarce. */
 class ResultSpaceTest extends ScriptedScenario {
@@ -74,14 +74,17 @@ class ResultSpaceTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "Nothing moves a retained result to a disk with space", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Nothing moves a retained result to a disk with space",
+      withExceptions = AssertionError.class)
   void retainedResultsLeaveRoomForTheResultOfAnAcceptedJob() {
     startCluster(4, 1, 16 * DISK_BYTES);
     for (int count = 0; count < 12; count++) {
       publishResult();
     }
     loop.advanceTime(30_000);
-    List<SimulatedDisk> disks = cluster.getWorkers().stream().skip(2).map(worker -> worker.disk).toList();
+    List<SimulatedDisk> disks =
+        cluster.getWorkers().stream().skip(2).map(worker -> worker.disk).toList();
     long resultBytes = disks.stream().mapToLong(SimulatedDisk::getStoredBytes).min().orElseThrow();
     delayTasks(_ -> true, 10_000);
     submitJob(new JobShape(1, 8, 16, 100, false, 8), 2_000_000, 1);

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.simulation;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -454,7 +454,8 @@ class SourceScenarioTest {
     input.checksumByAddress = _ -> 1;
     input.inputWait = Duration.ofHours(1);
     AtomicInteger loadCount = new AtomicInteger();
-    cluster.launchListener = (_, attempt) -> loadCount.addAndGet(attempt.work() instanceof TaskWork.LoadInput ? 1 : 0);
+    cluster.launchListener =
+        (_, attempt) -> loadCount.addAndGet(attempt.work() instanceof TaskWork.LoadInput ? 1 : 0);
     submitJob(input).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
     loop.advanceTime(600_000);
 

@@ -1,7 +1,5 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -25,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +134,9 @@ final class JobTransitions {
       return null;
     }
     String hostId = assignments.getLast().group("host");
-    return (" " + assignments.getFirst().group("cause")).contains(" " + hostId + " ") ? hostId : null;
+    return (" " + assignments.getFirst().group("cause")).contains(" " + hostId + " ")
+        ? hostId
+        : null;
   }
 
   /**

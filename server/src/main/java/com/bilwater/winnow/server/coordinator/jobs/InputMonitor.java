@@ -208,7 +208,8 @@ public final class InputMonitor {
     return offer.marker() == null ? null : describeConsumption(catalog, job, offer.marker());
   }
 
-  private static @Nullable String describeConsumption(Catalog catalog, JobEntry job, MarkerIdentity marker) {
+  private static @Nullable String describeConsumption(
+      Catalog catalog, JobEntry job, MarkerIdentity marker) {
     return catalog
         .getConsumedMarkers()
         .describeConsumption(job, MarkerSet.create(job.submission().spec(), List.of(marker)));

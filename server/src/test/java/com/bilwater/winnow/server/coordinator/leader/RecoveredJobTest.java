@@ -1,7 +1,5 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.input.InputFile;
@@ -16,8 +14,10 @@ import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of a job that a recovery of the catalog has ended. */
 class RecoveredJobTest {
@@ -66,7 +66,9 @@ class RecoveredJobTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The backup has no listing with which the intact file could be compared", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The backup has no listing with which the intact file could be compared",
+      withExceptions = AssertionError.class)
   void acceptsTheIntactPreviousResultOfAJobThatWasLoadingAtTheBackup() {
     spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
     long jobId = submitJob("first", 0);

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.coordinator.service;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -19,6 +18,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories of the last of five coordinators: replacements with random clocks that are
@@ -70,7 +70,9 @@ class ReplacementHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A confirmation that one peer has stored outranks the original once it spreads", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A confirmation that one peer has stored outranks the original once it spreads",
+      withExceptions = AssertionError.class)
   void peersKeepTheOriginalIfAReplacementDiesJustAfterItsConfirmation() throws IOException {
     random = new Random(0);
     for (int index = 0; index < ADDRESSES.size(); index++) {
