@@ -28,3 +28,23 @@ The code was 5993ca0e with the fix of suspicion 10, and ran the 46 GB night with
 - Without a fault, the ten nights replaced 19 drivers as unresponsive. So overload makes live workers look lost, which explains the failed attempts (K35).
 
 The cluster cost 78 core-hours.
+
+## Why live workers looked lost (K35)
+
+**Worker processes all over the fleet really stalled, probably in garbage collections.** In the logs of the ten nights without a fault:
+
+- The leader's direct probe of 1 s failed 238 times while the next one, through a follower, succeeded. That hit 177 workers on 89 of the 125 machines, throughout the run.
+- The 19 unresponsive hosts were 19 different workers on 15 machines. In three cases, another worker of the same machine logged in the last 2 s of the silence.
+- The leader did not change, and no worker was declared down.
+
+Those nodes had no collector log, so the cause comes from a smaller copy: 8 warmed workers of 256 MiB on 2 cores, with four nights of 457 MB at once. Each row is one run.
+
+| Workers | Median runnable threads | Safepoints over 0.5 s; over 1 s | Longest |
+|---|---|---|---|
+| In one session, and so one scheduler autogroup | 38 | 25; 8 | 1.49 s |
+| Each in its own session | 55 | 3; 0 | 0.63 s |
+
+The longest pauses were full collections, and the growth of the code cache started all 33 of those in the first run. One takes about 40 ms on an idle core, but its single thread competes with the threads of all other workers.
+That run repeated 4 tasks for unavailable output, and replaced no driver. A JVM answers nothing during such a pause, so no timeout can tell it from a failure.
+
+Nothing was changed. A higher `SweeperThreshold` would make those collections rarer; [night-cpu.md](night-cpu.md) has the variants with it that were rejected, and it was not tried against these pauses.
