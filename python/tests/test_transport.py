@@ -5,6 +5,7 @@ import ssl
 import tempfile
 import threading
 import unittest
+from array import array
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -36,6 +37,15 @@ class TransportTest(unittest.TestCase):
                 schedule.await_retry(error_type("listing"))
             with self.assertRaisesRegex(WinnowError, "CLUSTER_UNAVAILABLE"):
                 schedule.await_retry(RequestPendingError("listing"))
+
+    def test_sends_a_numpy_value_as_its_python_value(self) -> None:
+        transport = self.create_transport()
+        with mock.patch.object(transport, "call_coordinator", return_value=b"") as call:
+            # An array has the same tolist method as NumPy's scalars and arrays.
+            transport.request_json("POST", "/", {"columns": array("q", [1, 2])})
+            with self.assertRaises(TypeError):
+                transport.request_json("POST", "/", {"columns": object()})
+        self.assertEqual(call.call_args[0][2], b'{"columns": [1, 2]}')
 
     def test_serves_a_waiting_upload_before_the_next_chunk_of_a_running_one(self) -> None:
         with mock.patch("winnow.transport.MAX_CONCURRENT_UPLOADS", 1):

@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from typing import Any
 
 from .model import Job, WinnowError
-from .transport import Transport
+from .transport import Transport, encode_json
 from .upload import describe_failure
 
 POLL_SECONDS = 1.0
@@ -144,7 +144,7 @@ class BatchRequest:
         free_bytes = MAX_REQUEST_BYTES - OPTION_BYTE_WEIGHT * len(json.dumps(self._run))
         requests_by_index = {}
         for index, request in listed:
-            byte_count = OPTION_BYTE_WEIGHT * len(json.dumps(dict(request, upload=None))) + len(json.dumps(request["upload"]))
+            byte_count = OPTION_BYTE_WEIGHT * len(encode_json(dict(request, upload=None))) + len(json.dumps(request["upload"]))
             if byte_count <= free_bytes:
                 free_bytes -= byte_count
                 requests_by_index[index] = request

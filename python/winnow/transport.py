@@ -61,6 +61,11 @@ def _split_body(data: bytes) -> RequestBody:
     return RequestBody(len(data), lambda: (data[offset : offset + SEND_BLOCK_BYTES] for offset in offsets))
 
 
+def encode_json(document: object) -> str:
+    """Also encodes the scalars and arrays of NumPy and pandas."""
+    return json.dumps(document, default=lambda value: value.tolist() if hasattr(value, "tolist") else json.JSONEncoder().default(value))
+
+
 class RetrySchedule:
     """Starts with a short timeout, to escape a paused node, and doubles it, to tolerate a slow one."""
 
@@ -208,7 +213,7 @@ class Transport:
 
     def request_json(self, method: str, path: str, document: object = None, wait_seconds: float = 0.0) -> Any:
         """wait_seconds is added to the timeout of each attempt."""
-        body = None if document is None else json.dumps(document).encode()
+        body = None if document is None else encode_json(document).encode()
         return json.loads(self.call_coordinator(method, path, body, read_body, wait_seconds) or "null")
 
     def call_coordinator(
