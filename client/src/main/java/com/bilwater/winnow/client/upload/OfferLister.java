@@ -1,5 +1,6 @@
 package com.bilwater.winnow.client.upload;
 
+import java.nio.file.InvalidPathException;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -147,6 +148,12 @@ public final class OfferLister {
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());
+    } catch (InvalidPathException e) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "The path %s is invalid, or this JVM's file name encoding %s cannot represent it; for names that are not ASCII, start the JVM with LC_ALL=C.UTF-8"
+              .formatted(e.getInput(), System.getProperty("native.encoding")),
+          e);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.client.upload;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -21,6 +22,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class OfferListerTest {
   @TempDir Path directory;
+
+  @Test
+  void namesTheEncodingForAPathThatItCannotRepresent() {
+    // No encoding can represent an unpaired surrogate.
+    JobSpec spec = JobSpec.builder("msf", "/edges-" + Character.MIN_SURROGATE).build();
+
+    assertThatThrownBy(() -> new OfferLister(spec, false).findOffer())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_PARAMETER)
+        .hasMessageContaining("LC_ALL=C.UTF-8");
+  }
 
   @Test
   void offersEachLocalInputBesideARemoteOne() throws IOException {
