@@ -19,6 +19,7 @@ import com.bilwater.winnow.stores.source.InputStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -68,7 +69,9 @@ final class FileInput implements BatchInput {
 
   /** Opens a side input with the coordinates or the id type of this input. */
   FileInput openSideInput(InputStore store, String location, SideDeclaration declaration) {
-    TableStore.Listing listing = TableStore.listInput(store, location, FileSelection.ALL, null);
+    String snapshotId = ResultVerifier.SIDE_SNAPSHOT_IDS.orElse(Map.of()).get(declaration.name());
+    TableStore.Listing listing =
+        TableStore.listInput(store, location, FileSelection.ALL.withSnapshot(snapshotId), null);
     return new FileInput(
         new InputReader(store),
         listing.files(),

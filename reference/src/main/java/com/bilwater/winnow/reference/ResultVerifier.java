@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a result file against the input files and options of its job. */
 public final class ResultVerifier {
+  /** Where it is bound, it has the snapshot at which to read each side table, by name. */
+  public static final ScopedValue<Map<String, String>> SIDE_SNAPSHOT_IDS =
+      ScopedValue.newInstance();
+
   private ResultVerifier() {}
 
   /**

@@ -5,13 +5,18 @@ import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.job.Verification;
 import com.bilwater.winnow.cli.options.BatchManifest;
 import com.bilwater.winnow.cli.output.BatchOutput;
+import com.bilwater.winnow.cli.output.OutputManifest;
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.reference.ResultVerifier;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -52,10 +57,36 @@ public final class VerifyBatchCommand implements Callable<Integer> {
     return resultDirectory.resolve(BatchOutput.formatFileName(job, outputFormat));
   }
 
+  /** Reads each table as the job did, unless {@code job} names another snapshot. */
+  private Verification verifyAtSnapshots(JobSpec job, OutputManifest results) {
+    Path file = getResultFile(job);
+    OutputManifest.Entry entry =
+        results.jobs().stream()
+            .filter(candidate -> candidate.name().equals(job.name()))
+            .findFirst()
+            .orElse(null);
+    if (entry == null) {
+      return Verification.verifyJob(job, file);
+    }
+    InputOptions options = job.inputOptions();
+    JobSpec snapshotJob =
+        options.snapshot() != null
+            ? job
+            : job.toBuilder()
+                .inputOptions(options.toBuilder().snapshot(entry.snapshotId()).build())
+                .build();
+    return ScopedValue.where(
+            ResultVerifier.SIDE_SNAPSHOT_IDS,
+            Objects.requireNonNullElse(entry.sideSnapshotIds(), Map.of()))
+        .call(() -> Verification.verifyJob(snapshotJob, file));
+  }
+
   @Override
   public Integer call() throws IOException {
     List<JobSpec> jobs = BatchManifest.readJobs(manifestFile);
     jobs.forEach(job -> Verification.requireSeparatePrevious(job, getResultFile(job)));
+    OutputManifest results =
+        OutputManifest.readManifest(resultDirectory.resolve(OutputManifest.FILE_NAME));
     List<Verification> verifications = new ArrayList<>();
     ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_JOB_COUNT);
     try {
@@ -64,7 +95,7 @@ public final class VerifyBatchCommand implements Callable<Integer> {
               .map(
                   job ->
                       CompletableFuture.supplyAsync(
-                          () -> Verification.verifyJob(job, getResultFile(job)), executor))
+                          () -> verifyAtSnapshots(job, results), executor))
               .toList();
       for (CompletableFuture<Verification> future : futures) {
         verifications.add(future.join());

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** The content of {@code _MANIFEST.json}, which a batch writes beside its results. */
 public record OutputManifest(
     int version, String requestId, @Nullable String runId, List<Entry> jobs) {
-  static final String FILE_NAME = "_MANIFEST.json";
+  public static final String FILE_NAME = "_MANIFEST.json";
   static final OutputManifest EMPTY = new OutputManifest(1, "", null, List.of());
 
-  /** One job. Releases before 3.0.0 wrote no {@code tables}. */
+  /** One job. Releases before 3.0.0 wrote no {@code tables}, and before 5.0.0 no snapshots. */
   public record Entry(
       @Nullable String id,
       String name,
@@ -36,7 +37,9 @@ public record OutputManifest(
       @Nullable Reason reason,
       @Nullable String file,
       @Nullable String digest,
-      @Nullable List<Table> tables) {
+      @Nullable List<Table> tables,
+      @Nullable String snapshotId,
+      @Nullable Map<String, String> sideSnapshotIds) {
     public Entry {
       Objects.requireNonNull(name);
       Objects.requireNonNull(type);
@@ -159,6 +162,7 @@ public record OutputManifest(
                   table.segmentByteCounts().isEmpty() ? null : table.segmentByteCounts()));
         }
       }
+      InputReport input = status == null ? null : status.input();
       entries.add(
           new Entry(
               status == null ? outcome.retainedJobId() : status.id(),
@@ -168,7 +172,9 @@ public record OutputManifest(
               outcome.getReason(),
               result == null ? null : fileNamer.apply(job),
               result == null ? null : result.digest(),
-              tables));
+              tables,
+              input == null ? null : input.snapshotId(),
+              input == null ? null : input.sideSnapshotIds()));
     }
     return OutputOptions.formatJson(new OutputManifest(1, requestId, runId, entries)) + "\n";
   }

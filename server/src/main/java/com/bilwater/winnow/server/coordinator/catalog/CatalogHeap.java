@@ -57,7 +57,8 @@ public final class CatalogHeap {
         report.recordCount(),
         report.metric(),
         report.notes(),
-        report.snapshotId());
+        report.snapshotId(),
+        report.sideSnapshotIds());
   }
 
   /** Returns an equal offer whose file lists are compressed. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ final class Acceptance implements CommitQueue.Commit {
   private final JobServices job;
   private final Stage loadStage;
   private final List<LoadedSource> sources;
+  private final Map<String, String> sideSnapshotIds = new TreeMap<>();
   private final DriverMessage.ListedSources listedSources;
 
   private final List<String> notes;
@@ -76,7 +79,7 @@ final class Acceptance implements CommitQueue.Commit {
   /**
    * Prepares plans for at most the {@code machineCount} that its blocks were sized for.
    *
-   * @param loaders the main input's, then those of the side inputs
+   * @param loaders the main input's, then those of the side inputs in their declared order
    * @throws WinnowException if the job is refused
    */
   Acceptance(
@@ -93,6 +96,13 @@ final class Acceptance implements CommitQueue.Commit {
     this.listedSources = listedSources;
     SourceLoader loader = loaders.getFirst();
     sources = loaders.stream().map(SourceLoader::describeLoad).toList();
+    List<SideDeclaration> sides = algorithm.listSideDeclarations(job.context.assignment.spec());
+    for (int index = 0; index < sides.size(); index++) {
+      String snapshotId = sources.get(index + 1).getSelection().snapshotId();
+      if (snapshotId != null) {
+        sideSnapshotIds.put(sides.get(index).name(), snapshotId);
+      }
+    }
     columns = loader.getSourceColumns();
 
     notes = loader.listNotes();
@@ -270,7 +280,8 @@ final class Acceptance implements CommitQueue.Commit {
             statistics.countSourceRows(),
             statistics.schema().getMetricName(),
             listNotes(),
-            sources.getFirst().getSelection().snapshotId());
+            sources.getFirst().getSelection().snapshotId(),
+            sideSnapshotIds);
     return new CatalogMessage.AcceptJob(
         job.context.lease,
         manifest,
