@@ -6,7 +6,7 @@
 
 **Cause.** Only a submission used the other two groups when the witnesses did not respond.
 
-**Fix.** Every report waits for half of any group, or else for every worker that responds within 2 s. While most workers are down, the others are the active group, for which a restart waits ([843](bug-843-removed-workers-hide-rollback.md)).
+**Fix.** Every report waits for half of any group, or else for every worker that responds within 2 s. If most workers have failed, a restart waits for the others ([843](bug-843-removed-workers-hide-rollback.md)).
 So jobs are still accepted and finish without most workers.
 
 **What no fix can detect.** Most workers stop, and the others accept a job. The coordinators roll back to before that outage, and only the stopped workers start. Their disks and the catalog equal those of a cluster that stopped

@@ -9,8 +9,8 @@ A reinstalled worker did the same, because it had lost the version that it had s
 
 **Fix.** Four variants leave evidence that the first analysis had missed.
 
-1. **The catalog lists most workers as down.** Only the others can then store a change. The leader logs them as the active group, for which a restart waits. That transition completes when the workers return or are removed, so it allows no submission before.
-   That alone still failed the tester's script, which copies the disk as soon as the status shows the workers down. A restart therefore also derives the group from the catalog. The logged one keeps it for a second restart.
+1. **The catalog lists most workers as down.** Only the others can then store a change. A restart derives that group of survivors from the catalog, stores it there, and waits for it ([1182](bug-1182-second-restart-forgets-survivors.md)).
+   Workers that announced their shutdown do not count as down here ([1181](bug-1181-shutdown-awaits-last-worker.md)).
 2. **A worker was emptied.** The groups record each member's directory id, and change only after a restart's wait, so a second restart still knows it. A worker with another directory does not count while a worker of its group is missing.
    With none missing there is nobody to wait for, so a cluster whose workers were all reinstalled needs no operator. A worker that has joined another catalog is treated alike, but only by the leader that saw it return.
 3. **A removed worker still runs.** The rejection of its registration carries the catalog's version, which it stores.
@@ -28,7 +28,7 @@ Any worker can be the survivor, so only a wait for all workers would differ, and
 
 **Tests.** `RollbackSimulationTest` has a case for each variant, and `onlyASurvivorRevealsARollbackToBeforeTheLossOfMostWorkers` for the limit.
 
-**Cost.** A restart needs the missing workers or `cluster remove` in two more cases: they and the emptied ones are half of a group, or most workers were down and half of the others are missing.
+**Cost.** A restart needs the missing workers or `cluster remove` in two more cases: they and the emptied ones are half of a group, or most workers had failed and half of the others are missing.
 The groups have a directory id for each worker, and the protocol has one more reply.
 
 ## The wait was not visible

@@ -126,6 +126,9 @@ public sealed interface MembershipMessage extends Message {
   /** A one-way message of an idle worker, whose last {@link Heartbeat} still holds. */
   record Keepalive(String workerId, long incarnation) implements MembershipMessage {}
 
+  /** Tells the leader that the end of this process is no failure. */
+  record AnnounceShutdown(String workerId, long incarnation) implements MembershipMessage {}
+
   /**
    * Asks whether a job has ended.
    *

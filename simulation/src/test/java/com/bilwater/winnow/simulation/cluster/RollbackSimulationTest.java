@@ -170,6 +170,76 @@ class RollbackSimulationTest {
         });
   }
 
+  /** The outage begins with a restart, so the leader never changes the groups during it. */
+  @Test
+  void aSecondRestartAwaitsTheSurvivorsUntilTheyHaveRegistered() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> lostWorkers = cluster.getWorkers().subList(0, 3);
+          List<WorkerHost> survivors = cluster.getWorkers().subList(3, 4);
+          // The shutdown of an earlier process must not hide the failure of a later one.
+          for (WorkerHost worker : lostWorkers) { stopWorker(worker); }
+          restartCluster(cluster, cluster.getConsensus().countEntries(), List.of());
+          restartCluster(cluster, cluster.getConsensus().countEntries(), lostWorkers);
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+
+          for (int restartCount = 0; restartCount < 3; restartCount++) {
+            restartCluster(cluster, cluster.getConsensus().countEntries(), survivors);
+            assertThat(submitJob(cluster, "new").getText()).contains("must register");
+          }
+
+          survivors.forEach(WorkerHost::startProcess);
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+          restartCluster(cluster, cluster.getConsensus().countEntries(), survivors);
+          submitJob(cluster, "new").parseBody(JobStatus.class);
+        });
+  }
+
+  /** The coordinators stop after {@code stoppedCount} of the four workers. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aRestartAfterAnOrderlyShutdownDoesNotAwaitTheLastWorker(int stoppedCount) {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = cluster.getWorkers();
+          for (WorkerHost worker : workers.subList(0, stoppedCount)) { stopWorker(worker); }
+
+          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(3, 4));
+
+          submitJob(cluster, "new").parseBody(JobStatus.class);
+        });
+  }
+
+  @Test
+  void aRestartAfterEveryWorkerHasFailedDoesNotAwaitTheLastOne() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = cluster.getWorkers();
+          for (WorkerHost worker : workers) {
+            worker.getMachine().losePower();
+            NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          }
+
+          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(3, 4));
+
+          submitJob(cluster, "new").parseBody(JobStatus.class);
+        });
+  }
+
+  /** Acts like SIGTERM, and returns once the worker is marked down. */
+  private static void stopWorker(WorkerHost worker) throws InterruptedException {
+    worker.getProcess().startAction(() -> worker.findService().announceShutdown());
+    NodeRuntime.getCurrent().sleep(Duration.ofSeconds(3));
+    worker.getMachine().losePower();
+    NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+  }
+
   @Test
   void emptiedWorkersDoNotHideALoss() {
     Seeds.runSeeds(

@@ -56,11 +56,14 @@ public final class Catalog {
       List<ExportLease> exportLeases,
       Map<String, List<DiskChange>> partLossesByWorkerId,
       long markerHorizonMillis,
-      WitnessGroups.@Nullable Transition witnessTransition) {}
+      WitnessGroups.@Nullable Transition witnessTransition,
+      List<String> stoppedWorkerIds,
+      List<List<String>> survivorGroups) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private final WorkerTable workers = new WorkerTable();
   private final PartLossTable partLosses = new PartLossTable(workers);
+  private final SurvivorTable survivors = new SurvivorTable(workers);
   private final BatchTable batches = new BatchTable();
   private final ConsumedMarkerTable consumedMarkers = new ConsumedMarkerTable();
   private final ExportLeaseTable exportLeases = new ExportLeaseTable();
@@ -116,6 +119,8 @@ public final class Catalog {
           workerOutageStartMillis = outage.startMillis();
       case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations, time);
       case CatalogRecord.AdvanceWitnessGroups advance -> advanceWitnessGroups(advance);
+      case CatalogRecord.RecordWorkerShutdown(WorkerProcess process) ->
+          survivors.recordShutdown(process);
       case CatalogRecord.MarkWorkerDown(WorkerProcess process) -> {
         if (workers.markDown(process)) {
           requestRepairs(List.of(process.workerId()), false);
@@ -268,6 +273,7 @@ public final class Catalog {
       boolean lossAccepted = resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY;
       var skipped = new CatalogHistory.IdRange(firstSkippedId, lastJobId);
       setHistory(history.applyUpdate(update, lossAccepted, skipped, time));
+      survivors.addGroups(witnessTransition.current());
       versions =
           versions.skipVersions(
               Math.max(history.getMinVersion(), update.highestVersion() + 1), lossAccepted);
@@ -298,6 +304,7 @@ public final class Catalog {
           // A catalog from after the removal does not wait for this id, so it needs a transition.
           witnessTransition = witnessTransition.withoutWorker(registration.worker().id());
         }
+        survivors.recordRegistration(registration.worker().id());
         addedIds.add(registration.worker().id());
       }
     }
@@ -311,6 +318,7 @@ public final class Catalog {
     if (advance.transitionVersion() != version) {
       return;
     }
+    survivors.clearGroups();
     WitnessGroups current = witnessTransition.current();
     WitnessGroups previous =
         current.hasSameWorkers(advance.groups()) ? WitnessGroups.NONE : current;
@@ -605,6 +613,10 @@ public final class Catalog {
     return witnessTransition;
   }
 
+  public SurvivorTable getSurvivors() {
+    return survivors;
+  }
+
   public long countSubmissions() {
     return lastJobId - (lineage == null ? 0 : lineage.skippedIdCount());
   }
@@ -648,7 +660,9 @@ public final class Catalog {
         exportLeases.listLeases(),
         partLosses.getEntries(),
         consumedMarkers.getHorizonMillis(),
-        witnessTransition);
+        witnessTransition,
+        survivors.listStoppedWorkerIds(),
+        survivors.listGroups());
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -668,6 +682,7 @@ public final class Catalog {
     workerOutageStartMillis = header.workerOutageStartMillis();
     exportLeases.restoreLeases(header.exportLeases());
     partLosses.replaceEntries(header.partLossesByWorkerId());
+    survivors.restoreState(header.stoppedWorkerIds(), header.survivorGroups());
     workers.clear();
     batches.clear();
     consumedMarkers.replaceEntries(header.consumedMarkers(), header.markerHorizonMillis());

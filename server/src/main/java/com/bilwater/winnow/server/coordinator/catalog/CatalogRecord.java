@@ -74,12 +74,15 @@ public sealed interface CatalogRecord {
   record AddWorkers(List<MembershipMessage.RegisterWorker> registrations)
       implements CatalogRecord {}
 
+  /** Records that a process is being stopped on purpose; see {@link SurvivorTable}. */
+  record RecordWorkerShutdown(WorkerProcess process) implements CatalogRecord {}
+
   /** Declares a process down. */
   record MarkWorkerDown(WorkerProcess process) implements CatalogRecord {}
 
   /**
    * States that the previous groups of the {@link WitnessGroups.Transition} with {@code
-   * transitionVersion} have stored it, and begins the next one if {@code groups} are new.
+   * transitionVersion} have stored it, and begins the next one if {@code groups} are new. It follows the wait of a restart, so it clears the groups of the {@link SurvivorTable}.
    */
   record AdvanceWitnessGroups(long transitionVersion, WitnessGroups groups)
       implements CatalogRecord {}

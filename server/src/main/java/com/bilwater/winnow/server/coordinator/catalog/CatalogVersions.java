@@ -40,6 +40,7 @@ public record CatalogVersions(
           CatalogRecord.RecordWorkerOutage _,
           CatalogRecord.AddWorkers _,
           CatalogRecord.AdvanceWitnessGroups _,
+          CatalogRecord.RecordWorkerShutdown _,
           CatalogRecord.MarkWorkerDown _,
           CatalogRecord.ReleaseJob _,
           CatalogRecord.AssignDriver _,

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  *
  * @param witnessIds the members that store each version at once
  * @param inactiveIds the members outside the third group: those that are draining, or have been
- *     down since another worker joined or since most were down
+ *     down since another worker joined
  * @param directoryIds the data directory of each member, which has the versions that it has stored
  */
 public record WitnessGroups(
@@ -55,14 +55,13 @@ public record WitnessGroups(
         && inactiveIds.equals(other.inactiveIds);
   }
 
-  /**
-   * Returns these groups with only the {@code active} members in the third, unless there is none.
-   */
-  public WitnessGroups retainActive(Predicate<String> active) {
-    List<String> excludedIds = memberIds.stream().filter(active.negate()).toList();
-    return excludedIds.equals(memberIds)
-        ? this
-        : new WitnessGroups(witnessIds, memberIds, excludedIds, directoryIds);
+  public static boolean isHalf(List<WorkerEntry> group, Predicate<WorkerEntry> condition) {
+    return 2 * group.stream().filter(condition).count() >= group.size();
+  }
+
+  /** Returns whether half of one of {@code groups} meet {@code condition}, or there is no group. */
+  public static boolean isAnyHalf(List<List<WorkerEntry>> groups, Predicate<WorkerEntry> condition) {
+    return groups.isEmpty() || groups.stream().anyMatch(group -> isHalf(group, condition));
   }
 
   /** Returns the witnesses, the members and the active members, without removed or empty ones. */

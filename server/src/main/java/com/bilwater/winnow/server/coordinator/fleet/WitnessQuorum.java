@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.fleet;
 
+import static com.bilwater.winnow.server.coordinator.catalog.WitnessGroups.isHalf;
+
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -15,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -88,23 +89,18 @@ public final class WitnessQuorum {
     if (!advanceDue || !pollTransition()) {
       return;
     }
-    // While most workers are down, only the others can store a change, or confirm a submission
-    // after a removal. The transition that makes a restart wait for them completes later.
+    // A transition that cannot complete would only make a restart wait for more workers.
     WitnessGroups groups =
         isAnyHalfLive(currentGroups)
             ? CatalogWitnesses.selectGroups(catalog)
-            : transition.current().retainActive(this::isActive);
+            : transition.current();
     advanceDue =
-        !groups.equals(transition.current()) || !transition.previous().equals(WitnessGroups.NONE);
+        !groups.equals(transition.current()) || !transition.previous().equals(WitnessGroups.NONE)
+ || !catalog.getSurvivors().listGroups().isEmpty();
     if (advanceDue) {
       appender.proposeRecord(
           this, new CatalogRecord.AdvanceWitnessGroups(transition.version(), groups));
     }
-  }
-
-  private boolean isActive(String workerId) {
-    WorkerEntry worker = Objects.requireNonNull(catalog.getWorkers().findWorker(workerId));
-    return !worker.down() && !detector.isLate(worker);
   }
 
   /**
@@ -176,9 +172,8 @@ public final class WitnessQuorum {
     return storedVersion >= transition.version();
   }
 
-  public static boolean isAnyHalfLive(List<List<WorkerEntry>> groups) {
-    return groups.isEmpty()
-        || groups.stream().anyMatch(group -> isHalf(group, worker -> !worker.down()));
+  private static boolean isAnyHalfLive(List<List<WorkerEntry>> groups) {
+    return WitnessGroups.isAnyHalf(groups, worker -> !worker.down());
   }
 
   private boolean areWitnessesResponsive(List<List<WorkerEntry>> groups) {
@@ -263,10 +258,6 @@ public final class WitnessQuorum {
 
   private Calls getCalls(WorkerEntry worker) {
     return callsByWorkerId.computeIfAbsent(worker.getId(), _ -> new Calls());
-  }
-
-  private static boolean isHalf(List<WorkerEntry> group, Predicate<WorkerEntry> condition) {
-    return 2 * group.stream().filter(condition).count() >= group.size();
   }
 
   /** An older catalog counts removed workers, so they lower the quorum only if it needs that. */

@@ -98,6 +98,10 @@ final class WorkerRequestHandler {
         }
         onReply.accept(new Message.Ack());
       }
+      case MembershipMessage.AnnounceShutdown(String workerId, long incarnation) ->
+          appender.appendRecord(
+              new CatalogRecord.RecordWorkerShutdown(new WorkerProcess(workerId, incarnation)),
+              rejection -> onReply.accept(RecordAppender.createReply(rejection)));
       case MembershipMessage.RegisterWorker registration -> {
         validateRegistration(registration);
         if (isRemovedProcess(registration.worker())) {

@@ -6,7 +6,6 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.WitnessGroups;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
-import com.bilwater.winnow.server.coordinator.fleet.WitnessQuorum;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,7 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks whether most listed workers, and most of each of the {@link WitnessGroups}, have compared
+ * Tracks whether most listed workers, and most of each of the {@link WitnessGroups} and of the groups of survivors, have compared
  * their data with the catalog since the latest possible rollback. Only a worker's registration can
  * show that most coordinators have old disks. A worker that has lost its stored versions shows
  * nothing, so it counts only once no worker of its group is missing.
@@ -30,7 +29,7 @@ final class RegistrationQuorum {
   private final Catalog catalog;
   private final Set<String> listedIds = new HashSet<>();
   private final Set<String> pendingIds = new HashSet<>();
-  private List<List<WorkerEntry>> groups = List.of();
+  private final List<List<String>> groups = new ArrayList<>();
   private final Set<String> emptiedIds = new HashSet<>();
   private Map<String, Long> directoryIds = Map.of();
   private volatile long generationId;
@@ -90,7 +89,6 @@ final class RegistrationQuorum {
       blockingIds =
           findBlockingIds(
               groups.get(index).stream()
-                  .map(WorkerEntry::getId)
                   .filter(listedIds::contains)
                   .toList());
     }
@@ -149,11 +147,11 @@ final class RegistrationQuorum {
       pendingIds.addAll(listedIds);
       emptiedIds.clear();
       WitnessGroups current = CatalogWitnesses.getCurrentGroups(catalog);
-      groups = new ArrayList<>(current.listGroups(catalog.getWorkers()));
-      // The catalog can precede the transition that makes the survivors the active group.
-      if (!WitnessQuorum.isAnyHalfLive(groups)) {
-        groups.addAll(current.listGroups(catalog.getWorkers(), worker -> !worker.down()));
+      groups.clear();
+      for (List<WorkerEntry> group : current.listGroups(catalog.getWorkers())) {
+        groups.add(group.stream().map(WorkerEntry::getId).toList());
       }
+      groups.addAll(catalog.getSurvivors().listGroups());
       directoryIds = current.directoryIds();
     }
   }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.RelayMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -160,20 +161,22 @@ public final class DriverHost implements AutoCloseable {
   }
 
   /**
-   * Tells the leader that the drivers are about to be stopped on purpose, if it answers in time.
+   * Tells the leader that this worker and its drivers are about to be stopped on purpose, if it answers in time.
    */
   public void announceShutdown() {
-    List<JobLease> leases = List.copyOf(drivers.keySet());
-    CountDownLatch replies = new CountDownLatch(leases.size());
+    List<Message> requests = new ArrayList<>();
+    requests.add(new MembershipMessage.AnnounceShutdown(host.id(), host.incarnation()));
+    drivers.keySet().forEach(lease -> requests.add(new CatalogMessage.ResetAttempts(lease)));
+    CountDownLatch replies = new CountDownLatch(requests.size());
     List<Thread> threads =
-        leases.stream()
+        requests.stream()
             .map(
-                lease ->
+                request ->
                     runtime.startVirtualThread(
                         () -> {
                           try {
                             var _ =
-                                coordinators.callLeader(new CatalogMessage.ResetAttempts(lease));
+                                coordinators.callLeader(request);
                           } finally {
                             replies.countDown();
                           }

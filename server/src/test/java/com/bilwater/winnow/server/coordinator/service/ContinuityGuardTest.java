@@ -13,6 +13,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
+import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -188,6 +189,9 @@ class ContinuityGuardTest {
   @Test
   void awaitsTheSurvivorsOfACatalogThatHasJustMarkedMostWorkersDown() {
     restartWithWorkers("a", "b", "c", "d");
+    catalog.applyRecord(
+        new CatalogRecord.AdvanceWitnessGroups(0, CatalogWitnesses.selectGroups(catalog)),
+        new LogTime(1_000, 1_000));
     for (String workerId : List.of("a", "b", "c")) {
       catalog.applyRecord(
           new CatalogRecord.MarkWorkerDown(catalog.getWorkers().findWorker(workerId).getProcess()),

@@ -168,6 +168,18 @@ class PeerAddressesTest {
   }
 
   @Test
+  void ignoresAnAnnouncementThatPrecedesTheLatestReplacement() {
+    announceReplacement(1, "a:1", "b:1", "d:1");
+    addresses.mergeReplacements(
+        List.of(new PeerMessage.Replacement(2, 8, "e:1", List.of("c:1", "d:1"))));
+
+    failPoll();
+
+    assertThat(addresses.listAddresses(2)).containsExactly("e:1");
+    assertThatIOException().isThrownBy(() -> addresses.admitSender(2, "d:1", false));
+  }
+
+  @Test
   void onlyAnEmptyProcessTakesAReplacedAddress() throws IOException {
     replaceProcess(1, "d:1");
     addresses.recordAnnouncement(
