@@ -180,7 +180,9 @@ class RollbackSimulationTest {
           List<WorkerHost> lostWorkers = cluster.getWorkers().subList(0, 3);
           List<WorkerHost> survivors = cluster.getWorkers().subList(3, 4);
           // The shutdown of an earlier process must not hide the failure of a later one.
-          for (WorkerHost worker : lostWorkers) { stopWorker(worker); }
+          for (WorkerHost worker : lostWorkers) {
+            stopWorker(worker);
+          }
           restartCluster(cluster, cluster.getConsensus().countEntries(), List.of());
           restartCluster(cluster, cluster.getConsensus().countEntries(), lostWorkers);
           NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
@@ -206,7 +208,9 @@ class RollbackSimulationTest {
         simulation -> {
           SimulatedCluster cluster = createIdleCluster(simulation);
           List<WorkerHost> workers = cluster.getWorkers();
-          for (WorkerHost worker : workers.subList(0, stoppedCount)) { stopWorker(worker); }
+          for (WorkerHost worker : workers.subList(0, stoppedCount)) {
+            stopWorker(worker);
+          }
 
           restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(3, 4));
 
@@ -459,7 +463,14 @@ class RollbackSimulationTest {
           // The joined workers are a majority of the new witnesses.
           assertThat(
                   listStoringWorkers(
-                      cluster, () -> submitJob(cluster, "witnessed").parseBody(JobStatus.class)))
+                      cluster,
+                      () -> {
+                        JobStatus status =
+                            submitJob(cluster, "witnessed").parseBody(JobStatus.class);
+                        // The confirmation waits for only three of the five witnesses.
+                        NodeRuntime.getCurrent().sleep(Duration.ofMillis(200));
+                        return status;
+                      }))
               .hasSize(5)
               .filteredOn(firstWorkers::contains)
               .hasSizeLessThan(3);

@@ -82,7 +82,8 @@ public sealed interface CatalogRecord {
 
   /**
    * States that the previous groups of the {@link WitnessGroups.Transition} with {@code
-   * transitionVersion} have stored it, and begins the next one if {@code groups} are new. It follows the wait of a restart, so it clears the groups of the {@link SurvivorTable}.
+   * transitionVersion} have stored it, and begins the next one if {@code groups} are new. It
+   * follows the wait of a restart, so it clears the groups of the {@link SurvivorTable}.
    */
   record AdvanceWitnessGroups(long transitionVersion, WitnessGroups groups)
       implements CatalogRecord {}

@@ -60,7 +60,8 @@ public record WitnessGroups(
   }
 
   /** Returns whether half of one of {@code groups} meet {@code condition}, or there is no group. */
-  public static boolean isAnyHalf(List<List<WorkerEntry>> groups, Predicate<WorkerEntry> condition) {
+  public static boolean isAnyHalf(
+      List<List<WorkerEntry>> groups, Predicate<WorkerEntry> condition) {
     return groups.isEmpty() || groups.stream().anyMatch(group -> isHalf(group, condition));
   }
 

@@ -95,8 +95,9 @@ public final class WitnessQuorum {
             ? CatalogWitnesses.selectGroups(catalog)
             : transition.current();
     advanceDue =
-        !groups.equals(transition.current()) || !transition.previous().equals(WitnessGroups.NONE)
- || !catalog.getSurvivors().listGroups().isEmpty();
+        !groups.equals(transition.current())
+            || !transition.previous().equals(WitnessGroups.NONE)
+            || !catalog.getSurvivors().listGroups().isEmpty();
     if (advanceDue) {
       appender.proposeRecord(
           this, new CatalogRecord.AdvanceWitnessGroups(transition.version(), groups));

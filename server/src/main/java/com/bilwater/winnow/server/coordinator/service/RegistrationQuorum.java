@@ -17,10 +17,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks whether most listed workers, and most of each of the {@link WitnessGroups} and of the groups of survivors, have compared
- * their data with the catalog since the latest possible rollback. Only a worker's registration can
- * show that most coordinators have old disks. A worker that has lost its stored versions shows
- * nothing, so it counts only once no worker of its group is missing.
+ * Tracks whether most listed workers, and most of each of the {@link WitnessGroups} and of the
+ * groups of survivors, have compared their data with the catalog since the latest possible
+ * rollback. Only a worker's registration can show that most coordinators have old disks. A worker
+ * that has lost its stored versions shows nothing, so it counts only once no worker of its group is
+ * missing.
  *
  * <p>The result lasts for one {@link CatalogHistory#getGenerationId}, and the coordinators pass it
  * to each other, so a failover does not repeat the wait. The caller holds the catalog's monitor.
@@ -87,10 +88,7 @@ final class RegistrationQuorum {
     Set<String> blockingIds = findBlockingIds(listedIds);
     for (int index = 0; blockingIds.isEmpty() && index < groups.size(); index++) {
       blockingIds =
-          findBlockingIds(
-              groups.get(index).stream()
-                  .filter(listedIds::contains)
-                  .toList());
+          findBlockingIds(groups.get(index).stream().filter(listedIds::contains).toList());
     }
     return blockingIds;
   }

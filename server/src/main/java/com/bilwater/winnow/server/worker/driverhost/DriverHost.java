@@ -161,7 +161,8 @@ public final class DriverHost implements AutoCloseable {
   }
 
   /**
-   * Tells the leader that this worker and its drivers are about to be stopped on purpose, if it answers in time.
+   * Tells the leader that this worker and its drivers are about to be stopped on purpose, if it
+   * answers in time.
    */
   public void announceShutdown() {
     List<Message> requests = new ArrayList<>();
@@ -175,8 +176,7 @@ public final class DriverHost implements AutoCloseable {
                     runtime.startVirtualThread(
                         () -> {
                           try {
-                            var _ =
-                                coordinators.callLeader(request);
+                            var _ = coordinators.callLeader(request);
                           } finally {
                             replies.countDown();
                           }

@@ -13,7 +13,6 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
-import com.bilwater.winnow.server.coordinator.fleet.CatalogWitnesses;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.lang.reflect.Proxy;
 import java.util.List;
