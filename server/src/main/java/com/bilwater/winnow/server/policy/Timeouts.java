@@ -68,6 +68,12 @@ public record Timeouts(
   /** A waiting driver that reaches only a minority of the healthy workers stops after this time. */
   public static final long ISOLATED_DRIVER_MILLIS = 15_000;
 
+  /**
+   * A block that has lacked its second replica for this long may evict a third replica of another.
+   * That precedes a new plan, whose driver would start to wait again.
+   */
+  public static final long EVICTION_MILLIS = 20_000;
+
   /** A worker that restarts within this time causes neither a new plan nor a lost result. */
   public static final long RESTART_MILLIS = 30_000;
 

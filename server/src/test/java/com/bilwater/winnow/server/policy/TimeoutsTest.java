@@ -40,6 +40,7 @@ class TimeoutsTest {
                 Timeouts.THIRD_REPLICA_MILLIS,
                 Timeouts.SINGLE_ZONE_MILLIS,
                 Timeouts.ISOLATED_DRIVER_MILLIS,
+                Timeouts.EVICTION_MILLIS,
                 Timeouts.RESTART_MILLIS))
         .isSorted()
         .doesNotHaveDuplicates();

@@ -100,6 +100,98 @@ class PromisedReplicaTest extends ScriptedScenario {
     assertJobSucceeds();
   }
 
+  /** Returns three workers without which the cap holds two input replicas, but not three. */
+  private List<SimulatedWorker> acceptUnderTightCapAndChooseThreeWorkers() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 10_000);
+    submitJob(new JobShape(2, 48, 2, 1, false, 8), 6_000_000, 0.5);
+    job.spec = job.spec.toBuilder().inputReplicas(3).build();
+    waitForAcceptance();
+    delayTasks(_ -> true, 300_000);
+    return cluster.getWorkers().stream()
+        .filter(worker -> !worker.equals(getDriverHost()))
+        .limit(3)
+        .toList();
+  }
+
+  private long countBlocksWithHolders(List<SimulatedBlock> blocks, int holderCount) {
+    return blocks.stream().filter(block -> getHolders(block).size() == holderCount).count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thirdReplicasAreEvictedForMissingSecondReplicas(boolean driverReplaced) {
+    List<SimulatedWorker> lostWorkers = acceptUnderTightCapAndChooseThreeWorkers();
+    List<SimulatedBlock> inputBlocks = List.copyOf(job.essentialBlocks);
+    for (SimulatedWorker worker : lostWorkers) {
+      faults.destroyWorker(worker);
+      loop.advanceTime(15_000);
+    }
+    long singleReplicaCount = countBlocksWithHolders(inputBlocks, 1);
+    long thirdReplicaCount = countBlocksWithHolders(inputBlocks, 3);
+    assertThat(singleReplicaCount).isPositive();
+    if (driverReplaced) {
+      getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    }
+
+    loop.advanceTime(60_000);
+    assertThat(inputBlocks).allMatch(block -> getHolders(block).size() >= 2);
+    assertThat(thirdReplicaCount - countBlocksWithHolders(inputBlocks, 3))
+        .isLessThanOrEqualTo(singleReplicaCount);
+
+    lostWorkers.forEach(cluster::restartWorker);
+    loop.advanceTime(30_000);
+    assertThat(inputBlocks).allMatch(block -> getHolders(block).size() >= 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullDisksEvictThirdReplicasOnlyWhileThatFreesSpace(boolean spaceFreed) {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 300_000);
+    submitJob(SHAPE, 60_000_000, 1);
+    job.spec = job.spec.toBuilder().inputReplicas(3).build();
+    waitForAcceptance();
+    List<SimulatedBlock> inputBlocks = List.copyOf(job.essentialBlocks);
+    List<SimulatedWorker> lostWorkers =
+        getHolders(inputBlocks.getFirst()).stream()
+            .filter(worker -> !worker.equals(getDriverHost()))
+            .limit(2)
+            .toList();
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      worker.disk.capacityBytes = worker.disk.getStoredBytes();
+      worker.disk.fullFaultCount = spaceFreed ? 0 : 1;
+    }
+    lostWorkers.forEach(faults::destroyWorker);
+    long thirdReplicaCount = countBlocksWithHolders(inputBlocks, 3);
+    assertThat(countBlocksWithHolders(inputBlocks, 1)).isPositive();
+    loop.advanceTime(55_000);
+
+    if (spaceFreed) {
+      assertThat(inputBlocks).allMatch(block -> getHolders(block).size() >= 2);
+    } else {
+      assertThat(thirdReplicaCount - countBlocksWithHolders(inputBlocks, 3))
+          .isLessThanOrEqualTo(cluster.getWorkers().size() - lostWorkers.size());
+    }
+  }
+
+  @Test
+  void shortOutageUnderATightCapEvictsNoThirdReplica() {
+    List<SimulatedWorker> stoppedWorkers = acceptUnderTightCapAndChooseThreeWorkers();
+    List<SimulatedBlock> inputBlocks = List.copyOf(job.essentialBlocks);
+    stoppedWorkers.forEach(SimulatedWorker::killProcess);
+    loop.advanceTime(18_000);
+
+    assertThat(inputBlocks)
+        .allMatch(block -> block.countMachines(replica -> replica.durable) >= 3)
+        .anyMatch(
+            block ->
+                getHolders(block).stream()
+                        .filter(holder -> !stoppedWorkers.contains(holder))
+                        .count()
+                    == 1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void underReplicatedInputPreventsAPurgeOnlyIfABlockIsLost(boolean blockLost) {

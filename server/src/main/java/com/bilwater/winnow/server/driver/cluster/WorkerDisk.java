@@ -8,6 +8,7 @@ public final class WorkerDisk {
   public static final long FAILURE_BACKOFF_MILLIS = 2000;
 
   private int replicaCount;
+  private long writeCount;
   private long storedBytes;
 
   /**
@@ -63,6 +64,11 @@ public final class WorkerDisk {
     return replicaCount > 0;
   }
 
+  /** Returns the successful writes that this driver has recorded. */
+  public long getWriteCount() {
+    return writeCount;
+  }
+
   public long getLimitBytes() {
     return limitBytes;
   }
@@ -71,9 +77,14 @@ public final class WorkerDisk {
     limitBytes = storedBytes + freeBytes;
   }
 
+  /** Returns the last reported free space, less what the job has stored since. */
+  public long getFreeBytes() {
+    return limitBytes - storedBytes;
+  }
+
   /** Returns the last reported free space, less what the job has stored or planned since. */
   public long estimateFreeBytes() {
-    return limitBytes - storedBytes - plannedBlockCount * WriteGrant.BLOCK_BYTES;
+    return getFreeBytes() - plannedBlockCount * WriteGrant.BLOCK_BYTES;
   }
 
   /** Returns whether there is expected to be no space for a block of the largest size. */
@@ -96,6 +107,7 @@ public final class WorkerDisk {
   }
 
   public void recordWriteSuccess() {
+    writeCount++;
     failing = false;
   }
 

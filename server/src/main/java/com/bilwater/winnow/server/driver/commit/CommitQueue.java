@@ -150,6 +150,7 @@ public final class CommitQueue {
         return false;
       }
       manifestBytes = null;
+      manifestParts.values().forEach(part -> part.setCommitPending(false));
       manifestParts.clear();
       addManifestBlocks(manifest);
       Commit commit = unpreparedCommits.remove();
@@ -266,6 +267,7 @@ public final class CommitQueue {
     Block block = blocks.allocateRawBlock(worker, 0);
     blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true);
     block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS);
+    block.setCommitPending(true);
     manifestParts.put(offset, block);
     putPending = true;
     context.callWorker(

@@ -30,6 +30,9 @@ public final class Block {
   int failedCopyCount;
   long nextCopyMillis;
 
+  /** When {@link ThirdReplicaEvictor} last chose one of its replicas. */
+  long evictionMillis = Long.MIN_VALUE;
+
   /** Until when the driver orders no copy of it from or to a worker that runs a load task. */
   long deferredUntilMillis = Long.MIN_VALUE;
 
@@ -41,6 +44,9 @@ public final class Block {
 
   /** The replicas that a check requires, or 0 unless the log references it as irreplaceable. */
   int minReplicaCount;
+
+  /** Whether it is part of a manifest that can be written again, since no log entry has it. */
+  boolean commitPending;
 
   /** Whether a deletion waits for the verification of the replicas that are kept. */
   boolean verificationPending;
@@ -118,6 +124,10 @@ public final class Block {
   /** Records that a long load has written the block, whose copies are deferred. */
   public void deferCopies(long nowMillis) {
     deferredUntilMillis = nowMillis + CopyDeferral.MAX_DELAY_MILLIS;
+  }
+
+  public void setCommitPending(boolean pending) {
+    commitPending = pending;
   }
 
   public void markAccepted() {

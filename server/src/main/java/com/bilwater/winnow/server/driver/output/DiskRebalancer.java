@@ -45,7 +45,7 @@ public final class DiskRebalancer {
     if (now < nextStartMillis) {
       return;
     }
-    List<Block> unplaceable = replicator.findUnplaceableBlocks();
+    List<Block> unplaceable = replicator.findUnplaceableBlocks(_ -> true);
     if (unplaceable.isEmpty()) {
       nextStartMillis = now + DriverContext.TICK_MILLIS;
       return;

@@ -17,6 +17,7 @@ public final class JobStorage {
 
   public final ReplicaRebalancer replicaRebalancer;
   public final DiskRebalancer diskRebalancer;
+  public final ThirdReplicaEvictor thirdReplicaEvictor;
 
   private final WorkerTable workers;
 
@@ -33,6 +34,7 @@ public final class JobStorage {
 
     replicaRebalancer = new ReplicaRebalancer(blocks, placement, replicator);
     diskRebalancer = new DiskRebalancer(context, workers, blocks, replicator);
+    thirdReplicaEvictor = new ThirdReplicaEvictor(context, workers, blocks, placement, replicator);
   }
 
   /**

@@ -144,7 +144,7 @@ public final class Replicator {
     return isSufficient(block, holders, block.targetReplicaCount);
   }
 
-  /** Returns the replicas of the input and its manifests that are required and never deleted. */
+  /** Returns the replicas of the input and its manifests that the acceptance requires. */
   public int getInputReplicaCount() {
     return inputReplicaCount;
   }
@@ -450,10 +450,16 @@ public final class Replicator {
             && pending.copyBytes + block.info.byteCount() > WriteGrant.BLOCK_BYTES);
   }
 
-  /** Returns the first blocks whose missing replica fits no disk that is expected to have space. */
-  List<Block> findUnplaceableBlocks() {
+  /** Returns the blocks that are queued for a required replica. */
+  Stream<Block> streamQueuedBlocks() {
     return Stream.of(Priority.UNCOMMITTED, Priority.REPAIR, Priority.REDUNDANT)
-        .flatMap(priority -> requireNonNull(queues.get(priority)).stream())
+        .flatMap(priority -> requireNonNull(queues.get(priority)).stream());
+  }
+
+  /** Returns the first matching blocks whose missing replica is expected to fit on no worker. */
+  List<Block> findUnplaceableBlocks(Predicate<Block> filter) {
+    return streamQueuedBlocks()
+        .filter(filter)
         .filter(block -> needsReplica(block) && block.isAvailable())
         .filter(block -> block.replicas.stream().noneMatch(replica -> replica.requestPending))
         .limit(MAX_UNPLACEABLE_BLOCKS)

@@ -45,8 +45,9 @@ public final class CapacityReclaimer {
     return sequential ? findFirstIncompleteStageIndex() : Stage.UNFINISHED_INDEX;
   }
 
-  /** Frees disk space while writes fail or most disks are full. */
+  /** Frees disk space for missing second replicas, and while writes fail or most disks are full. */
   public void reclaimDiskSpace() {
+    job.storage.thirdReplicaEvictor.evictReplicas();
     job.storage.diskRebalancer.finishMoves();
     checkFreeDiskSpace();
     if (!job.context.hasRecentDiskFailure()) {

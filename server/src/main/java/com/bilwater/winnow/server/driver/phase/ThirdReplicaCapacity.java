@@ -9,7 +9,8 @@ import java.util.Set;
 
 /**
  * Repeats the admission of an input's third replica for the machines that remain. A promised
- * replica is never deleted, so a replacement for a lost one must not take the capacity of the plan.
+ * replica is never deleted for a round, so a replacement for a lost one must not take the capacity
+ * of the plan.
  *
  * @param inputBytes the size of one replica of the input
  */
