@@ -22,3 +22,4 @@ The evicted blocks keep a target of three, so they are restored like those that 
 A running attempt can take the freed room before the copy does, which costs another eviction. A healthy driver scans its replication queues once per tick.
 
 **Tests.** `PromisedReplicaTest`: both cases of `thirdReplicasAreEvictedForMissingSecondReplicas` and the case of full disks fail without the fix. Two more cases bound the evictions in a short outage and on disks that stay full.
+On real processes, the tester's script lost no block in 2 of 2 runs, one of them with the delay of 30 s. All blocks had three replicas again 25 s after new machines had joined. The scripts of bugs 526, 527, 530 and 555 pass.

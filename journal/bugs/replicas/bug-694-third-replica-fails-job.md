@@ -9,6 +9,7 @@
 **Fix.** `ThirdReplicaCapacity` repeats the admission for the machines that retain replicas. While the plan's peak does not fit their cap or disks beside three replicas, the driver restores only two.
 That is decided before the first copy, so no replica has to be deleted, and a successor needs no history. The target stays three, so the replicas of a returning machine are not surplus.
 If the job still stalls at the cap on three or more machines, it waits without `wait-timeout`: it might fit with two replicas, and its failure would delete all three.
+Since [bug 1151](bug-1151-third-replicas-block-second.md), a third replica does yield to the missing second replica of another block.
 
 **Failed attempts.** The first fix (4b160ddf) recreated every third replica, and deleted third replicas after a stall: those of the affected blocks after 5 s, and all after 30 s. That gave up a promised replica.
 Reserving two machines at admission would refuse jobs that release 4 runs.
