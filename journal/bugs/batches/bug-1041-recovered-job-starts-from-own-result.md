@@ -6,11 +6,10 @@
 
 **Cause.** The history of a request id had only logged results, and the restore had lost that entry.
 
-**Fix.** A job that ends with `CATALOG_RECOVERED` may have published. The history keeps each `previous` or `initial_centers` that it may have overwritten: one that selects its S3 output, or any local one if it has none.
-A later job may read that location only if it has the names, sizes and modification times that the job read.
+**Fix.** A job that ends with `CATALOG_RECOVERED` may have published. The first fix guarded only the locations that it had read. [Bug 1155](bug-1155-linked-previous-evades-recovery-check.md) has the current rule.
 
 **Test.** `RecoveredJobTest.acceptsNoPreviousResultThatARecoveredJobMayHaveOverwritten`.
 
-**Cost.** A job that was still loading or waiting at the backup has no listing, so its retry needs a copy of that file or a new request id, even if the file is intact.
+**Cost.** See [bug 1154](bug-1154-restore-refuses-waiting-job.md).
 
 **Limits.** A job that the backup lacks equals one that was never submitted. A pending replacement loses the request id when the recovery ends it, so its side inputs are not recorded.

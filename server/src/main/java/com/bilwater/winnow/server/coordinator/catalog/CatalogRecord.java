@@ -98,20 +98,22 @@ public sealed interface CatalogRecord {
    * @param refusal set if the job is refused before loading
    * @param driverHost the host of the first driver, if one is available; this saves a log entry
    * @param offerChecked whether the offer can refuse a LOADING job; false before release 3.0.0
+   * @param sideOffersRecorded whether the job keeps {@link JobOrigin#offeredSideDigests}; false before release 5.0.0
    */
   record SubmitJob(
       SubmitRequest request,
       int algorithmVersion,
       @Nullable Reason refusal,
       @Nullable WorkerProcess driverHost,
-      boolean offerChecked)
+      boolean offerChecked,
+      boolean sideOffersRecorded)
       implements CatalogRecord {
     public SubmitJob(
         SubmitRequest request,
         int algorithmVersion,
         @Nullable Reason refusal,
         @Nullable WorkerProcess driverHost) {
-      this(request, algorithmVersion, refusal, driverHost, true);
+      this(request, algorithmVersion, refusal, driverHost, true, true);
     }
   }
 

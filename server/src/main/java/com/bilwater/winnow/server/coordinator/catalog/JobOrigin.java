@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replacedJobId the job that had the request id when this one was submitted in its place
  * @param replacementPending whether that job keeps the request id until this one is accepted
- * @param offeredSideDigests the side files that a replacement offered at its submission
+ * @param offeredSideDigests the side files that the job offered at its submission
  * @param history that of the job's predecessors, while the job has the request id
  */
 public record JobOrigin(
@@ -44,8 +44,13 @@ public record JobOrigin(
   }
 
   /** Returns the origin of a job that waits for the request id of {@code jobId}. */
-  JobOrigin withReplacedJob(@Nullable String jobId, Map<String, FileSetDigest> sideDigests) {
-    return new JobOrigin(submissionId, mainSource, sideSources, jobId, true, sideDigests, history);
+  JobOrigin withReplacedJob(@Nullable String jobId) {
+    return new JobOrigin(submissionId, mainSource, sideSources, jobId, true, offeredSideDigests, history);
+  }
+
+  JobOrigin withOfferedSideDigests(Map<String, FileSetDigest> digests) {
+    return new JobOrigin(
+        submissionId, mainSource, sideSources, replacedJobId, replacementPending, digests, history);
   }
 
   /** Returns the origin of a job that has taken or lost a request id. */

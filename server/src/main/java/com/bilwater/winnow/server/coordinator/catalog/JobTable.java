@@ -80,11 +80,7 @@ final class JobTable {
       for (JobEntry pending : listPendingReplacements(request.requestId())) {
         cancelReplacedJob(pending.id(), job.id(), time);
       }
-      JobOrigin origin = job.submission().origin();
-      job =
-          job.withOrigin(
-              origin.withReplacedJob(
-                  request.replacedJobId(), ReplacementChecks.digestSideOffers(request)));
+      job = job.withOrigin(job.submission().origin().withReplacedJob(request.replacedJobId()));
       if (!ReplacementChecks.isRetainedUntilAcceptance(replaced)) {
         job = moveRequestId(replaced, job);
         retireReplacedJob(replaced, job.id(), time);

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,17 +121,15 @@ final class ReplacementChecks {
   private static @Nullable Reason findOverwrite(
       RequestHistory history, Input input, JobEntry owner, JobEntry job) {
     FileSetDigest files = input.source().listings().getFirst().digest();
-    for (RequestHistory.RecoveredInput recovered : history.recoveredInputs()) {
-      // A batch renames such a file after a failure, which changes only its change time.
-      if (recovered.location().equals(input.location())
-          && (recovered.files() == null || recovered.files().hashSum() != files.hashSum())) {
+    for (RequestHistory.RecoveredJob recovered : history.recoveredJobs()) {
+      if (mayBeLostResult(history, recovered, input)) {
         return new Reason(
             ErrorCode.INPUT_CHANGED,
-            ("Job %d may have overwritten %s with a result that the recovered catalog lacks, so"
-                 + " this job could start from that result. If it has, keep that result, or set"
-                 + " '%s' to a copy of the correct file under a new name. If not, use a new request"
-                 + " id")
-                .formatted(recovered.jobId(), input.location(), input.name()));
+            ("Job %d may have written a result that the recovered catalog lacks, and %s is not the"
+                    + " file that it started from, so this job could start from that result. If"
+                    + " that file is the result, keep it. If it is the correct '%s', use a new"
+                    + " request id, or run 'winnow delete %d' and repeat the command")
+                .formatted(recovered.jobId(), input.location(), input.name(), owner.id()));
       }
     }
     // The submission has checked the files of the first offer, and no later ones.
@@ -152,11 +151,30 @@ final class ReplacementChecks {
     return null;
   }
 
+  /** Any local file may be a download of that result, unless the catalog proves it to be another. */
+  private static boolean mayBeLostResult(
+      RequestHistory history, RequestHistory.RecoveredJob job, Input input) {
+    String output = job.location();
+    if (!JobSpec.isEarlierResult(input.name())
+        || (input.location().contains("://")
+            && (output == null || !InputSelection.canSelect(input.location(), output)))) {
+      return false;
+    }
+    // A batch renames such a file after a failure, which changes only its change time.
+    long hashSum = input.source().listings().getFirst().digest().hashSum();
+    return Stream.concat(job.offers().stream(), streamAcceptedFiles(history))
+        .noneMatch(files -> files.hashSum() == hashSum);
+  }
+
   /** The side files of an accepted job have passed these checks, so they are no such result. */
   private static boolean hasAcceptedFiles(RequestHistory history, FileSetDigest files) {
+    return streamAcceptedFiles(history).anyMatch(files::matchesFiles);
+  }
+
+  private static Stream<FileSetDigest> streamAcceptedFiles(RequestHistory history) {
     return history.inputs().stream()
         .filter(input -> !input.isOnWorkers())
-        .anyMatch(input -> input.source().listings().getFirst().digest().matchesFiles(files));
+        .map(input -> input.source().listings().getFirst().digest());
   }
 
   private static boolean isExportedTo(Output output, String location) {

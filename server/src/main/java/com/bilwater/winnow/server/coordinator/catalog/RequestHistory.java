@@ -9,7 +9,6 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
-import com.bilwater.winnow.stores.listing.InputSelection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * moves in the log entry that moves the id, and ends when the id becomes free.
  */
 public record RequestHistory(
-    List<Input> inputs, List<Output> outputs, List<RecoveredInput> recoveredInputs) {
+    List<Input> inputs, List<Output> outputs, List<RecoveredJob> recoveredJobs) {
   static final RequestHistory EMPTY = new RequestHistory(List.of(), List.of(), List.of());
 
   /** Bounds the locations of each input, whose listings grow with the workers and parts. */
@@ -83,21 +82,19 @@ public record RequestHistory(
       long jobId, JobStatus.Table table, @Nullable String location, boolean succeeded) {}
 
   /**
-   * A side input that its job may have overwritten with a result whose log entry a recovery of the
-   * catalog has lost.
+   * A job that a recovery of the catalog has ended. It may have published a result whose log entry
+   * is lost, so no client can recognize that result.
    *
-   * @param location see {@link #normalizeLocation}
-   * @param files what the job has read there; null if its acceptance is lost too
+   * @param location the job's S3 output, or null
+   * @param offers the side files that it offered at its submission, and thus before any result
    */
-  public record RecoveredInput(long jobId, String location, @Nullable FileSetDigest files) {}
+  public record RecoveredJob(long jobId, @Nullable String location, List<FileSetDigest> offers) {}
 
   /** Returns the history of the request id that {@code owner} has, including that job. */
   static RequestHistory ofOwner(JobEntry owner) {
     RequestHistory earlier = owner.submission().origin().history();
     List<Input> inputs = new ArrayList<>(earlier.inputs);
-    List<RecoveredInput> recoveredInputs = new ArrayList<>(earlier.recoveredInputs);
     for (Input input : listInputs(owner)) {
-      recoveredInputs.removeIf(recovered -> recovered.location.equals(input.location));
       inputs.removeIf(input::hasSameLocation);
       addEntry(inputs, input, other -> other.name.equals(input.name), MAX_LOCATION_COUNT);
     }
@@ -112,40 +109,18 @@ public record RequestHistory(
               owner.getState() == JobState.SUCCEEDED);
       addEntry(outputs, output, _ -> true, MAX_OUTPUT_COUNT);
     }
-    for (RecoveredInput input : listRecoveredInputs(owner)) {
-      addEntry(recoveredInputs, input, _ -> true, MAX_LOCATION_COUNT);
+    List<RecoveredJob> recoveredJobs = new ArrayList<>(earlier.recoveredJobs);
+    Reason reason = owner.getReason();
+    if (result == null && reason != null && reason.code() == ErrorCode.CATALOG_RECOVERED) {
+      RecoveredJob job =
+          new RecoveredJob(
+              owner.id(),
+              owner.submission().spec().output(),
+              List.copyOf(owner.submission().origin().offeredSideDigests().values()));
+      addEntry(recoveredJobs, job, _ -> true, MAX_OUTPUT_COUNT);
     }
     return new RequestHistory(
-        List.copyOf(inputs), List.copyOf(outputs), List.copyOf(recoveredInputs));
-  }
-
-  /** Only the client knows a local output, so any local file may have been one. */
-  private static List<RecoveredInput> listRecoveredInputs(JobEntry job) {
-    Reason reason = job.getReason();
-    if (reason == null
-        || reason.code() != ErrorCode.CATALOG_RECOVERED
-        || job.getPublishedResult() != null) {
-      return List.of();
-    }
-    JobSpec spec = job.submission().spec();
-    String output = spec.output();
-    List<RecoveredInput> inputs = new ArrayList<>();
-    spec.getSideInputs()
-        .forEach(
-            (name, location) -> {
-              SourceIdentity source = job.submission().origin().sideSources().get(name);
-              if (JobSpec.isEarlierResult(name)
-                  && (output == null
-                      ? !location.contains("://")
-                      : InputSelection.canSelect(location, output))) {
-                inputs.add(
-                    new RecoveredInput(
-                        job.id(),
-                        normalizeLocation(location),
-                        source == null ? null : source.listings().getFirst().digest()));
-              }
-            });
-    return inputs;
+        List.copyOf(inputs), List.copyOf(outputs), List.copyOf(recoveredJobs));
   }
 
   /** Returns what a client compares with the local side inputs of a replacement. */

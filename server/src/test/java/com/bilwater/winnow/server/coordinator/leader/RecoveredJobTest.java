@@ -14,6 +14,8 @@ import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,15 +61,38 @@ class RecoveredJobTest {
           .isEqualTo(expectedAccepted ? JobState.ACCEPTED : JobState.REFUSED);
     }
 
-    spec = original.toBuilder().sideInput("previous", "/copy.csv").build();
+    spec = original.toBuilder().sideInput("previous", "s3://bucket/copy.csv").build();
     jobId = submitJob("copy", jobId);
     acceptJob(jobId, "3");
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.ACCEPTED);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/out/job.csv, 1, ACCEPTED",
+    "/out/job.csv, 2, REFUSED",
+    "/link/job.csv, 2, REFUSED",
+    "/out/*.csv, 2, REFUSED"
+  })
+  void acceptsOnlyTheLocalFileThatARecoveredJobHasOffered(
+      String previous, String previousVersion, JobState expected) {
+    spec = spec.toBuilder().sideInput("previous", "/out/job.csv").build();
+    var offer = new UploadOffer(List.of(), List.of(new InputFile("previous", 1, "1")), false);
+    long jobId = submitJob("first", 0, offer);
+    harness.commitRecord(
+        new CatalogRecord.ResumeCatalog(
+            List.of(), CatalogRecord.ResumeCatalog.Cause.RECOVERY, 0, null));
+
+    spec = spec.toBuilder().sideInput("previous", previous).build();
+    jobId = submitJob("second", jobId);
+    acceptJob(jobId, previousVersion);
+
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(expected);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "The backup has no listing with which the intact file could be compared",
+      value = "The backup has no offer or listing with which the intact file could be compared",
       withExceptions = AssertionError.class)
   void acceptsTheIntactPreviousResultOfAJobThatWasLoadingAtTheBackup() {
     spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
@@ -83,8 +108,12 @@ class RecoveredJobTest {
   }
 
   private long submitJob(String submissionId, long replacedJobId) {
+ return submitJob(submissionId, replacedJobId, null);
+}
+
+private long submitJob(String submissionId, long replacedJobId, @Nullable UploadOffer offer) {
     SubmitRequest request =
-        new SubmitRequest("night/job", spec, null, null, submissionId, false)
+        new SubmitRequest("night/job", spec, offer, null, submissionId, false)
             .withReplacedJob(Long.toString(replacedJobId));
     harness.leader.submitJob(request, reason -> assertThat(reason).isNull());
     harness.advanceTime(200);

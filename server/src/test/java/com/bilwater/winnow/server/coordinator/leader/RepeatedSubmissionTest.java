@@ -60,7 +60,7 @@ class RepeatedSubmissionTest {
 
     harness.commitRecord(
         new CatalogRecord.SubmitJob(
-            new SubmitRequest("id", SPEC, createOffer("2")), 1, null, null, false));
+            new SubmitRequest("id", SPEC, createOffer("2")), 1, null, null, false, false));
 
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
   }
