@@ -98,7 +98,8 @@ public sealed interface CatalogRecord {
    * @param refusal set if the job is refused before loading
    * @param driverHost the host of the first driver, if one is available; this saves a log entry
    * @param offerChecked whether the offer can refuse a LOADING job; false before release 3.0.0
-   * @param sideOffersRecorded whether the job keeps {@link JobOrigin#offeredSideDigests}; false before release 5.0.0
+   * @param sideOffersRecorded whether the job keeps {@link JobOrigin#offeredSideDigests}; false
+   *     before release 5.0.0
    */
   record SubmitJob(
       SubmitRequest request,

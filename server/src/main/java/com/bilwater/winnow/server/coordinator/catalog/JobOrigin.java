@@ -45,7 +45,8 @@ public record JobOrigin(
 
   /** Returns the origin of a job that waits for the request id of {@code jobId}. */
   JobOrigin withReplacedJob(@Nullable String jobId) {
-    return new JobOrigin(submissionId, mainSource, sideSources, jobId, true, offeredSideDigests, history);
+    return new JobOrigin(
+        submissionId, mainSource, sideSources, jobId, true, offeredSideDigests, history);
   }
 
   JobOrigin withOfferedSideDigests(Map<String, FileSetDigest> digests) {

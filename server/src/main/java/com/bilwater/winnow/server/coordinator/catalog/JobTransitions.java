@@ -55,7 +55,11 @@ final class JobTransitions {
                     fraction,
                     time,
                     null,
-                    new JobOrigin(request.submissionId(), null, Map.of()).withOfferedSideDigests(submit.sideOffersRecorded() ? ReplacementChecks.digestSideOffers(request) : Map.of())),
+                    new JobOrigin(request.submissionId(), null, Map.of())
+                        .withOfferedSideDigests(
+                            submit.sideOffersRecorded()
+                                ? ReplacementChecks.digestSideOffers(request)
+                                : Map.of())),
                 new Execution(
                     request.upload(),
                     null,

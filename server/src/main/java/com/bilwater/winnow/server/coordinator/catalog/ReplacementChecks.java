@@ -151,7 +151,9 @@ final class ReplacementChecks {
     return null;
   }
 
-  /** Any local file may be a download of that result, unless the catalog proves it to be another. */
+  /**
+   * Any local file may be a download of that result, unless the catalog proves it to be another.
+   */
   private static boolean mayBeLostResult(
       RequestHistory history, RequestHistory.RecoveredJob job, Input input) {
     String output = job.location();

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
@@ -15,7 +16,6 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import com.bilwater.winnow.protocol.api.UploadOffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,10 +108,10 @@ class RecoveredJobTest {
   }
 
   private long submitJob(String submissionId, long replacedJobId) {
- return submitJob(submissionId, replacedJobId, null);
-}
+    return submitJob(submissionId, replacedJobId, null);
+  }
 
-private long submitJob(String submissionId, long replacedJobId, @Nullable UploadOffer offer) {
+  private long submitJob(String submissionId, long replacedJobId, @Nullable UploadOffer offer) {
     SubmitRequest request =
         new SubmitRequest("night/job", spec, offer, null, submissionId, false)
             .withReplacedJob(Long.toString(replacedJobId));
