@@ -100,7 +100,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [630](s3-output/bug-630-stale-key-leaves-tables.md): a worker with a revoked key leaves obsolete immutable tables
 - [631](s3-output/bug-631-stale-key-fails-export.md): a worker with a revoked key fails exports on a busy cluster
 
-## waiting-for-input (40)
+## waiting-for-input (41)
 
 **Invariant.** A job reads an export only once it is complete.
 
@@ -144,8 +144,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [557](waiting-for-input/bug-557-client-refuses-waiting-job.md): A client's listing refuses a job that should wait
 - [1025](waiting-for-input/bug-1025-wait-for-input-refuses-table.md): A complete table waits for `_SUCCESS`
 - [1044](waiting-for-input/bug-1044-reuse-input-conflict.md): After a restore, no command completes a night with waiting jobs
+- [1192](waiting-for-input/bug-1192-refusal-omits-client-finding.md): A refusal omits what only the client knows about an export
 
-## input-detection (44)
+## input-detection (45)
 
 **Invariant.** A file is read as its author meant it, or refused.
 
@@ -193,8 +194,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1022](input-detection/bug-1022-first-part-decides-weight-limit.md): The first Parquet part's float width decides the weight limits of all parts
 - [1023](input-detection/bug-1023-rejected-parquet-row-refuses-job.md): In Parquet, a row that `--where` rejects refuses the job
 - [K53](input-detection/bug-k53-empty-part-beside-summary.md): Known issue K53: A Parquet part without a row group is refused beside `_metadata`
+- [1231](input-detection/bug-1231-regressions-of-selected-samples.md): Bugs 1231 to 1235: Five regressions of the fixes of 1024, 1031 and 1033
 
-## batches (50)
+## batches (55)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -248,6 +250,11 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1082](batches/bug-1082-cancel-omits-replacement.md): `cancel --request-id` omits the replacement that it cancels
 - [751](batches/bug-751-distinct-part-in-another-mode.md): A restored distinct part is refused in another mode
 - [1191](batches/bug-1191-pending-replacement-counts-twice.md): A batch of 3 jobs reports 4 during `--retry-failed`
+- [1030](batches/bug-1030-verify-batch-ignores-snapshot.md): `verify-batch` reads a later snapshot
+- [1152](batches/bug-1152-renamed-directory-beside-lost-disk.md): Beside a lost disk, another export attaches to the old result
+- [1153](batches/bug-1153-mount-group-refuses-complete-input.md): Above 32 mounts, an added or replaced disk refuses a complete input
+- [1156](batches/bug-1156-mount-group-hides-deletion.md): Above 32 mounts, an added disk hides deleted parts
+- [1157](batches/bug-1157-late-part-counts-as-exposed.md): A late part on an intact disk counts as an exposed file
 
 ## listings (41)
 
@@ -526,7 +533,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1111](admission/bug-1111-long-name-refuses-components.md): One long name refuses a job with `--list-components`
 - [1171](admission/bug-1171-replan-ignores-returned-machines.md): A new plan ignores machines that have returned
 
-## interfaces (27)
+## interfaces (29)
 
 **Invariant.** Commands, clients, alerts and the web page do what the manual says.
 
@@ -557,6 +564,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [627](interfaces/bug-627-python-parquet-retry.md): Python gives up a long Parquet download at its second interruption
 - [708](interfaces/bug-708-upload-hangs-after-fork.md): The Python client's upload hangs in a forked process
 - [1028](interfaces/bug-1028-python-tls-underscore-host.md): Python cannot reach a TLS host with an underscore
+- [1163](interfaces/bug-1163-python-rejects-numpy-options.md): Python rejects NumPy values as options
+- [1164](interfaces/bug-1164-java-client-ascii-locale.md): The Java library fails obscurely in an ASCII locale
 
 ## local-output (25)
 

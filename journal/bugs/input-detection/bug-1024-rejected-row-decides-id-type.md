@@ -14,7 +14,7 @@ The inspection did not apply the conditions to its sample, and the header checks
 ## Fix
 
 `RowFilter.selectRecords` filters the sample. The selected rows decide the kinds of the fields, the id type, the checks of roles, and the decimal mark if they have one.
-A field without a selected value is described by all rows. If that makes the ids strings, `StringIdCheck` refuses a split that starts with numeric ids only.
+A field without a selected value is described by all rows. If that makes the ids strings, `StringIdCheck` refuses a second spelling of a number ([bug 1234](bug-1231-regressions-of-selected-samples.md)).
 Reading on to the first selected row was rejected, because one worker might then read the whole input.
 
 A rejected row with two column names or the names of two endpoints, and no number, is refused as a second header, unless it equals the first.

@@ -8,8 +8,9 @@ import com.bilwater.winnow.stores.source.InputErrors;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Refuses a split whose first batch has only numeric ids. It guards a graph whose ids are strings
- * because of the sampled rows that {@code --where} rejects, as the sample had no others.
+ * Guards a graph whose ids are strings only because of sampled rows that {@code --where} rejects.
+ * If all its selected ids are numbers, {@code 21} and {@code 21.0} are one vertex, so it refuses
+ * such a spelling until a split has shown an id that is no number.
  */
 final class StringIdCheck implements RecordWriter {
   private final String location;
@@ -23,22 +24,33 @@ final class StringIdCheck implements RecordWriter {
 
   @Override
   public void writeBatch(RecordBatch batch) {
-    boolean hasIds = false;
+    String ambiguousId = null;
     for (int index = 0; !confirmed && index < 2 * batch.getRowCount(); index++) {
       StringColumn ids = batch.getStrings(index % 2);
       int row = index / 2;
-      String id =
-          new String(
-              ids.getBytes(), ids.getOffset(row), ids.getLength(row), StandardCharsets.UTF_8);
-      hasIds |= !id.isEmpty();
-      confirmed = SourceField.Kind.classifyValue(id) != SourceField.Kind.NUMBER;
+      if (!isPlainInteger(ids.getBytes(), ids.getOffset(row), ids.getLength(row))) {
+        String id =
+            new String(
+                ids.getBytes(), ids.getOffset(row), ids.getLength(row), StandardCharsets.UTF_8);
+        confirmed = SourceField.Kind.classifyValue(id) != SourceField.Kind.NUMBER;
+        ambiguousId = id.contains(".") || id.contains("+") ? id : ambiguousId;
+      }
     }
-    if (hasIds && !confirmed) {
+    if (ambiguousId != null && !confirmed) {
       throw InputErrors.createAmbiguous(
           location,
-          "--where selects rows with numeric ids, but rejects the first rows, which have text ids;"
-              + " pass --id-type integer or --id-type string");
+          "--where selects the id %s, which may be a number or a name; pass --id-type integer or --id-type string"
+              .formatted(InputErrors.quoteText(ambiguousId)));
     }
     writer.writeBatch(batch);
+  }
+
+  private static boolean isPlainInteger(byte[] bytes, int offset, int length) {
+    for (int index = offset; index < offset + length; index++) {
+      if (bytes[index] < '0' || bytes[index] > '9') {
+        return false;
+      }
+    }
+    return length < 2 || bytes[offset] != '0';
   }
 }

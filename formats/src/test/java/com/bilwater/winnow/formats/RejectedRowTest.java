@@ -52,17 +52,51 @@ class RejectedRowTest {
   }
 
   @Test
-  void refusesNumericIdsAfterASampleOfRejectedNames() {
+  void refusesASecondSpellingOfANumberAfterASampleOfRejectedNames() {
     String rejectedRows = HEADER + "1;unknown;0;failed\n".repeat(300);
+    String selectedRows = "2;3;1;ok\n".repeat(9000) + "3.0;4;1;ok\n";
 
-    createProbes(rejectedRows + "2;3;1;ok\n")
+    createProbes(rejectedRows + selectedRows)
         .assertRefused(ErrorCode.INPUT_AMBIGUOUS, "--id-type integer or --id-type string");
-    createProbes(HEADER + "1;unknown;0;failed\n", HEADER + "2;3;1;ok\n")
+    createProbes(HEADER + "1;unknown;0;failed\n", HEADER + selectedRows)
         .assertRefused(ErrorCode.INPUT_AMBIGUOUS, "part-1", "--id-type integer");
-    assertThat(createProbes(rejectedRows + "2;3;1;ok\n").setOption("id-type", "integer").readRows())
-        .containsExactly(List.of(2L, 3L, 1.0));
-    assertThat(createProbes(rejectedRows + "2;3;1;ok\n3;a;1;ok\n").readRows())
-        .containsExactly(List.of("2", "3", 1.0), List.of("3", "a", 1.0));
+    assertThat(createProbes(rejectedRows + selectedRows).setOption("id-type", "integer").readRows())
+        .endsWith(List.of(3L, 4L, 1.0));
+    assertThat(createProbes(rejectedRows + "2;3.0;1;ok\n3;a;1;ok\n").readRows())
+        .containsExactly(List.of("2", "3.0", 1.0), List.of("3", "a", 1.0));
+  }
+
+  @Test
+  void readsAPartWhoseFewNamesAreAllDigits() {
+    assertThat(
+            createProbes(
+                    HEADER + "1f;2e;0;failed\n", HEADER + "1f;3c;1;ok\n", HEADER + "12;34;1;ok\n")
+                .readRows())
+        .containsExactly(List.of("1f", "3c", 1.0), List.of("12", "34", 1.0));
+  }
+
+  @Test
+  void findsPostalCodesAmongFewSelectedRows() {
+    String sample = HEADER + "10115;20095;1;ok\n" + "01067;20095;1;failed\n".repeat(300);
+
+    assertThat(createProbes(sample + "05066;10115;2;ok\n").readRows())
+        .containsExactly(List.of("10115", "20095", 1.0), List.of("05066", "10115", 2.0));
+  }
+
+  @Test
+  void refusesAThousandsPointBesideARejectedDecimalComma() {
+    createProbes(HEADER + "1;2;12,5;failed\n3;4;1.250;ok\n4;5;980;ok\n")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "thousands separator");
+  }
+
+  @Test
+  void ignoresEndpointWordsAmongTheValuesOfARejectedRow() {
+    String text =
+        "src,dst,rtt,src_role,dst_role,status\n"
+            + "paris,rome,1.5,origin,destination,ok\n".repeat(3)
+            + "fra4-edge,ams5-edge,,origin,destination,timeout\n";
+
+    assertThat(createProbes(text).readRows()).hasSize(3);
   }
 
   @Test

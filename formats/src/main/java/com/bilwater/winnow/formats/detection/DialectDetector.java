@@ -60,6 +60,7 @@ final class DialectDetector {
           "p\\s+([a-z]+\\s+[0-9]+\\s+[0-9]+(\n.*)?|\\S+\\s+[0-9]+\\s+[0-9]+\n[ae]\\s.*)");
   private static final Pattern NETWORKX_EDGE = Pattern.compile("\\S+ \\S+ \\{('.*)?\\}\\s*");
   private static final Pattern THOUSANDS_COMMA = Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}");
+  private static final Pattern THOUSANDS_POINT = Pattern.compile("[+-]?[1-9][0-9]{0,2}\\.[0-9]{3}");
   private static final Pattern NUMBERED_NAME = Pattern.compile(".*\\s[0-9]+");
   private static final int MAX_HEADER_ROW = 20;
   private static final long HEADER_SCORE = 1L << 40;
@@ -295,7 +296,7 @@ final class DialectDetector {
 
   /**
    * Follows the option, else looks for a comma that cannot be a thousands separator. The rows that
-   * {@code --where} rejects count only if the {@code selected} ones have no point.
+   * {@code --where} rejects count unless a {@code selected} one has a point that cannot be one.
    */
   static boolean hasDecimalComma(
       InputRequest request, List<Row> selected, List<Row> allRecords, List<Integer> fieldIndexes) {
@@ -304,7 +305,9 @@ final class DialectDetector {
       return option.equalsIgnoreCase("comma");
     }
     List<Row> records =
-        streamNumbers(selected, fieldIndexes, ".").findAny().isPresent() ? selected : allRecords;
+        streamNumbers(selected, fieldIndexes, ".").allMatch(THOUSANDS_POINT.asMatchPredicate())
+            ? allRecords
+            : selected;
     return !streamNumbers(records, fieldIndexes, ",").allMatch(THOUSANDS_COMMA.asMatchPredicate());
   }
 

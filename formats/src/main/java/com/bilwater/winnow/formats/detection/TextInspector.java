@@ -182,7 +182,8 @@ public final class TextInspector {
     boolean hasTextIds = format == InputFormat.COUNTED_EDGES || format == InputFormat.NETWORKX;
     List<Row> typedRecords = hasTextIds ? records : List.of();
     List<Row> selected = selectRecords(List.of(), fieldCount, dialect, typedRecords);
-    List<SourceField> fields = describeFields(List.of(), fieldCount, selected, typedRecords);
+    List<SourceField> fields =
+        describeFields(List.of(), fieldCount, selected, typedRecords, sample);
     if (format == InputFormat.DIMACS) {
       fields.set(0, new SourceField("", SourceField.Kind.TEXT, true, () -> ""));
     }
@@ -243,7 +244,8 @@ public final class TextInspector {
         && selection.schema().hasStringIds()
         && !request.getRowSelection().conditions().isEmpty()
         && listStoredFields(selection, 0, 2).stream()
-            .anyMatch(field -> findFirstValue(selected, field) == null);
+            .flatMap(field -> selected.stream().map(row -> row.getField(field)))
+            .allMatch(id -> SourceField.Kind.classifyValue(id) == SourceField.Kind.NUMBER);
   }
 
   private void checkGraphBanner(InputFormat format, List<String> banner) {
@@ -307,7 +309,7 @@ public final class TextInspector {
         new ColumnResolver(
             location,
             request,
-            describeFields(table.names(), fieldCount, selected, records),
+            describeFields(table.names(), fieldCount, selected, records, sample),
             delimited && fieldCount > 1 ? " (delimiter: " + dialect.describeDelimiter() + ")" : "");
     ColumnSelection selection = resolver.resolveColumns();
     int idCount = request.isGraph() ? 2 : 0;
@@ -358,9 +360,17 @@ public final class TextInspector {
         .toList();
   }
 
-  /** The other records describe only a field that has no value in the {@code selected} ones. */
+  /**
+   * The other records describe only a field that has no value in the {@code selected} ones. Their
+   * leading zeros count too, because few of the sampled records may be selected.
+   */
   private List<SourceField> describeFields(
-      List<String> names, int fieldCount, List<Row> selected, List<Row> allRecords) {
+      List<String> names,
+      int fieldCount,
+      List<Row> selected,
+      List<Row> allRecords,
+      TextSample sample) {
+    boolean wholeInput = sample.complete() && !request.hasSeveralParts();
     List<SourceField> header =
         HeaderDetector.describeNames(names.isEmpty() ? Collections.nCopies(fieldCount, "") : names);
     List<SourceField> fields = new ArrayList<>();
@@ -369,10 +379,13 @@ public final class TextInspector {
       Row example = findFirstValue(records, field);
       String value = example == null ? "" : example.getField(field);
       long offset = example == null ? 0 : example.offset();
+      SourceField.Kind kind = classifyField(value, field, records);
       fields.add(
           new SourceField(
               header.get(field).name(),
-              classifyField(value, field, records),
+              kind == SourceField.Kind.NUMBER && !wholeInput
+                  ? classifyField(value, field, allRecords)
+                  : kind,
               header.get(field).index(),
               () ->
                   "%s has the value %s"

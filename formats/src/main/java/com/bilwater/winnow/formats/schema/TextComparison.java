@@ -21,7 +21,14 @@ final class TextComparison {
   private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
   private static final Pattern LETTERS = Pattern.compile("[A-Za-z]{2}");
   private static final Pattern TIME_PREFIX = Pattern.compile("(?i)[T_, ]++[0-9]|.[0-9]{1,2}:");
-  private static final Pattern LOCAL_TIME = Pattern.compile("(?i).[0-9:.,_ ]++([ap]m)?");
+
+  /** The name or the offset of a zone in a time of day. */
+  private static final Pattern ZONE =
+      Pattern.compile(
+          "(?i:[ (\\[](?![ap]m\\b)[a-z]{2})|[0-9](?![AP]M\\b)[A-Z]{2}|\\+[0-9]|(?::[0-9:.,]*+|"
+              + " )-[0-9]");
+
+  private static final Pattern MIDNIGHT = Pattern.compile("(?i)[^1-9]*+|[^1-9]*+12[^1-9]*am");
   private static final double MIN_INEXACT_INTEGER = 0x1p53;
   private static final int DATE_LENGTH = 10;
   private static final int MAX_CACHED_BYTES = 64;
@@ -277,9 +284,9 @@ final class TextComparison {
       return true;
     }
     long days = date.subtract(seconds).longValue() / TimeUnit.DAYS.toSeconds(1);
-    return LOCAL_TIME.matcher(time).matches()
-        ? days != 0 || acceptsOrder(0) == acceptsOrder(1)
-        : days < -1 || days > 0;
+    return ZONE.matcher(time).find()
+        ? days < -1 || days > 0
+        : days != 0 || acceptsOrder(0) == acceptsOrder(1) || !MIDNIGHT.matcher(time).matches();
   }
 
   private boolean acceptsOrder(int order) {

@@ -18,12 +18,14 @@ import java.util.Set;
 final class HeaderNames {
   private final TextLayout layout;
   private final List<String> fieldNames;
+  private final List<Integer> storedFields;
   private final BitSet nameHashes = new BitSet();
 
   /** The last value that was no name. Most invalid values of a file are equal. */
   private byte[] lastOtherValue = new byte[0];
 
-  HeaderNames(List<String> fieldNames, TextLayout layout) {
+  HeaderNames(List<String> fieldNames, List<Integer> storedFields, TextLayout layout) {
+    this.storedFields = storedFields;
     this.layout = layout;
     this.fieldNames = fieldNames;
     for (String name : fieldNames) {
@@ -56,10 +58,20 @@ final class HeaderNames {
       NameKeys keys = new NameKeys(List.of(fieldNames));
       if (!keys.listKeys(fields).equals(keys.listKeys(fieldNames))
           && fields.stream().noneMatch(NumberParser::isNumber)
-          && (nameCount >= 2 || !HeaderDetector.resemblesVertexNames(fields))) {
+          && (nameCount >= 2 || isOtherHeader(fields))) {
         checkInvalidRow(fields);
       }
     }
+  }
+
+  /** Two endpoint words alone may be values, such as the roles of a row's hosts. */
+  private boolean isOtherHeader(List<String> fields) {
+    return !HeaderDetector.resemblesVertexNames(fields)
+        && (fields.stream().anyMatch(this::isFieldName)
+            || storedFields.stream()
+                .filter(field -> field >= 0 && field < fields.size())
+                .map(fields::get)
+                .anyMatch(ColumnRole::isKnownName));
   }
 
   /** Returns whether a value is the name of a column of the file, or of a role. */

@@ -40,7 +40,7 @@ public final class RowParser {
     this.filter = filter;
     this.layout = layout;
     dialect = layout.dialect();
-    headerNames = new HeaderNames(selection.fieldNames(), layout);
+    headerNames = new HeaderNames(selection.fieldNames(), selection.fieldIndexes(), layout);
     tokenizer = new FieldTokenizer(dialect);
     fieldParsers = new FieldParser[selection.fieldNames().size()];
     for (int column = 0; column < selection.fieldIndexes().size(); column++) {
