@@ -383,7 +383,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [901](coordinator-restart/bug-901-unconfirmed-replacement.md): A coordinator that missed the confirmation undoes a replacement
 - [961](coordinator-restart/bug-961-abandoned-replacement-evicts-original.md): An abandoned replacement evicts the original after a partition
 
-## catalog-identity (36)
+## catalog-identity (38)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
 
@@ -423,8 +423,10 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1047](catalog-identity/bug-1047-restore-with-other-settings.md): A restore stops the coordinators if a setting has changed since the backup
 - [1141](catalog-identity/bug-1141-restore-replaces-newer-backup.md): After a restore of an older backup, `cluster backup` replaces a newer one
 - [1142](catalog-identity/bug-1142-restore-confirms-disk-changes.md): Step 4 of a restore also confirms changed disks
+- [1181](catalog-identity/bug-1181-shutdown-awaits-last-worker.md): After an orderly shutdown, one missing worker blocks all submissions
+- [1182](catalog-identity/bug-1182-second-restart-forgets-survivors.md): A second restart forgets the survivors
 
-## algorithms (31)
+## algorithms (32)
 
 **Invariant.** A result is valid, and `verify` accepts exactly the valid ones.
 
@@ -459,6 +461,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K25](algorithms/bug-k25-verify-omits-threshold.md): `verify` omits the change threshold of k-means, and shares the readers
 - [K49](algorithms/bug-k49-collision-without-spare-round.md): An accepted job fails on a collision of names
 - [1003](algorithms/bug-1003-fewer-pairs-than-tasks.md): A forest fails if it has fewer combined pairs than map tasks
+- [1241](algorithms/bug-1241-alternating-colliding-names.md): Two colliding names that alternate fail an accepted job (open)
 
 ## memory (32)
 

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedVertexAlgorithmTest {
   private static final ClusterLimits EVERYDAY = createLimits(16, WORKER_TASK_BYTES, 0.75);
@@ -345,6 +346,22 @@ class NamedVertexAlgorithmTest {
     WinnowException failure =
         assertThrows(WinnowException.class, () -> runEncoded(FOREST, 4, createInput(3000, 1000)));
     assertEquals(ErrorCode.INPUT_LIMIT_EXCEEDED, failure.getCode());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1241: a task keeps one binding for each alternation of two colliding names",
+      withExceptions = WinnowException.class)
+  void separatesCollidingNamesThatAlternate() {
+    String[] sources = new String[60_000];
+    String[] targets = new String[sources.length];
+    Arrays.setAll(sources, row -> row % 2 == 0 ? "n000000000000000" : "n0070998jkQqhj3C");
+    Arrays.fill(targets, "oslo");
+    JobInput input = JobInput.createEdges(sources, targets, new double[sources.length]);
+
+    JobOutcome outcome = runEncoded(createSpec("msf", 1, Map.of()), 63, input);
+
+    assertEquals(2, outcome.getResult().getRowCount());
   }
 
   /** Returns a star with light edges, and a heavier path through its {@code leafCount} leaves. */

@@ -160,6 +160,10 @@ class BlockTableTest {
                 DriverEnvironment.class.getClassLoader(),
                 new Class<?>[] {DriverEnvironment.class},
                 (_, method, arguments) -> {
+                  if (method.getName().equals("getHost")) {
+                    return new WorkerInfo(
+                        "host", 1, "host:1", "", "host", "", 1, 1, 1, WorkerInfo.State.UP);
+                  }
                   assertThat(method.getName())
                       .isIn("getTimeMillis", "getClusterView", "scheduleAction", "callWorker");
                   if (method.getName().equals("getClusterView")) {
