@@ -3,7 +3,7 @@
 Each file records one bug of releases 1.0.0 to 4.0.0, or of a fix: who found it, how it showed, its cause, its fix, its test and the cost. Its status is that of the time of writing.
 A model assigned the mechanisms from the titles. After a mechanism's third bug, review its design before patching it.
 
-## replicas (45)
+## replicas (46)
 
 **Invariant.** Confirmed data keeps its replicas, and a replica counts only while its holder confirms it.
 
@@ -52,6 +52,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [note](replicas/bug-lead-interrupted-repair.md): An interrupted repair counts a replica that was never fsynced
 - [note](replicas/bug-r9-restarted-write-target.md): A round counts a first replica that a restart has erased
 - [R10](replicas/bug-r10-churn-on-large-clusters.md): A driver of over 600 workers never detects churn
+- [1151](replicas/bug-1151-third-replicas-block-second.md): Third replicas leave no room for second ones
 
 ## s3-output (42)
 
@@ -196,7 +197,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K53](input-detection/bug-k53-empty-part-beside-summary.md): Known issue K53: A Parquet part without a row group is refused beside `_metadata`
 - [1231](input-detection/bug-1231-regressions-of-selected-samples.md): Bugs 1231 to 1235: Five regressions of the fixes of 1024, 1031 and 1033
 
-## batches (55)
+## batches (57)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -255,6 +256,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1153](batches/bug-1153-mount-group-refuses-complete-input.md): Above 32 mounts, an added or replaced disk refuses a complete input
 - [1156](batches/bug-1156-mount-group-hides-deletion.md): Above 32 mounts, an added disk hides deleted parts
 - [1157](batches/bug-1157-late-part-counts-as-exposed.md): A late part on an intact disk counts as an exposed file
+- [1154](batches/bug-1154-restore-refuses-waiting-job.md): After a restore, a waiting job's intact previous result is refused
+- [1155](batches/bug-1155-linked-previous-evades-recovery-check.md): After a restore, a retry starts from the job's own result through a link
 
 ## listings (41)
 
