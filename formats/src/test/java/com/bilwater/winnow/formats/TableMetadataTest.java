@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputOptionsBuilder;
 import com.bilwater.winnow.core.job.InputShape;
@@ -242,6 +243,32 @@ class TableMetadataTest {
         .containsExactly(List.of(1L, 2L, WIDENED_WEIGHT));
     assertThat(readRows(table, selectColumns("1,2,rtt").snapshot(id.replace(":1", ""))))
         .containsExactly(List.of(7001L, 1L, WIDENED_WEIGHT));
+  }
+
+  @Test
+  void resumesALoadOfRelease4WithTheSchemaOfItsListing() throws IOException {
+    Path table = copyTable(IMPORTED, directory);
+    TableStore.Listing expected = listTable(table, InputOptions.builder());
+    FileSelection logged =
+        new FileSelection(expected.snapshot().id().replace(":1", ""), List.of(), null, true);
+
+    assertThat(TableStore.listInput(STORE, table.toString(), logged, null)).isEqualTo(expected);
+
+    // After a later commit, schema 1 may precede or follow the first listing.
+    JsonObject metadata =
+        JsonParser.parseString(Files.readString(table.resolve("metadata/v1.metadata.json")))
+            .getAsJsonObject();
+    metadata.addProperty("current-snapshot-id", 7);
+    Files.writeString(table.resolve("metadata/v2.metadata.json"), metadata.toString());
+    assertRefused(
+        () -> TableStore.listInput(STORE, table.toString(), logged, null),
+        ErrorCode.INPUT_CHANGED,
+        "submit the job again");
+
+    metadata.addProperty("current-schema-id", 0);
+    Files.writeString(table.resolve("metadata/v3.metadata.json"), metadata.toString());
+    assertThat(TableStore.listInput(STORE, table.toString(), logged, null).snapshot().id())
+        .isEqualTo(logged.snapshotId());
   }
 
   @Test

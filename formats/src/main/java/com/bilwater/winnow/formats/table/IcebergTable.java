@@ -174,10 +174,22 @@ final class IcebergTable {
     // Release 4.0.0 applied the conditions of the current snapshot to the table's schema.
     boolean legacy = selection.conditions().stream().anyMatch(RowCondition::hasLegacyRules);
     Optional<String> ownSchemaId = findMember(snapshot, "schema-id").map(JsonElement::getAsString);
+    Optional<String> currentSchemaId =
+        findMember(header, "current-schema-id").map(JsonElement::getAsString);
+    boolean usesCurrentSchema =
+        id.equals(currentId)
+            && (selection.snapshotId() == null || selection.schemaUnknown() || legacy);
     Optional<String> schemaId =
         (ids.length > 1 ? Optional.of(ids[1]) : ownSchemaId)
-            .filter(_ -> selection.snapshotId() != null && !(legacy && id.equals(currentId)))
-            .or(() -> findMember(header, "current-schema-id").map(JsonElement::getAsString));
+            .filter(_ -> !usesCurrentSchema)
+            .or(() -> currentSchemaId);
+    if (selection.schemaUnknown() && !schemaId.equals(currentSchemaId)) {
+      throw new WinnowException(
+          ErrorCode.INPUT_CHANGED,
+          ("Release 4.0.0 started this job at snapshot %s of %s without logging the schema, and the"
+                  + " table has a later snapshot and another schema; submit the job again")
+              .formatted(id, files.getLocation()));
+    }
     IcebergSchema schema =
         new IcebergSchema(readSchema(schemaId.orElse(null)), files, selection.conditions());
     List<String> manifests =

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.job.FileSelection;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     release 4.0.0
  * @param snapshotId null unless the input is a table
  * @param markerFingerprints identify the export if its job waits for it without a seal
+ * @param schemaLogged whether {@code snapshotId} also determines the schema; false before release
+ *     5.0.0
  */
 public record ListingDigest(
     String sha256,
@@ -25,7 +28,8 @@ public record ListingDigest(
     boolean removalsReported,
     Map<String, Integer> checksumsByHolderId,
     @Nullable String snapshotId,
-    Set<Long> markerFingerprints) {
+    Set<Long> markerFingerprints,
+    boolean schemaLogged) {
   private static final int MAX_NAMED_WORKERS = 8;
 
   /** Creates the digest of parts on the workers' disks. */
@@ -42,11 +46,21 @@ public record ListingDigest(
         removalsReported,
         checksumsByHolderId,
         null,
-        Set.of());
+        Set.of(),
+        false);
   }
 
   public static ListingDigest ofSnapshot(String snapshotId) {
-    return new ListingDigest("", Set.of(), Set.of(), false, Map.of(), snapshotId, Set.of());
+    return new ListingDigest("", Set.of(), Set.of(), false, Map.of(), snapshotId, Set.of(), true);
+  }
+
+  /** Returns {@code selection} at the logged snapshot. */
+  public FileSelection applySnapshot(FileSelection selection) {
+    return new FileSelection(
+        snapshotId,
+        selection.conditions(),
+        selection.nullMarkers(),
+        snapshotId != null && !schemaLogged);
   }
 
   public ListingDigest withMarkers(Set<Long> fingerprints) {
@@ -57,7 +71,8 @@ public record ListingDigest(
         removalsReported,
         checksumsByHolderId,
         snapshotId,
-        fingerprints);
+        fingerprints,
+        schemaLogged);
   }
 
   /** Returns the first few of {@code workerIds}, for a message. */

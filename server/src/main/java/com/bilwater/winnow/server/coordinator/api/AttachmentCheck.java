@@ -211,13 +211,13 @@ final class AttachmentCheck {
     for (Map.Entry<String, ListingDigest> logged :
         job.execution().listingsByLocation().entrySet()) {
       String location = logged.getKey();
-      String snapshotId = logged.getValue().snapshotId();
-      if (snapshotId == null) {
+      if (logged.getValue().snapshotId() == null) {
         continue;
       }
       FileSelection selection =
           location.equals(spec.input()) ? spec.inputOptions().parseSelection() : FileSelection.ALL;
-      List<Message> replies = digestSharedInput(location, selection.withSnapshot(snapshotId));
+      List<Message> replies =
+          digestSharedInput(location, logged.getValue().applySnapshot(selection));
       SourceComparison comparison =
           !replies.isEmpty() && replies.getLast() instanceof TaskMessage.InputDigest chosen
               ? compareSharedInput(

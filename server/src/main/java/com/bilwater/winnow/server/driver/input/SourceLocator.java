@@ -123,7 +123,7 @@ public final class SourceLocator {
     ListingDigest logged = context.loggedListings.get(location);
     this.selection =
         selection.snapshotId() == null && logged != null
-            ? selection.withSnapshot(logged.snapshotId())
+            ? logged.applySnapshot(selection)
             : selection;
     // A client that sees more files than it may offer sends only their sum.
     this.clientChangeTimeSum =
@@ -360,11 +360,11 @@ public final class SourceLocator {
   }
 
   /**
-   * Logs the snapshot of a table that this listing has chosen, and returns whether that is
-   * committed.
+   * Logs the snapshot and schema of a table that this listing has chosen, and returns whether that
+   * is committed.
    */
   private boolean ensureSnapshotLogged() {
-    if (table != null && selection.snapshotId() == null) {
+    if (table != null && (selection.snapshotId() == null || selection.schemaUnknown())) {
       selection = selection.withSnapshot(table.id());
       ListingDigest digest = ListingDigest.ofSnapshot(table.id());
       context.loggedListings.put(location, digest);
