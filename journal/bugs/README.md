@@ -145,7 +145,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [557](waiting-for-input/bug-557-client-refuses-waiting-job.md): A client's listing refuses a job that should wait
 - [1025](waiting-for-input/bug-1025-wait-for-input-refuses-table.md): A complete table waits for `_SUCCESS`
 - [1044](waiting-for-input/bug-1044-reuse-input-conflict.md): After a restore, no command completes a night with waiting jobs
-- [1192](waiting-for-input/bug-1192-refusal-omits-client-finding.md): A refusal omits what only the client knows about an export
+- [1192](waiting-for-input/bug-1192-refusal-omits-client-finding.md): A refusal omits what only the client knows about an export (open)
 
 ## input-detection (45)
 

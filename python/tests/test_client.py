@@ -341,18 +341,6 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(first, dict(second, upload=None))
         self.assertEqual([file["location"] for file in second["upload"]["files"]], [str(export / "part.csv")])
 
-    def test_tells_the_cluster_once_what_an_awaited_export_lacks(self) -> None:
-        export = self.directory / "export"
-        export.mkdir()
-        (export / "part.csv").write_bytes(RESULT)
-        (export / "_SUCCESS").touch()
-        waiting = (200, encode_job("LOADING", progress={"phase": "awaiting input"}))
-        url = self.start_server(*[waiting] * 4, (200, encode_job("REFUSED")))
-        Client(url, self.directory).submit_job("msf", export, wait_for_input="1m", input_version="9")
-        first, second = (json.loads(body)["upload"] for body in self.request_bodies if body)
-        self.assertEqual((first, second["files"], second["failure"]["code"]), (None, [], "INPUT_NOT_READY"))
-        self.assertIn(str(export), second["failure"]["message"])
-
     def test_names_the_request_id_of_a_submission_without_a_reply(self) -> None:
         client = Client(self.start_server((503, b"")), self.directory, retry_timeout=0)
         with self.assertRaisesRegex(WinnowError, "CLUSTER_UNAVAILABLE: .*may still run; repeat it with the request id 'own'"):

@@ -332,7 +332,6 @@ class Client:
         self._identities_by_job_id[job.id] = _get_identity(job)
         # An offer after which the job still waits has no files, or a marker that another batch consumed.
         waiting_offer = request["upload"] if job.is_waiting_for_input else None
-        reported_reason = None
         while job.state == "LOADING":
             if not job.is_waiting_for_input:
                 if upload and upload.failure and upload.offer != waiting_offer:
@@ -343,11 +342,6 @@ class Client:
                     # A load that has returned the job to its wait would do so again for the same files.
                     waiting_offer = upload.offer
                 continue
-            # The workers may not see the export, so only this client can tell what it lacks.
-            if (reason := local_input.find_wait_reason()) != reported_reason:
-                side_offer = upload.offer if upload and not upload.offer["files"] else {"files": []}
-                self._request_job("POST", "/v1/jobs", dict(request, upload=dict(side_offer, failure=reason)))
-                reported_reason = reason
             job = self._poll_next_status(job, "accepted", poll)
             # The workers may have found the marker first, and the side files may have changed before it.
             if job.is_waiting_for_input or (job.state == "LOADING" and local_input.side_locations):
@@ -358,7 +352,6 @@ class Client:
                 if upload and upload.offer != waiting_offer:
                     job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
                     waiting_offer = upload.offer if job.is_waiting_for_input else None
-                    reported_reason = None
         if job.state == "REFUSED" and upload and upload.failure and upload.offer != waiting_offer:
             raise upload.failure
         return job

@@ -21,7 +21,6 @@ class IncompleteExportError(WinnowError):
 
     def __init__(self, subject: str) -> None:
         super().__init__("INPUT_INCOMPLETE", f"The listing did not find {subject}; check the export and input_version, or use wait_for_input")
-        self.subject = subject
 
 
 def check_seal(location: str, input_version: str, parts: list[Path] | None = None) -> dict[str, object]:

@@ -150,18 +150,6 @@ class LocalInput:
             upload.offer["failure"] = describe_failure(error)
             return upload
 
-    def find_wait_reason(self) -> dict[str, str] | None:
-        """Returns the failure that tells the cluster how an awaited export differs from its seal, or None."""
-        try:
-            if self.input_version is not None and _is_visible(self.location) and (marker := _describe_marker(self.location)):
-                self._list_declared_parts(marker)
-        except IncompleteExportError as error:
-            return {"code": "INPUT_NOT_READY", "message": error.subject}
-        except (OSError, WinnowError):
-            # find_upload reports these.
-            return None
-        return None
-
     def _find_awaited_marker(self) -> dict[str, object] | None:
         try:
             marker = _describe_marker(self.location) if self.waiting and self.location.startswith("/") else None

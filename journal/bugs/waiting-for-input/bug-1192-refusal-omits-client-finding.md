@@ -1,4 +1,4 @@
-# Bug 1192: A refusal omits what only the client knows about an export
+# Bug 1192: A refusal omits what only the client knows about an export (open)
 
 **Found by** a model; it was a known issue.
 
@@ -6,9 +6,12 @@
 
 **Cause.** A client offered nothing for an incomplete export. The leader knew of a consumed marker, but the driver of the last listing wrote the refusal.
 
-**Fix.** While its job waits, a client that sees the marker sends each new finding as an offer with the failure `INPUT_NOT_READY`, which refuses nothing. The status shows it, and the last listing adds it, or the consumption, to its refusal.
-The Python client reports only differences from a seal.
+**A fix that was undone (4458d285).** While its job waited, a client sent each new finding as a submission whose offer had the failure `INPUT_NOT_READY`. A model tester found three regressions, of which the first is worse than this bug:
 
-**Cost.** One log entry for each change of the finding, at most one per poll. The Python client checks such a seal twice per poll.
+- 1251: a report that got status 503 after a restart ended the client, so nobody uploaded the export.
+- 1252: while a sealed part grew, each waiting job logged an entry a second, or 138 KB/s for 40 jobs with side files.
+- 1253: the last report of an interrupted client hid what the workers saw later.
 
-**Tests.** `SealedInputIT.namesThePartByWhichAnAwaitedUploadDiffersFromItsSeal`, `InputMonitorTest.tellsTheStatusAndTheLastListingWhatTheClientWaitsFor` and `test_tells_the_cluster_once_what_an_awaited_export_lacks`.
+**Not tried.** The client could add its own finding to the refusal when it receives that, which needs no message to the cluster.
+
+**Test.** `SealedInputIT.namesThePartByWhichAnAwaitedUploadDiffersFromItsSeal` is expected to fail.

@@ -32,8 +32,6 @@ final class JobSubmission {
   /** The first request, which has the first offer. */
   private final SubmitRequest request;
 
-  private @Nullable Reason reportedWaitReason;
-
   /** Lists the local files, which blocks while their file system does not respond. */
   JobSubmission(
       WinnowClient client,
@@ -147,10 +145,6 @@ final class JobSubmission {
           boolean waiting = client.sendSubmission(request.withUpload(offer)).isWaitingForInput();
           waitingOffer =
               waiting || (offer.files().isEmpty() && offer.failure() == null) ? offer : null;
-          reportedWaitReason = null;
-        }
-        if (status.isWaitingForInput()) {
-          reportWaitReason(offer);
         }
       }
       if (offer != null && isUploadRequired(status)) {
@@ -178,18 +172,6 @@ final class JobSubmission {
       listener.accept(status);
     }
     return status;
-  }
-
-  /** The workers may not see the export, so only this client can tell what it lacks. */
-  private void reportWaitReason(@Nullable UploadOffer offer) throws InterruptedException {
-    Reason reason = offers.getWaitReason();
-    if (!Objects.equals(reason, reportedWaitReason)) {
-      UploadOffer report = Objects.requireNonNullElse(offer, UploadOffer.EMPTY);
-      var _ =
-          client.sendSubmission(
-              request.withUpload(reason == null ? report : report.withFailure(reason)));
-      reportedWaitReason = reason;
-    }
   }
 
   static boolean isUploadRequired(JobStatus status) {

@@ -68,8 +68,6 @@ public final class OfferLister {
   private final boolean forced;
   private final Map<String, InputFile> offeredFiles = new HashMap<>();
 
-  private @Nullable Reason waitReason;
-
   public OfferLister(JobSpec spec, boolean forced) {
     this.spec = spec;
     this.forced = forced;
@@ -107,7 +105,6 @@ public final class OfferLister {
   private @Nullable UploadOffer createOffer(Supplier<ExportLister.Export> exportLister) {
     boolean waiting = spec.waitForInputSeconds() != null;
     offeredFiles.clear();
-    waitReason = null;
     try {
       ExportLister.Export export = exportLister.get();
       List<InputFile> files = export.files();
@@ -184,11 +181,6 @@ public final class OfferLister {
         : previous.withFailure(failure);
   }
 
-  /** Returns why the last offer lacked the files of an awaited export with a marker, or null. */
-  public @Nullable Reason getWaitReason() {
-    return waitReason;
-  }
-
   /** Returns the files of the last offer by location, with change times in their versions. */
   public Map<String, InputFile> getOfferedFiles() {
     return offeredFiles;
@@ -218,7 +210,6 @@ public final class OfferLister {
       boolean notReady = failure.getCode() == ErrorCode.INPUT_NOT_READY;
       // A lookup of the marker may fail until the export's file system is mounted.
       if (requirement.waiting() && (notReady || !hasMarker())) {
-        waitReason = notReady && hasMarker() ? failure.getReason() : null;
         return NO_EXPORT;
       }
       if (!forced

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forced whether to upload even then
  * @param failure why the client cannot provide its files; it refuses a job that is new, waits for
- *     its input, or is LOADING these files; {@code INPUT_NOT_READY} only reports what an awaited
- *     export lacks
+ *     its input, or is LOADING these files
  * @param changeTimeSum the {@link ChangeTimes} of {@code files}, which the workers' must equal too
  * @param unfinishedExport ignored; it keeps the component order of release 3.0.0
  * @param marker the marker of {@code files}, with its seal if they equal that

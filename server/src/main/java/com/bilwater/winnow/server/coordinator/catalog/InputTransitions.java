@@ -49,10 +49,6 @@ final class InputTransitions {
         stored != null
             && (hasChanged(stored.files(), offer.files())
                 || hasChanged(stored.sideFiles(), offer.sideFiles()));
-    if (offer.failure() != null && offer.failure().code() == ErrorCode.INPUT_NOT_READY) {
-      // It only tells what the client waits for.
-      return job.isWaitingForInput() ? job.withInput(null, offer) : job;
-    }
     if (offer.failure() != null) {
       // Once a job has its listing, only a client with that listing can report its failure.
       boolean sameListing = stored != null && offer.getListingBytes() > 0 && !changed;

@@ -154,7 +154,7 @@ public final class InputMonitor {
         new MarkerPoll(
             environment,
             job,
-            marker -> describeConsumption(catalog, job, marker),
+            marker -> describeConsumption(job, marker),
             environment.getTimeMillis() + delayMillis);
   }
 
@@ -192,24 +192,10 @@ public final class InputMonitor {
         submission.isWaitExpired(submission.getStartTime().clusterMillis()),
         Math.max(
             Objects.requireNonNullElse(submission.spec().inputReplicas(), 0),
-            catalog.getSettings().inputReplicas()),
-        findClientSubject(catalog, job));
+            catalog.getSettings().inputReplicas()));
   }
 
-  /** Returns why the marker that the client sees does not end the wait, or null. */
-  private static @Nullable String findClientSubject(Catalog catalog, JobEntry job) {
-    UploadOffer offer = job.execution().upload();
-    if (offer == null || !offer.files().isEmpty()) {
-      return null;
-    }
-    if (offer.failure() != null && offer.failure().code() == ErrorCode.INPUT_NOT_READY) {
-      return offer.failure().message();
-    }
-    return offer.marker() == null ? null : describeConsumption(catalog, job, offer.marker());
-  }
-
-  private static @Nullable String describeConsumption(
-      Catalog catalog, JobEntry job, MarkerIdentity marker) {
+  private @Nullable String describeConsumption(JobEntry job, MarkerIdentity marker) {
     return catalog
         .getConsumedMarkers()
         .describeConsumption(job, MarkerSet.create(job.submission().spec(), List.of(marker)));
@@ -218,8 +204,11 @@ public final class InputMonitor {
   /** Returns what a waiting job waits for. */
   public String describeWait(JobEntry job) {
     String location = job.submission().spec().input();
+    UploadOffer offer = job.execution().upload();
+    MarkerIdentity clientMarker = offer == null ? null : offer.marker();
     WaitState state = statesByJobId.get(job.id());
-    return Optional.ofNullable(findClientSubject(catalog, job))
+    return Optional.ofNullable(clientMarker)
+        .map(marker -> describeConsumption(job, marker))
         .or(
             () ->
                 Optional.ofNullable(state == null ? null : state.poll)

@@ -277,8 +277,7 @@ public final class DriverContext {
     // INPUT_NOT_READY returns the job to its wait for input.
     Reason reason =
         failure.code() == ErrorCode.INPUT_NOT_READY && assignment.inputPolicy().lastListing()
-            ? SuccessMarker.createRefusal(
-                assignment.spec(), assignment.inputPolicy().addClientSubject(failure.message()))
+            ? SuccessMarker.createRefusal(assignment.spec(), failure.message())
             : failure;
     logEvent("ends with " + reason.code());
     endJob(new CatalogMessage.FailJob(lease, reason, getCounters()), () -> {});

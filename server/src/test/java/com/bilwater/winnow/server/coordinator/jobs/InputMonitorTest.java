@@ -81,23 +81,6 @@ class InputMonitorTest {
   }
 
   @Test
-  void tellsTheStatusAndTheLastListingWhatTheClientWaitsFor() {
-    long jobId = submitJob("/input", null);
-    submitJob(
-        "/input", UploadOffer.EMPTY.withFailure(new Reason(ErrorCode.INPUT_NOT_READY, "part-1")));
-    assertThat(harness.getStatus(jobId).progress().waitingFor()).isEqualTo("part-1");
-
-    submitJob("/input", UploadOffer.EMPTY);
-    assertThat(harness.getStatus(jobId).progress().waitingFor()).isEqualTo("/input/_SUCCESS");
-
-    submitJob(
-        "/input", UploadOffer.EMPTY.withFailure(new Reason(ErrorCode.INPUT_NOT_READY, "part-2")));
-    harness.advanceTime(62_000);
-    assertThat(harness.assignments.getLast().inputPolicy().addClientSubject("/input/_SUCCESS"))
-        .isEqualTo("/input/_SUCCESS, or at the client for part-2");
-  }
-
-  @Test
   void waitingJobDelaysNoDrain() {
     long jobId = submitJob("/input", null);
     harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
