@@ -79,3 +79,16 @@ Every digest was verified. An untimed pair came first, with first nights of 14.0
 Its workers sent 5.5 to 6.1 GB in 66,000 to 69,000 messages, against 7.2 to 8.2 GB in 78,000 to 85,000.
 
 The client still takes 6.0 to 6.9 instead of 5.0 to 6.2 CPU-seconds. The profile at scale 0.3 did not reproduce that difference, so its cause is unknown.
+
+## The later fixes of release 5.0.0
+
+Each series alternated two commits four times on an idle EPYC of 32 cores, with `bench/night --parts 200 --runs 2 --costs --seed 8127`. All runs exited with 0, and the second series also kept the lines that report every result as valid.
+
+| Commit | First night, s | Second night, s | Workers' median CPU-s: first; second |
+|---|---|---|---|
+| b6e0910d | 11.85, 12.23, 11.95, 10.32 | 11.15, 11.05, 10.19, 9.36 | |
+| 1838b468 | 10.58, 12.21, 10.80, 10.91 | 9.39, 10.69, 10.25, 11.06 | |
+| 61420fb2 | 11.23, 10.10, 11.08, 10.39 | 9.60, 10.36, 10.66, 9.11 | 144.7; 136.8 |
+| 99d5f0d5 | 10.16, 11.42, 9.95, 11.47 | 9.90, 10.34, 9.74, 11.36 | 144.1; 136.0 |
+
+The medians of 99d5f0d5 are 1.005 and 1.014 times those of 61420fb2. One commit's runs vary by 11 to 17%, so a cost of a few percent would not show. That night has no conditions, names or faults, which most of those fixes concern.

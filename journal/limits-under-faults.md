@@ -48,3 +48,9 @@ The longest pauses were full collections, and the growth of the code cache start
 That run repeated 4 tasks for unavailable output, and replaced no driver. A JVM answers nothing during such a pause, so no timeout can tell it from a failure.
 
 Nothing was changed. A higher `SweeperThreshold` would make those collections rarer; [night-cpu.md](night-cpu.md) has the variants with it that were rejected, and it was not tried against these pauses.
+
+## On one machine
+
+- With the three test properties of [testing](../docs/testing.md#fault-campaigns), 16 fault schedules in four campaigns had no violation. They covered `worker://` parts, a cap with zones, and S3 exports.
+- At e31c7b01, a night of 40 jobs at scale 0.05 ran on 15 workers in 3 zones. With 30 jobs unfinished, four of a zone's five workers, two hosts of drivers (one of them that zone's last worker) and the client were killed, and one job was cancelled.
+  `batch --retry-failed` then gave the 40 files of the healthy night, and `verify-batch` accepted them.
