@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputOptionsBuilder;
+import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.formats.table.TableStore;
@@ -269,6 +270,27 @@ class TableMetadataTest {
     Files.writeString(table.resolve("metadata/v3.metadata.json"), metadata.toString());
     assertThat(TableStore.listInput(STORE, table.toString(), logged, null).snapshot().id())
         .isEqualTo(logged.snapshotId());
+  }
+
+  @Test
+  void listsAReloadOfRelease4ByARenamedColumnAfterALaterCommit() throws IOException {
+    Path table = copyTable(IMPORTED, directory);
+    TableStore.Listing expected = listTable(table, InputOptions.builder());
+    String id = expected.snapshot().id().replace(":1", "");
+    Path file = table.resolve("metadata/v1.metadata.json");
+    JsonObject metadata = JsonParser.parseString(Files.readString(file)).getAsJsonObject();
+    metadata.addProperty("current-snapshot-id", 7);
+    Files.writeString(file, metadata.toString());
+    RowCondition condition =
+        new RowCondition("probe.state", RowCondition.Operator.EQUAL, "ok", false, false, 0);
+    FileSelection stored = new FileSelection(id, List.of(condition), null);
+
+    assertThat(TableStore.listInput(STORE, table.toString(), stored, null).files())
+        .isEqualTo(expected.files());
+    assertRefused(
+        () -> listTable(table, selectColumns("1,2", "probe.state = ok").snapshot(id)),
+        ErrorCode.INVALID_PARAMETER,
+        "names no column");
   }
 
   @Test

@@ -190,8 +190,26 @@ final class IcebergTable {
                   + " table has a later snapshot and another schema; submit the job again")
               .formatted(id, files.getLocation()));
     }
-    IcebergSchema schema =
-        new IcebergSchema(readSchema(schemaId.orElse(null)), files, selection.conditions());
+    IcebergSchema schema;
+    try {
+      schema = new IcebergSchema(readSchema(schemaId.orElse(null)), files, selection.conditions());
+    } catch (WinnowException e) {
+      if (!legacy || e.getCode() != ErrorCode.INVALID_PARAMETER) {
+        throw e;
+      }
+      // The snapshot was current at the load. A reload's digest detects any other selection.
+      schemaId = currentSchemaId;
+      schema = new IcebergSchema(readSchema(schemaId.orElse(null)), files, selection.conditions());
+    }
+    addDataFiles(snapshot, schema);
+    return schema.createSnapshot(
+        schemaId.equals(ownSchemaId) ? id : id + schemaId.map(SCHEMA_SEPARATOR::concat).orElse(""),
+        findProperty("schema.name-mapping.default")
+            .map(IcebergTable::parseArray)
+            .orElse(List.of()));
+  }
+
+  private void addDataFiles(JsonElement snapshot, IcebergSchema schema) {
     List<String> manifests =
         new ArrayList<>(
             listElements(snapshot, "manifests").stream().map(JsonElement::getAsString).toList());
@@ -213,11 +231,6 @@ final class IcebergTable {
             return entry -> addEntry(entry, schema, specification);
           });
     }
-    return schema.createSnapshot(
-        schemaId.equals(ownSchemaId) ? id : id + schemaId.map(SCHEMA_SEPARATOR::concat).orElse(""),
-        findProperty("schema.name-mapping.default")
-            .map(IcebergTable::parseArray)
-            .orElse(List.of()));
   }
 
   /** Format version 1 may have one schema without an id. */
