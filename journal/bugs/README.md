@@ -147,7 +147,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1044](waiting-for-input/bug-1044-reuse-input-conflict.md): After a restore, no command completes a night with waiting jobs
 - [1192](waiting-for-input/bug-1192-refusal-omits-client-finding.md): A refusal omits what only the client knows about an export (open)
 
-## input-detection (45)
+## input-detection (46)
 
 **Invariant.** A file is read as its author meant it, or refused.
 
@@ -196,8 +196,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1023](input-detection/bug-1023-rejected-parquet-row-refuses-job.md): In Parquet, a row that `--where` rejects refuses the job
 - [K53](input-detection/bug-k53-empty-part-beside-summary.md): Known issue K53: A Parquet part without a row group is refused beside `_metadata`
 - [1231](input-detection/bug-1231-regressions-of-selected-samples.md): Bugs 1231 to 1235: Five regressions of the fixes of 1024, 1031 and 1033
+- [1236](input-detection/bug-1236-upgraded-load-reads-old-schema.md): An Iceberg job that loads during the upgrade reads the snapshot's old schema
 
-## batches (57)
+## batches (58)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -258,6 +259,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1157](batches/bug-1157-late-part-counts-as-exposed.md): A late part on an intact disk counts as an exposed file
 - [1154](batches/bug-1154-restore-refuses-waiting-job.md): After a restore, a waiting job's intact previous result is refused
 - [1155](batches/bug-1155-linked-previous-evades-recovery-check.md): After a restore, a retry starts from the job's own result through a link
+- [1284](batches/bug-1284-many-directories-count-as-exposed.md): Above 8 directories on a disk, restored parts count as exposed files (open)
 
 ## listings (41)
 

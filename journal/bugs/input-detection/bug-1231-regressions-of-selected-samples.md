@@ -13,4 +13,7 @@
 After 1233 and 1234, plain integers can be read as strings because of rejected rows, as in release 4.0.0. The result is valid, but its ties can differ from the prefiltered input's.
 Sampling on until 200 rows are selected would end that, but one worker might then read the whole input.
 
-**Tests.** Four new cases of `RejectedRowTest`, and three rows of `RowConditionTest`. The case that required a refusal of any numeric id now requires it for `3.0`, also in a later batch.
+A second tester found two of these fixes incomplete. `1e5` passed beside `100000` (1281), so every number that is no plain integer is refused now.
+The values `error` and `timeout` passed for a header beside columns of those names (1282), so a header must name, or be in, a column that the job reads.
+
+**Tests.** Five new cases of `RejectedRowTest`, and three rows of `RowConditionTest`. The case that required a refusal of any numeric id now requires it for four other spellings of 3, also in a later batch.

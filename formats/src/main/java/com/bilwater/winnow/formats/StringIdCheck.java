@@ -33,7 +33,7 @@ final class StringIdCheck implements RecordWriter {
             new String(
                 ids.getBytes(), ids.getOffset(row), ids.getLength(row), StandardCharsets.UTF_8);
         confirmed = SourceField.Kind.classifyValue(id) != SourceField.Kind.NUMBER;
-        ambiguousId = id.contains(".") || id.contains("+") ? id : ambiguousId;
+        ambiguousId = id.matches("-[1-9][0-9]*") ? ambiguousId : id;
       }
     }
     if (ambiguousId != null && !confirmed) {

@@ -51,10 +51,11 @@ class RejectedRowTest {
     assertThat(createProbes(json).readRows()).containsExactly(List.of(2L, 3L));
   }
 
-  @Test
-  void refusesASecondSpellingOfANumberAfterASampleOfRejectedNames() {
+  @ParameterizedTest
+  @ValueSource(strings = {"3.0", "+3", "3e0", "30E-1"})
+  void refusesASecondSpellingOfANumberAfterASampleOfRejectedNames(String spelling) {
     String rejectedRows = HEADER + "1;unknown;0;failed\n".repeat(300);
-    String selectedRows = "2;3;1;ok\n".repeat(9000) + "3.0;4;1;ok\n";
+    String selectedRows = "2;3;1;ok\n".repeat(9000) + spelling + ";4;1;ok\n";
 
     createProbes(rejectedRows + selectedRows)
         .assertRefused(ErrorCode.INPUT_AMBIGUOUS, "--id-type integer or --id-type string");
@@ -87,6 +88,16 @@ class RejectedRowTest {
   void refusesAThousandsPointBesideARejectedDecimalComma() {
     createProbes(HEADER + "1;2;12,5;failed\n3;4;1.250;ok\n4;5;980;ok\n")
         .assertRefused(ErrorCode.INPUT_MALFORMED, "thousands separator");
+  }
+
+  @Test
+  void ignoresColumnNamesAmongTheValuesOfARejectedRow() {
+    String text =
+        "src,dst,rtt,status,error,timeout\n"
+            + "fra1,ams9,1.5,ok,,false\n".repeat(3)
+            + "fra1,ams9,,error,timeout,true\n";
+
+    assertThat(createProbes(text).readRows()).hasSize(3);
   }
 
   @Test

@@ -58,20 +58,23 @@ final class HeaderNames {
       NameKeys keys = new NameKeys(List.of(fieldNames));
       if (!keys.listKeys(fields).equals(keys.listKeys(fieldNames))
           && fields.stream().noneMatch(NumberParser::isNumber)
-          && (nameCount >= 2 || isOtherHeader(fields))) {
+          && (nameCount >= 2 || !HeaderDetector.resemblesVertexNames(fields))
+          && namesAStoredField(fields)) {
         checkInvalidRow(fields);
       }
     }
   }
 
-  /** Two endpoint words alone may be values, such as the roles of a row's hosts. */
-  private boolean isOtherHeader(List<String> fields) {
-    return !HeaderDetector.resemblesVertexNames(fields)
-        && (fields.stream().anyMatch(this::isFieldName)
-            || storedFields.stream()
-                .filter(field -> field >= 0 && field < fields.size())
-                .map(fields::get)
-                .anyMatch(ColumnRole::isKnownName));
+  /** Names in other columns may be values, such as a status or the roles of a row's hosts. */
+  private boolean namesAStoredField(List<String> fields) {
+    return storedFields.stream()
+        .filter(field -> field >= 0 && field < Math.min(fields.size(), fieldNames.size()))
+        .anyMatch(
+            field ->
+                isFieldName(fields.get(field))
+                    || ColumnRole.isKnownName(fields.get(field))
+                    || (!fieldNames.get(field).isEmpty()
+                        && fields.stream().anyMatch(fieldNames.get(field)::equalsIgnoreCase)));
   }
 
   /** Returns whether a value is the name of a column of the file, or of a role. */

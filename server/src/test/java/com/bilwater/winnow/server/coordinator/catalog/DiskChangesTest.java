@@ -25,11 +25,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskChangesTest {
   private static final DiskIdentity DISKS = createDisks(5, "/data", 7);
@@ -377,6 +379,27 @@ class DiskChangesTest {
                 .getPartLosses()
                 .findDiskWithExposedFiles(recorded, 0, listParts("/data/b", addedPart)))
         .isEqualTo(expected ? mountPoint : null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1284: a listing tells only 8 directories of a disk apart",
+      withExceptions = AssertionError.class)
+  void findsNoExposedFileAmongManyDirectoriesOfAnIntactDisk() {
+    changeMillis = -1;
+    registerMounts(Map.of("/data/disk1", 7L));
+    List<String> intactParts =
+        IntStream.range(0, 12).mapToObj("/data/hour=%d/a"::formatted).toList();
+    var recorded =
+        listParts(
+            Stream.concat(intactParts.stream(), Stream.of("/data/disk1/a")).toArray(String[]::new));
+    registerMounts(Map.of());
+    var current =
+        listParts(
+            Stream.concat(intactParts.stream(), Stream.of("/data/hour=0/late"))
+                .toArray(String[]::new));
+
+    assertThat(catalog.getPartLosses().findDiskWithExposedFiles(recorded, 0, current)).isNull();
   }
 
   @Test
