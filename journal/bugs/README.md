@@ -147,7 +147,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1044](waiting-for-input/bug-1044-reuse-input-conflict.md): After a restore, no command completes a night with waiting jobs
 - [1192](waiting-for-input/bug-1192-refusal-omits-client-finding.md): A refusal omits what only the client knows about an export (open)
 
-## input-detection (46)
+## input-detection (48)
 
 **Invariant.** A file is read as its author meant it, or refused.
 
@@ -197,6 +197,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K53](input-detection/bug-k53-empty-part-beside-summary.md): Known issue K53: A Parquet part without a row group is refused beside `_metadata`
 - [1231](input-detection/bug-1231-regressions-of-selected-samples.md): Bugs 1231 to 1235: Five regressions of the fixes of 1024, 1031 and 1033
 - [1236](input-detection/bug-1236-upgraded-load-reads-old-schema.md): An Iceberg job that loads during the upgrade reads the snapshot's old schema
+- [1237](input-detection/bug-1237-many-old-files-decide-added-column.md): With over 256 old files, a column that a table gained later is taken for a DOUBLE
+- [1261](input-detection/bug-1261-reload-by-renamed-column.md): An Iceberg job of release 4.0.0 cannot reload after a later commit
 
 ## batches (58)
 

@@ -16,4 +16,6 @@ Sampling on until 200 rows are selected would end that, but one worker might the
 A second tester found two of these fixes incomplete. `1e5` passed beside `100000` (1281), so every number that is no plain integer is refused now.
 The values `error` and `timeout` passed for a header beside columns of those names (1282), so a header must name, or be in, a column that the job reads.
 
+It also found that `T23-30-00-0500` and `_PST` passed for local times, which count as zones now.
+
 **Tests.** Five new cases of `RejectedRowTest`, and three rows of `RowConditionTest`. The case that required a refusal of any numeric id now requires it for four other spellings of 3, also in a later batch.

@@ -25,8 +25,13 @@ final class TextComparison {
   /** The name or the offset of a zone in a time of day. */
   private static final Pattern ZONE =
       Pattern.compile(
-          "(?i:[ (\\[](?![ap]m\\b)[a-z]{2})|[0-9](?![AP]M\\b)[A-Z]{2}|\\+[0-9]|(?::[0-9:.,]*+|"
-              + " )-[0-9]");
+          String.join(
+              "|",
+              "(?i:[ (\\[](?![ap]m\\b)[a-z]{2})",
+              "[0-9][_-]?(?![AP]M\\b)[A-Z]{2}",
+              "\\+[0-9]",
+              "(?::[0-9:.,]*+| )-[0-9]",
+              "[0-9]-[01][0-9][034][05]$"));
 
   private static final Pattern MIDNIGHT = Pattern.compile("(?i)[^1-9]*+|[^1-9]*+12[^1-9]*am");
   private static final double MIN_INEXACT_INTEGER = 0x1p53;
