@@ -339,6 +339,7 @@ class NamedVertexAlgorithmTest {
     assertEquals(4, spare.rounds().size());
     assertEquals("false", spare.metrics().labels().get("exact_weight_order"));
     assertEquals(spare.tables(), tight.tables());
+    assertEquals(4, tight.rounds().size());
   }
 
   @Test

@@ -94,7 +94,7 @@ class ReplanSequenceTest {
     JobSpec spec = createSpec(type, options);
     LoadedInput input = loadGraph(algorithm, spec, idKind, 12_000, 120);
     if (idKind == IdKind.COLLIDING_NAME) {
-      JobSpec restartSpec = findRestartSpec(algorithm, spec, input);
+      JobSpec restartSpec = findRestartSpec(algorithm, spec, input, LIMITS.getFirst());
       assertThat(CollidingName.decodeParameters(restartSpec)).isNotEmpty();
       assertEqualResults(algorithm, restartSpec, input, LIMITS);
     }
@@ -124,10 +124,13 @@ class ReplanSequenceTest {
     ClusterLimits limits = createLimits(64, 64 << 20, 1);
     ClusterLimits smallLimits = limits.withTaskMemory(2 << 20);
 
+    assertThat(CollidingName.decodeParameters(findRestartSpec(algorithm, spec, input, limits))).isNotEmpty();
+    assertThat(Admission.admitJob(algorithm, spec, input.statistics(), smallLimits).rounds()).hasSize(spec.maxRounds());
+    assertThat(Admission.findPlan(algorithm, spec.withMaxRounds(spec.maxRounds() - 1), input.statistics(), smallLimits)).isEmpty();
     assertEqualResults(algorithm, spec, input, List.of(limits, smallLimits));
   }
 
-  private static JobSpec findRestartSpec(Algorithm algorithm, JobSpec spec, LoadedInput input) {
+  private static JobSpec findRestartSpec(Algorithm algorithm, JobSpec spec, LoadedInput input, ClusterLimits limits) {
     List<JobSpec> specs = new ArrayList<>();
     Algorithm recorder =
         new DelegatingAlgorithm(algorithm) {
@@ -142,7 +145,7 @@ class ReplanSequenceTest {
             return super.createProgram(jobSpec, statistics, programLimits, rows, sideInput);
           }
         };
-    var _ = InProcessEngine.runWithReplans(recorder, spec, input, LIMITS.getFirst(), List.of());
+    var _ = InProcessEngine.runWithReplans(recorder, spec, input, limits, List.of());
     return specs.getLast();
   }
 
