@@ -211,7 +211,8 @@ final class NamedVertexProgram implements JobProgram {
     }
     return tasks.isEmpty()
         ? finishJob(new StageOutput(List.of(), List.of()), finish.metrics())
-        : new Step.Round(RESOLVE_ROUND, tasks, List.of(), List.of());
+        : new Step.Round(
+            RESOLVE_ROUND, tasks, List.of(), List.of(), List.of(), /* releasesUnreadRuns= */ true);
   }
 
   /** Returns the rows of one task: few enough that names a quarter longer than the mean fit. */

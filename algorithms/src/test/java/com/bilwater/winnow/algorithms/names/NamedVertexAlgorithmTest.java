@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
+import com.bilwater.winnow.algorithms.pairs.PairWeightAlgorithm;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
@@ -340,6 +341,35 @@ class NamedVertexAlgorithmTest {
     assertEquals("false", spare.metrics().labels().get("exact_weight_order"));
     assertEquals(spare.tables(), tight.tables());
     assertEquals(4, tight.rounds().size());
+  }
+
+  /** The engine checks the stored records of each round against the plan. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastRoundAfterCombinedPairsStaysWithinThePlan(boolean listsComponents) {
+    int edgeCount = 9784;
+    JobInput path =
+        JobInput.createEdges(
+            IntStream.range(0, edgeCount).mapToObj(row -> "host-" + row).toArray(String[]::new),
+            IntStream.rangeClosed(1, edgeCount)
+                .mapToObj(row -> "host-" + row)
+                .toArray(String[]::new),
+            new SplittableRandom(1).doubles(edgeCount).toArray());
+    JobSpec spec =
+        createSpec(
+            "msf",
+            1,
+            Map.of("pair_weight", "mean", "list_components", Boolean.toString(listsComponents)));
+
+    JobOutcome outcome =
+        runLoaded(
+            new NamedVertexAlgorithm(new PairWeightAlgorithm(new MsfAlgorithm())),
+            spec,
+            LoadedInput.encodeStringIds(path, spec.seed(), NameHash.BIT_COUNT, 3),
+            createLimits(10, WORKER_TASK_BYTES, 0.854),
+            1);
+
+    assertEquals(edgeCount, outcome.getResult().getRowCount());
   }
 
   @Test

@@ -124,13 +124,22 @@ class ReplanSequenceTest {
     ClusterLimits limits = createLimits(64, 64 << 20, 1);
     ClusterLimits smallLimits = limits.withTaskMemory(2 << 20);
 
-    assertThat(CollidingName.decodeParameters(findRestartSpec(algorithm, spec, input, limits))).isNotEmpty();
-    assertThat(Admission.admitJob(algorithm, spec, input.statistics(), smallLimits).rounds()).hasSize(spec.maxRounds());
-    assertThat(Admission.findPlan(algorithm, spec.withMaxRounds(spec.maxRounds() - 1), input.statistics(), smallLimits)).isEmpty();
+    assertThat(CollidingName.decodeParameters(findRestartSpec(algorithm, spec, input, limits)))
+        .isNotEmpty();
+    assertThat(Admission.admitJob(algorithm, spec, input.statistics(), smallLimits).rounds())
+        .hasSize(spec.maxRounds());
+    assertThat(
+            Admission.findPlan(
+                algorithm,
+                spec.withMaxRounds(spec.maxRounds() - 1),
+                input.statistics(),
+                smallLimits))
+        .isEmpty();
     assertEqualResults(algorithm, spec, input, List.of(limits, smallLimits));
   }
 
-  private static JobSpec findRestartSpec(Algorithm algorithm, JobSpec spec, LoadedInput input, ClusterLimits limits) {
+  private static JobSpec findRestartSpec(
+      Algorithm algorithm, JobSpec spec, LoadedInput input, ClusterLimits limits) {
     List<JobSpec> specs = new ArrayList<>();
     Algorithm recorder =
         new DelegatingAlgorithm(algorithm) {

@@ -344,10 +344,15 @@ public final class InProcessEngine {
     stateTraffic.add(new JobOutcome.StateTraffic(writtenStateBytes, readStateBytes));
     writtenStateBytes = 0;
     readStateBytes = 0;
+    Step next = program.planNextStep(mapOutput, reduceOutput);
+    List<Run> retained =
+        next instanceof Step.Round nextRound
+            ? nextRound.selectLiveRuns(round.retained())
+            : round.retained();
     committedRuns =
         concatenateLists(
-            round.retained().stream().filter(run -> run.stage() > 0).distinct().toList(), output);
-    return program.planNextStep(mapOutput, reduceOutput);
+            retained.stream().filter(run -> run.stage() > 0).distinct().toList(), output);
+    return next;
   }
 
   private StageOutput runStage(List<TaskPlan> tasks, List<Run> broadcast, List<Run> readable) {

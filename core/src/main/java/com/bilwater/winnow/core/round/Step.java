@@ -2,6 +2,8 @@ package com.bilwater.winnow.core.round;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What a job does next. */
 public sealed interface Step {
@@ -14,21 +16,49 @@ public sealed interface Step {
    *     output is retired when this round commits. The job's input is always retained.
    * @param resultPrefixes retained runs with which the result's tables of these names will start.
    *     The engine hashes and replicates them during this and later rounds.
+   * @param releasesUnreadRuns whether the rest of the job needs no earlier output but the inputs of
+   *     {@code mapTasks}. The commit of the preceding round then retires its other retained runs.
    */
   record Round(
       String name,
       List<TaskPlan> mapTasks,
       List<Run> broadcast,
       List<Run> retained,
-      List<ResultTable> resultPrefixes)
+      List<ResultTable> resultPrefixes,
+      boolean releasesUnreadRuns)
       implements Step {
+    public Round(
+        String name,
+        List<TaskPlan> mapTasks,
+        List<Run> broadcast,
+        List<Run> retained,
+        List<ResultTable> resultPrefixes) {
+      this(name, mapTasks, broadcast, retained, resultPrefixes, false);
+    }
+
     /** Creates a round before which no part of the result is final. */
     public Round(String name, List<TaskPlan> mapTasks, List<Run> broadcast, List<Run> retained) {
       this(name, mapTasks, broadcast, retained, List.of());
     }
 
     public Round withMapTasks(List<TaskPlan> tasks) {
-      return new Round(name, tasks, broadcast, retained, resultPrefixes);
+      return new Round(name, tasks, broadcast, retained, resultPrefixes, releasesUnreadRuns);
+    }
+
+    /** Returns those of the preceding round's retained {@code runs} that outlive its commit. */
+    public List<Run> selectLiveRuns(List<Run> runs) {
+      if (!releasesUnreadRuns) {
+        return runs;
+      }
+      // An input may be a slice of a run, so runs are compared by the task that wrote them.
+      Set<List<Integer>> producers =
+          mapTasks.stream()
+              .flatMap(task -> task.inputs().stream())
+              .map(run -> List.of(run.stage(), run.task()))
+              .collect(Collectors.toSet());
+      return runs.stream()
+          .filter(run -> producers.contains(List.of(run.stage(), run.task())))
+          .toList();
     }
   }
 

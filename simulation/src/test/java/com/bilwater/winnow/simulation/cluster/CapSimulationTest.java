@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +114,41 @@ class CapSimulationTest {
 
           assertThat(checker.computePeakRecords(Long.parseLong(status.id())))
               .isLessThanOrEqualTo(RecordCap.computeTotalRecords(fraction, ROW_COUNT));
+        });
+    assertThat(digests).hasSize(1);
+  }
+
+  /** The round that resolves the names fits only if the driver has retired the combined pairs. */
+  @Test
+  void namedForestOfCombinedPairsStaysWithinTheCapUnderFaults() {
+    int edgeCount = 9784;
+    double fraction = 0.854;
+    Map<String, String> inputs =
+        Map.of(
+            "path.csv",
+            IntStream.range(0, edgeCount)
+                .mapToObj(row -> "host-%d,host-%d,%d\n".formatted(row, row + 1, row % 997))
+                .collect(Collectors.joining("", "source,target,weight\n", "")));
+    JobSpec spec = createSpec("msf", fraction).toBuilder().parameter("pair_weight", "mean").build();
+    Set<String> digests = ConcurrentHashMap.newKeySet();
+    Seeds.runSeeds(
+        6,
+        simulation -> {
+          SimulatedCluster cluster = new SimulatedCluster(simulation, 10, inputs);
+          CapChecker checker = new CapChecker(cluster);
+          digests.add(ClusterSimulationTest.requireDigest(cluster.runJob("healthy", spec)));
+          FaultSchedule faults =
+              new FaultSchedule(
+                  simulation, cluster.getNodes(), Duration.ofMillis(1000), Duration.ofMillis(100));
+          Future<?> injection =
+              simulation.addMachine("clients").startProcess().submitTask(faults::injectFaults);
+          JobStatus status = cluster.runJob("faulty", spec);
+          digests.add(ClusterSimulationTest.requireDigest(status));
+          faults.stopFaults();
+          injection.get();
+
+          assertThat(checker.computePeakRecords(Long.parseLong(status.id())))
+              .isLessThanOrEqualTo(RecordCap.computeTotalRecords(fraction, edgeCount));
         });
     assertThat(digests).hasSize(1);
   }

@@ -35,7 +35,6 @@ final class RoundExecution implements CommitQueue.Commit {
   private final int roundIndex;
   private final String name;
   private final List<Run> broadcast;
-  private final List<Run> retained;
   private final long inputRecords;
   private final long inputBytes;
   private final Stage mapStage;
@@ -44,6 +43,7 @@ final class RoundExecution implements CommitQueue.Commit {
   private final BroadcastTree broadcastTree;
   private final long startMillis;
 
+  private List<Run> retained;
   private long endMillis;
   private long maxTaskRecords;
   private long maxTaskMemoryBytes;
@@ -109,7 +109,11 @@ final class RoundExecution implements CommitQueue.Commit {
   Step finishReduceStage(JobProgram program) {
     endMillis = job.context.getTimeMillis();
     // The map output takes megabytes, so it is rebuilt instead of kept during the reduce stage.
-    return program.planNextStep(mapStage.createOutput(), job.lineage.addStage(reduceStage));
+    Step next = program.planNextStep(mapStage.createOutput(), job.lineage.addStage(reduceStage));
+    if (next instanceof Step.Round nextRound) {
+      retained = nextRound.selectLiveRuns(retained);
+    }
+    return next;
   }
 
   private void addTasks(Stage stage, List<TaskPlan> taskPlans) {
