@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotId null for the current snapshot of a table, and for other inputs
  * @param nullMarkers see {@link InputOptions}
- * @param schemaUnknown whether {@code snapshotId} was current at an earlier listing, and does not
- *     name the schema of that listing
+ * @param schemaUnknown whether {@code snapshotId} is from release 4.0.0, which read it with the
+ *     table's schema for as long as it was current
  */
 public record FileSelection(
     @Nullable String snapshotId,
@@ -24,6 +24,10 @@ public record FileSelection(
   }
 
   public FileSelection withSnapshot(@Nullable String id) {
-    return new FileSelection(id, conditions, nullMarkers);
+    return withSnapshot(id, true);
+  }
+
+  public FileSelection withSnapshot(@Nullable String id, boolean selectsSchema) {
+    return new FileSelection(id, conditions, nullMarkers, id != null && !selectsSchema);
   }
 }

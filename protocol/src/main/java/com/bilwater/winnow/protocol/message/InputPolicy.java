@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 
 /**
@@ -9,8 +10,17 @@ import com.bilwater.winnow.core.job.JobSpec;
  * @param lastListing whether an incomplete export refuses the job, instead of returning it to its
  *     wait
  * @param replicaCount the larger of the job's and the cluster's {@code input-replicas}
+ * @param snapshotSelectsSchema whether {@code --snapshot} selects a current Iceberg snapshot's own
+ *     schema; false for a job that was submitted before release 5.0.0
  */
-public record InputPolicy(boolean strict, boolean lastListing, int replicaCount) {
+public record InputPolicy(
+    boolean strict, boolean lastListing, int replicaCount, boolean snapshotSelectsSchema) {
   public static final InputPolicy DEFAULT =
-      new InputPolicy(false, true, JobSpec.DEFAULT_INPUT_REPLICAS);
+      new InputPolicy(false, true, JobSpec.DEFAULT_INPUT_REPLICAS, true);
+
+  /** Returns the selection of the main input of {@code spec}. */
+  public FileSelection parseSelection(JobSpec spec) {
+    FileSelection selection = spec.inputOptions().parseSelection();
+    return selection.withSnapshot(selection.snapshotId(), snapshotSelectsSchema);
+  }
 }

@@ -56,11 +56,7 @@ public record ListingDigest(
 
   /** Returns {@code selection} at the logged snapshot. */
   public FileSelection applySnapshot(FileSelection selection) {
-    return new FileSelection(
-        snapshotId,
-        selection.conditions(),
-        selection.nullMarkers(),
-        snapshotId != null && !schemaLogged);
+    return selection.withSnapshot(snapshotId, schemaLogged);
   }
 
   public ListingDigest withMarkers(Set<Long> fingerprints) {

@@ -58,6 +58,7 @@ public record JobEntry(
    * What is fixed at submission.
    *
    * @param inputTime when the marker of {@code --wait-for-input} was found, or null
+   * @param snapshotSelectsSchema see {@link InputPolicy}
    */
   public record Submission(
       String requestId,
@@ -66,7 +67,8 @@ public record JobEntry(
       double maxInputFraction,
       LogTime time,
       @Nullable LogTime inputTime,
-      JobOrigin origin) {
+      JobOrigin origin,
+      boolean snapshotSelectsSchema) {
     public Submission {
       spec = CatalogHeap.packSpec(spec);
       origin = Objects.requireNonNullElse(origin, JobOrigin.UNKNOWN);
@@ -329,7 +331,8 @@ public record JobEntry(
             submission.maxInputFraction(),
             submission.time(),
             submission.inputTime(),
-            submission.origin().withHistory(RequestHistory.EMPTY));
+            submission.origin().withHistory(RequestHistory.EMPTY),
+            submission.snapshotSelectsSchema());
     return new JobEntry(id, detached, execution, driver, outcome, events, export)
         .withEvent(time, "DETACHED", message);
   }
@@ -343,7 +346,8 @@ public record JobEntry(
             submission.maxInputFraction(),
             submission.time(),
             submission.inputTime(),
-            submission.origin());
+            submission.origin(),
+            submission.snapshotSelectsSchema());
     return new JobEntry(id, pinned, execution, driver, outcome, events, export);
   }
 
@@ -358,7 +362,8 @@ public record JobEntry(
             submission.maxInputFraction(),
             submission.time(),
             inputTime,
-            submission.origin()),
+            submission.origin(),
+            submission.snapshotSelectsSchema()),
         new Execution(
             offer, null, false, List.of(), List.of(), execution.counters(), listBindingListings()),
         new DriverSlot(driver.epoch(), null, 0, false, 0, driver.stoppedWorkers()),
@@ -392,7 +397,8 @@ public record JobEntry(
             submission.maxInputFraction(),
             submission.time(),
             submission.inputTime(),
-            origin);
+            origin,
+            submission.snapshotSelectsSchema());
     return new JobEntry(id, updated, execution, driver, outcome, events, export);
   }
 

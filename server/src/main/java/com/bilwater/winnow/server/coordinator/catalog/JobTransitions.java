@@ -59,7 +59,9 @@ final class JobTransitions {
                         .withOfferedSideDigests(
                             submit.sideOffersRecorded()
                                 ? ReplacementChecks.digestSideOffers(request)
-                                : Map.of())),
+                                : Map.of()),
+                    // Both came with release 5.0.0.
+                    submit.sideOffersRecorded()),
                 new Execution(
                     request.upload(),
                     null,

@@ -192,7 +192,8 @@ public final class InputMonitor {
         submission.isWaitExpired(submission.getStartTime().clusterMillis()),
         Math.max(
             Objects.requireNonNullElse(submission.spec().inputReplicas(), 0),
-            catalog.getSettings().inputReplicas()));
+            catalog.getSettings().inputReplicas()),
+        submission.snapshotSelectsSchema());
   }
 
   private @Nullable String describeConsumption(JobEntry job, MarkerIdentity marker) {

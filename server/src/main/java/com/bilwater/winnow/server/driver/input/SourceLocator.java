@@ -51,6 +51,9 @@ public final class SourceLocator {
   private FileSelection selection;
   private @Nullable TableSnapshot table;
 
+  /** Whether the caller has named the snapshot, which then is not logged for its location. */
+  private final boolean snapshotNamed;
+
   /** Whether the entry that fixes the snapshot for later drivers is not committed yet. */
   private boolean snapshotPending;
 
@@ -121,10 +124,8 @@ public final class SourceLocator {
               .formatted(selection.snapshotId(), location));
     }
     ListingDigest logged = context.loggedListings.get(location);
-    this.selection =
-        selection.snapshotId() == null && logged != null
-            ? logged.applySnapshot(selection)
-            : selection;
+    snapshotNamed = selection.snapshotId() != null;
+    this.selection = !snapshotNamed && logged != null ? logged.applySnapshot(selection) : selection;
     // A client that sees more files than it may offer sends only their sum.
     this.clientChangeTimeSum =
         clientFiles.isEmpty() && Objects.equals(clientChangeTimeSum, 0L)
@@ -366,6 +367,9 @@ public final class SourceLocator {
   private boolean ensureSnapshotLogged() {
     if (table != null && (selection.snapshotId() == null || selection.schemaUnknown())) {
       selection = selection.withSnapshot(table.id());
+      if (snapshotNamed) {
+        return true;
+      }
       ListingDigest digest = ListingDigest.ofSnapshot(table.id());
       context.loggedListings.put(location, digest);
       snapshotPending = true;

@@ -118,7 +118,7 @@ public final class LoadPhase implements Phase {
                     job.storage,
                     job.scheduler,
                     spec.input(),
-                    spec.inputOptions().parseSelection(),
+                    job.context.assignment.inputPolicy().parseSelection(spec),
                     offer.files(),
                     offer.changeTimeSum(),
                     offer.forced(),
@@ -319,7 +319,7 @@ public final class LoadPhase implements Phase {
               job.storage,
               job.scheduler,
               spec.input(),
-              spec.inputOptions().parseSelection(),
+              job.context.assignment.inputPolicy().parseSelection(spec),
               ListingPurpose.LOAD_COMPLETE);
     }
     if (completeLocator.findSources() == null) {

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.SealHeader;
+import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
@@ -78,6 +79,23 @@ class InputMonitorTest {
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
     harness.advanceTime(6_000);
     assertThat(harness.getStatus(jobId).reason().code()).isEqualTo(ErrorCode.JOB_TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheMeaningOfTheSnapshotThatAJobWasSubmittedWith(boolean release4) throws IOException {
+    JobSpec spec =
+        JobSpec.builder("test", "/input")
+            .inputOptions(InputOptions.builder().snapshot("7").build())
+            .build();
+    harness.commitRecord(
+        new CatalogRecord.SubmitJob(
+            new SubmitRequest("request", spec, null), 1, null, null, true, !release4));
+    harness.failOver();
+    harness.advanceTime(1_000);
+
+    assertThat(harness.assignments.getLast().inputPolicy().parseSelection(spec))
+        .isEqualTo(new FileSelection("7", List.of(), null, release4));
   }
 
   @Test
