@@ -390,7 +390,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [901](coordinator-restart/bug-901-unconfirmed-replacement.md): A coordinator that missed the confirmation undoes a replacement
 - [961](coordinator-restart/bug-961-abandoned-replacement-evicts-original.md): An abandoned replacement evicts the original after a partition
 
-## catalog-identity (38)
+## catalog-identity (39)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
 
@@ -432,6 +432,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1142](catalog-identity/bug-1142-restore-confirms-disk-changes.md): Step 4 of a restore also confirms changed disks
 - [1181](catalog-identity/bug-1181-shutdown-awaits-last-worker.md): After an orderly shutdown, one missing worker blocks all submissions
 - [1182](catalog-identity/bug-1182-second-restart-forgets-survivors.md): A second restart forgets the survivors
+- [1271](catalog-identity/bug-1271-shutdown-forgets-survivors.md): A shutdown during an outage forgets the survivors
 
 ## algorithms (32)
 
@@ -648,7 +649,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K42](old-directories/bug-k42-quarantine-blocks-purge.md): Quarantined files block the replica that their purge requires
 - [1043](old-directories/bug-1043-upgrade-on-full-disk.md): A worker with a full disk exits at the upgrade
 
-## input-fraction (13)
+## input-fraction (14)
 
 **Invariant.** No machine holds more of a job than its cap.
 
@@ -665,6 +666,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1001](input-fraction/bug-1001-added-machine-refuses-job.md): Another machine, or a larger fraction, refuses a job that fitted
 - [1002](input-fraction/bug-1002-load-counts-down-machines.md): A load divides the cap among machines that are down
 - [R8](input-fraction/bug-r8-missing-route-passes-for-exit.md): A missing route passes for a worker's exit
+- [1242](input-fraction/bug-1242-pairs-stored-in-last-round.md): Combined pairs stay stored while the names are resolved
 
 ## waits (8)
 

@@ -236,6 +236,26 @@ class RollbackSimulationTest {
         });
   }
 
+  @Test
+  void aRestartAwaitsASurvivorThatWasStoppedDuringTheOutage() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation);
+          List<WorkerHost> workers = cluster.getWorkers();
+          workers.subList(0, 3).forEach(worker -> worker.getMachine().losePower());
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+          stopWorker(workers.getLast());
+
+          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(3, 4));
+          assertThat(submitJob(cluster, "new").getText()).contains("must register");
+
+          workers.getLast().startProcess();
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+          submitJob(cluster, "new").parseBody(JobStatus.class);
+        });
+  }
+
   /** Acts like SIGTERM, and returns once the worker is marked down. */
   private static void stopWorker(WorkerHost worker) throws InterruptedException {
     worker.getProcess().startAction(() -> worker.findService().announceShutdown());

@@ -6,9 +6,9 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The workers that were up while most had failed. Only they can have stored a later change, so a
- * restart waits for them as for the {@link WitnessGroups}. An announced shutdown is no failure,
- * because the last workers of an ordinary shutdown would otherwise be required.
+ * The workers that were up or stopped while most had failed. Only they can have stored a later
+ * change, so a restart waits for them as for the {@link WitnessGroups}. An announced shutdown is no
+ * failure, because the last workers of an ordinary shutdown would otherwise be required.
  */
 public final class SurvivorTable {
   private final WorkerTable workers;
@@ -36,7 +36,7 @@ public final class SurvivorTable {
    */
   void addGroups(WitnessGroups witnessGroups) {
     if (!WitnessGroups.isAnyHalf(witnessGroups.listGroups(workers), this::isUpOrStopped)) {
-      for (List<WorkerEntry> group : witnessGroups.listGroups(workers, worker -> !worker.down())) {
+      for (List<WorkerEntry> group : witnessGroups.listGroups(workers, this::isUpOrStopped)) {
         groups.add(group.stream().map(WorkerEntry::getId).toList());
       }
     }
