@@ -147,7 +147,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1044](waiting-for-input/bug-1044-reuse-input-conflict.md): After a restore, no command completes a night with waiting jobs
 - [1192](waiting-for-input/bug-1192-refusal-omits-client-finding.md): A refusal omits what only the client knows about an export (open)
 
-## input-detection (48)
+## input-detection (49)
 
 **Invariant.** A file is read as its author meant it, or refused.
 
@@ -199,6 +199,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1236](input-detection/bug-1236-upgraded-load-reads-old-schema.md): An Iceberg job that loads during the upgrade reads the snapshot's old schema
 - [1237](input-detection/bug-1237-many-old-files-decide-added-column.md): With over 256 old files, a column that a table gained later is taken for a DOUBLE
 - [1261](input-detection/bug-1261-reload-by-renamed-column.md): An Iceberg job of release 4.0.0 cannot reload after a later commit
+- [1283](input-detection/bug-1283-upgraded-load-with-snapshot.md): A job with `--snapshot` that loads during the upgrade reads the snapshot's old schema
 
 ## batches (58)
 
