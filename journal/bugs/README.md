@@ -3,7 +3,7 @@
 Each file records one bug of releases 1.0.0 to 4.0.0, or of a fix: who found it, how it showed, its cause, its fix, its test and the cost. Its status is that of the time of writing.
 A model assigned the mechanisms from the titles. After a mechanism's third bug, review its design before patching it.
 
-## replicas (46)
+## replicas (47)
 
 **Invariant.** Confirmed data keeps its replicas, and a replica counts only while its holder confirms it.
 
@@ -53,6 +53,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [note](replicas/bug-r9-restarted-write-target.md): A round counts a first replica that a restart has erased
 - [R10](replicas/bug-r10-churn-on-large-clusters.md): A driver of over 600 workers never detects churn
 - [1151](replicas/bug-1151-third-replicas-block-second.md): Third replicas leave no room for second ones
+- [1272](replicas/bug-1272-eviction-ignores-headroom.md): Third replicas are evicted without a gain on completely full disks (open)
 
 ## s3-output (42)
 
@@ -391,7 +392,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [901](coordinator-restart/bug-901-unconfirmed-replacement.md): A coordinator that missed the confirmation undoes a replacement
 - [961](coordinator-restart/bug-961-abandoned-replacement-evicts-original.md): An abandoned replacement evicts the original after a partition
 
-## catalog-identity (39)
+## catalog-identity (40)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
 
@@ -434,6 +435,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1181](catalog-identity/bug-1181-shutdown-awaits-last-worker.md): After an orderly shutdown, one missing worker blocks all submissions
 - [1182](catalog-identity/bug-1182-second-restart-forgets-survivors.md): A second restart forgets the survivors
 - [1271](catalog-identity/bug-1271-shutdown-forgets-survivors.md): A shutdown during an outage forgets the survivors
+- [1273](catalog-identity/bug-1273-shutdown-beside-hung-leader.md): SIGTERM while the leader hangs counts as a failure (open)
 
 ## algorithms (32)
 

@@ -14,6 +14,6 @@ That alone fails if the coordinators stop before the last workers are marked dow
 **What no fix can tell apart.** If most workers crash and the coordinators stop before the rest, the disks equal those of 843, so the restart waits for more than half of the rest.
 If most workers get SIGTERM and are then removed, a catalog from before the removal equals that of a shutdown, so only a survivor reveals the rollback to it. The same holds for a catalog in which all workers are down.
 
-**Tests.** `RollbackSimulationTest.aRestartAfterAnOrderlyShutdownDoesNotAwaitTheLastWorker` and `aRestartAfterEveryWorkerHasFailedDoesNotAwaitTheLastOne`.
+**Tests.** `SurvivorSimulationTest.aRestartAfterAnOrderlyShutdownDoesNotAwaitTheLastWorker` and `aRestartAfterEveryWorkerHasFailedDoesNotAwaitTheLastOne`.
 
 **Cost.** Each SIGTERM of a worker adds a log entry, and delays its exit by up to 1 s if no leader answers. The protocol has one more request, and the catalog one more record.

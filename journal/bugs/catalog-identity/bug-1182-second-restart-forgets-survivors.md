@@ -10,6 +10,6 @@ The logged group was missing whenever the outage had begun with a restart.
 **Fix.** One rule replaces the logged and the derived group. The `ResumeCatalog` that starts a generation adds the survivors to the catalog's `SurvivorTable`, and the first `AdvanceWitnessGroups` after the wait clears them.
 Only logged witness groups are used, so replaying the log of an earlier release adds none.
 
-**Test.** `RollbackSimulationTest.aSecondRestartAwaitsTheSurvivorsUntilTheyHaveRegistered`.
+**Test.** `SurvivorSimulationTest.aSecondRestartAwaitsTheSurvivorsUntilTheyHaveRegistered`.
 
 **Cost.** The snapshot's header has two more lists.

@@ -8,6 +8,6 @@
 
 **Fix.** Every worker that has not failed is a survivor.
 
-**Test.** `RollbackSimulationTest.aRestartAwaitsASurvivorThatWasStoppedDuringTheOutage`, and the tester's script.
+**Test.** `SurvivorSimulationTest.aRestartAwaitsASurvivorThatWasStoppedDuringTheOutage`, and the tester's script.
 
 **Cost.** After most workers have crashed, a restart also waits for more than half of those that were stopped.

@@ -18,4 +18,6 @@ The values `error` and `timeout` passed for a header beside columns of those nam
 
 It also found that `T23-30-00-0500` and `_PST` passed for local times, which count as zones now.
 
-**Tests.** Five new cases of `RejectedRowTest`, and three rows of `RowConditionTest`. The case that required a refusal of any numeric id now requires it for four other spellings of 3, also in a later batch.
+A third tester showed that a header which renames all of the job's columns then passed (1291), so two fields with their own columns' names suffice too.
+
+**Tests.** Six new cases of `RejectedRowTest`, and three rows of `RowConditionTest`. The case that required a refusal of any numeric id now requires it for four other spellings of 3, also in a later batch.

@@ -22,3 +22,5 @@ That id is not logged, because a side input at the same location would adopt it.
 ## Cost
 
 Such a job is refused with `INPUT_CHANGED` if its snapshot is not current and the table has another schema, because the snapshot may have been current at the submission.
+
+A model tester found that repeating the request id of such a job gets `INPUT_CHANGED` if the table's schema is newer than the snapshot (1292). That stays: the repeated submission names the snapshot's own schema, which the job did not read.

@@ -91,6 +91,18 @@ class RejectedRowTest {
   }
 
   @Test
+  void refusesASecondHeaderThatRenamesEveryColumnOfTheJob() {
+    String text =
+        "site_a,site_b,km,hops,status,region\n"
+            + "a,b,10,2,ok,eu\n".repeat(300)
+            + "pop_a,pop_b,hops_n,dist_km,status,region\nc,d,4,1000,ok,eu\n";
+
+    createProbes(text)
+        .setOption("columns", "1,2,3")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "a second header");
+  }
+
+  @Test
   void ignoresColumnNamesAmongTheValuesOfARejectedRow() {
     String text =
         "src,dst,rtt,status,error,timeout\n"

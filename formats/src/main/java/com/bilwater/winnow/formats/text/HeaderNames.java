@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Compares the lines that a reader is about to skip with the column names of their file. After a
@@ -59,10 +60,19 @@ final class HeaderNames {
       if (!keys.listKeys(fields).equals(keys.listKeys(fieldNames))
           && fields.stream().noneMatch(NumberParser::isNumber)
           && (nameCount >= 2 || !HeaderDetector.resemblesVertexNames(fields))
-          && namesAStoredField(fields)) {
+          && (namesAStoredField(fields) || countRepeatedNames(fields) >= 2)) {
         checkInvalidRow(fields);
       }
     }
+  }
+
+  private long countRepeatedNames(List<String> fields) {
+    return IntStream.range(0, Math.min(fields.size(), fieldNames.size()))
+        .filter(
+            field ->
+                !fields.get(field).isEmpty()
+                    && fields.get(field).equalsIgnoreCase(fieldNames.get(field)))
+        .count();
   }
 
   /** Names in other columns may be values, such as a status or the roles of a row's hosts. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A commit counts only replicas that exist, and the input keeps those that it was accepted with.
@@ -147,6 +148,38 @@ class PromisedReplicaTest extends ScriptedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void fullDisksEvictThirdReplicasOnlyWhileThatFreesSpace(boolean spaceFreed) {
+    List<SimulatedBlock> inputBlocks = loseTwoHoldersBesideFullDisks(0, spaceFreed);
+    long thirdReplicaCount = countBlocksWithHolders(inputBlocks, 3);
+    assertThat(countBlocksWithHolders(inputBlocks, 1)).isPositive();
+    loop.advanceTime(55_000);
+
+    if (spaceFreed) {
+      assertThat(inputBlocks).allMatch(block -> getHolders(block).size() >= 2);
+    } else {
+      assertThat(thirdReplicaCount - countBlocksWithHolders(inputBlocks, 3))
+          .isLessThanOrEqualTo(cluster.getWorkers().size() - 2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1272: a worker does not report how far its free space is below its headroom",
+      withExceptions = AssertionError.class)
+  void disksBelowTheirHeadroomEvictEnoughThirdReplicasOrNone() {
+    List<SimulatedBlock> inputBlocks = loseTwoHoldersBesideFullDisks(64 << 20, true);
+    long thirdReplicaCount = countBlocksWithHolders(inputBlocks, 3);
+    long singleReplicaCount = countBlocksWithHolders(inputBlocks, 1);
+    loop.advanceTime(55_000);
+
+    assertThat(inputBlocks)
+        .satisfiesAnyOf(
+            _ -> assertThat(countBlocksWithHolders(inputBlocks, 3)).isEqualTo(thirdReplicaCount),
+            _ -> assertThat(countBlocksWithHolders(inputBlocks, 1)).isLessThan(singleReplicaCount));
+  }
+
+  /** Returns the input blocks. Each disk must free {@code deficitBytes} before it has room. */
+  private List<SimulatedBlock> loseTwoHoldersBesideFullDisks(
+      long deficitBytes, boolean spaceFreed) {
     startCluster(8, 1, LARGE_DISK_BYTES);
     delayTasks(_ -> true, 300_000);
     submitJob(SHAPE, 60_000_000, 1);
@@ -159,20 +192,11 @@ class PromisedReplicaTest extends ScriptedScenario {
             .limit(2)
             .toList();
     for (SimulatedWorker worker : cluster.getWorkers()) {
-      worker.disk.capacityBytes = worker.disk.getStoredBytes();
+      worker.disk.capacityBytes = worker.disk.getStoredBytes() - deficitBytes;
       worker.disk.fullFaultCount = spaceFreed ? 0 : 1;
     }
     lostWorkers.forEach(faults::destroyWorker);
-    long thirdReplicaCount = countBlocksWithHolders(inputBlocks, 3);
-    assertThat(countBlocksWithHolders(inputBlocks, 1)).isPositive();
-    loop.advanceTime(55_000);
-
-    if (spaceFreed) {
-      assertThat(inputBlocks).allMatch(block -> getHolders(block).size() >= 2);
-    } else {
-      assertThat(thirdReplicaCount - countBlocksWithHolders(inputBlocks, 3))
-          .isLessThanOrEqualTo(cluster.getWorkers().size() - lostWorkers.size());
-    }
+    return inputBlocks;
   }
 
   @Test

@@ -170,100 +170,6 @@ class RollbackSimulationTest {
         });
   }
 
-  /** The outage begins with a restart, so the leader never changes the groups during it. */
-  @Test
-  void aSecondRestartAwaitsTheSurvivorsUntilTheyHaveRegistered() {
-    Seeds.runSeeds(
-        1,
-        simulation -> {
-          SimulatedCluster cluster = createIdleCluster(simulation);
-          List<WorkerHost> lostWorkers = cluster.getWorkers().subList(0, 3);
-          List<WorkerHost> survivors = cluster.getWorkers().subList(3, 4);
-          // The shutdown of an earlier process must not hide the failure of a later one.
-          for (WorkerHost worker : lostWorkers) {
-            stopWorker(worker);
-          }
-          restartCluster(cluster, cluster.getConsensus().countEntries(), List.of());
-          restartCluster(cluster, cluster.getConsensus().countEntries(), lostWorkers);
-          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
-
-          for (int restartCount = 0; restartCount < 3; restartCount++) {
-            restartCluster(cluster, cluster.getConsensus().countEntries(), survivors);
-            assertThat(submitJob(cluster, "new").getText()).contains("must register");
-          }
-
-          survivors.forEach(WorkerHost::startProcess);
-          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
-          restartCluster(cluster, cluster.getConsensus().countEntries(), survivors);
-          submitJob(cluster, "new").parseBody(JobStatus.class);
-        });
-  }
-
-  /** The coordinators stop after {@code stoppedCount} of the four workers. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aRestartAfterAnOrderlyShutdownDoesNotAwaitTheLastWorker(int stoppedCount) {
-    Seeds.runSeeds(
-        1,
-        simulation -> {
-          SimulatedCluster cluster = createIdleCluster(simulation);
-          List<WorkerHost> workers = cluster.getWorkers();
-          for (WorkerHost worker : workers.subList(0, stoppedCount)) {
-            stopWorker(worker);
-          }
-
-          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(3, 4));
-
-          submitJob(cluster, "new").parseBody(JobStatus.class);
-        });
-  }
-
-  @Test
-  void aRestartAfterEveryWorkerHasFailedDoesNotAwaitTheLastOne() {
-    Seeds.runSeeds(
-        1,
-        simulation -> {
-          SimulatedCluster cluster = createIdleCluster(simulation);
-          List<WorkerHost> workers = cluster.getWorkers();
-          for (WorkerHost worker : workers) {
-            worker.getMachine().losePower();
-            NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
-          }
-
-          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(3, 4));
-
-          submitJob(cluster, "new").parseBody(JobStatus.class);
-        });
-  }
-
-  @Test
-  void aRestartAwaitsASurvivorThatWasStoppedDuringTheOutage() {
-    Seeds.runSeeds(
-        1,
-        simulation -> {
-          SimulatedCluster cluster = createIdleCluster(simulation);
-          List<WorkerHost> workers = cluster.getWorkers();
-          workers.subList(0, 3).forEach(worker -> worker.getMachine().losePower());
-          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
-          stopWorker(workers.getLast());
-
-          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(3, 4));
-          assertThat(submitJob(cluster, "new").getText()).contains("must register");
-
-          workers.getLast().startProcess();
-          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
-          submitJob(cluster, "new").parseBody(JobStatus.class);
-        });
-  }
-
-  /** Acts like SIGTERM, and returns once the worker is marked down. */
-  private static void stopWorker(WorkerHost worker) throws InterruptedException {
-    worker.getProcess().startAction(() -> worker.findService().announceShutdown());
-    NodeRuntime.getCurrent().sleep(Duration.ofSeconds(3));
-    worker.getMachine().losePower();
-    NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
-  }
-
   @Test
   void emptiedWorkersDoNotHideALoss() {
     Seeds.runSeeds(
@@ -485,11 +391,15 @@ class RollbackSimulationTest {
                   listStoringWorkers(
                       cluster,
                       () -> {
-                        JobStatus status =
-                            submitJob(cluster, "witnessed").parseBody(JobStatus.class);
+                        assertThat(
+                                listStoringWorkers(
+                                    cluster,
+                                    () ->
+                                        submitJob(cluster, "witnessed").parseBody(JobStatus.class)))
+                            .hasSizeGreaterThanOrEqualTo(3);
                         // The confirmation waits for only three of the five witnesses.
                         NodeRuntime.getCurrent().sleep(Duration.ofMillis(200));
-                        return status;
+                        return true;
                       }))
               .hasSize(5)
               .filteredOn(firstWorkers::contains)
@@ -499,7 +409,7 @@ class RollbackSimulationTest {
 
   /** Returns the workers whose stored catalog version changes during {@code submission}. */
   private static List<WorkerHost> listStoringWorkers(
-      SimulatedCluster cluster, Callable<JobStatus> submission) throws Exception {
+      SimulatedCluster cluster, Callable<?> submission) throws Exception {
     Map<String, byte[]> positionsById = new HashMap<>();
     for (WorkerHost worker : cluster.getWorkers()) {
       positionsById.put(worker.getId(), readCatalogPosition(worker));
@@ -631,7 +541,7 @@ class RollbackSimulationTest {
   /**
    * Cuts all power, keeps {@code entryCount} log entries, and starts all but the absent workers.
    */
-  private static void restartCluster(
+  static void restartCluster(
       SimulatedCluster cluster, int entryCount, List<WorkerHost> absentWorkers) throws Exception {
     cluster.getNodes().forEach(node -> node.getMachine().losePower());
     cluster.getConsensus().truncateLog(entryCount);
@@ -643,7 +553,7 @@ class RollbackSimulationTest {
     NodeRuntime.getCurrent().sleep(Duration.ofSeconds(30));
   }
 
-  private static SimulatedCluster createIdleCluster(Simulation simulation) throws Exception {
+  static SimulatedCluster createIdleCluster(Simulation simulation) throws Exception {
     var cluster =
         new SimulatedCluster(
             simulation,
@@ -654,7 +564,7 @@ class RollbackSimulationTest {
     return cluster;
   }
 
-  private static ApiClient.Response submitJob(SimulatedCluster cluster, String requestId) {
+  static ApiClient.Response submitJob(SimulatedCluster cluster, String requestId) {
     return cluster
         .getClient()
         .callCoordinator("POST", "/v1/jobs", new SubmitRequest(requestId, SPEC, null));
