@@ -16,7 +16,8 @@ Sampling on until 200 rows are selected would end that, but one worker might the
 A second tester found two of these fixes incomplete. `1e5` passed beside `100000` (1281), so every number that is no plain integer is refused now.
 The values `error` and `timeout` passed for a header beside columns of those names (1282), so a header must name, or be in, a column that the job reads.
 
-It also found that `T23-30-00-0500` and `_PST` passed for local times, which count as zones now.
+It also found that `T23-30-00-0500` and `_PST` passed for local times, which count as zones now, as do `-05-00` and `_pst`.
+No pattern tells every zone from a label: `_0300_EU` is refused near a date limit, and a zone in yet another notation is compared as a local time, as in release 4.0.0.
 
 A third tester showed that a header which renames all of the job's columns then passed (1291), so two fields with their own columns' names suffice too.
 

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares {@code --where} in each format with the same condition in DuckDB. */
 class RowConditionTest {
@@ -273,6 +274,7 @@ class RowConditionTest {
           x >= 2027-01-02           | 2027-01-03 00:30 Europe/Paris | 2026-12-31 23:30 America/Lima
           x >= 2027-01-02           | 2027-01-02 9:30 AM       | 2027-01-01 9:30 PM
           x >= 2027-01-08           | 2027-01-08_12-30-00      | 2027-01-07T12-30-00
+          x >= 2027-01-08           | 2027-01-08_03-1000       | 2027-01-07T12-15-30
           x >= 2027-01-08           | 2027-01-08 12h30         | 2027-01-07_1_retry
           x > 2027-01-08            | 2027-01-08_0001          | 2027-01-07 12-30-00
           x > 2027-01-02            | 2027-01-02 00:00:00,001  | 2027-01-02 00:00:00,000
@@ -335,6 +337,9 @@ class RowConditionTest {
           x >= 2027-01-02          | 2027-01-01 20:00:00 EST
           x >= 2027-01-02          | 2027-01-01T23-30-00-0500
           x >= 2027-01-02          | 2027-01-01_23-30-00_PST
+          x >= 2027-01-02          | 2027-01-01T233000-0500.csv
+          x >= 2027-01-02          | 2027-01-01T23-30-00-05-00
+          x >= 2027-01-02          | 2027-01-01_23-30-00_pst
           x > 2027-01-02           | 2027-01-02 12:00 AM
           x >= 01/08/2027          | 2026-12-20
           x >= "01/08/2027"        | 12/20/2026
@@ -379,6 +384,16 @@ class RowConditionTest {
     createProbes(value, value)
         .addConditions(condition)
         .assertRefused(ErrorCode.INVALID_PARAMETER, "cannot be compared", value);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A zone in an unknown notation cannot be told from a label",
+      withExceptions = AssertionError.class)
+  void refusesATimeWhoseZoneResemblesALabel() {
+    createProbes("2027-01-01_23-30-00_eastern", "2027-01-05")
+        .addConditions("x >= 2027-01-02")
+        .assertRefused(ErrorCode.INVALID_PARAMETER, "cannot be compared");
   }
 
   @ParameterizedTest

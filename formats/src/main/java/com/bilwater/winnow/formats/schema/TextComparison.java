@@ -31,7 +31,8 @@ final class TextComparison {
               "[0-9][_-]?(?![AP]M\\b)[A-Z]{2}",
               "\\+[0-9]",
               "(?::[0-9:.,]*+| )-[0-9]",
-              "[0-9]-[01][0-9][034][05]$"));
+              "(?i:[0-9][_-][a-z]{2,3}t(?![a-z]))",
+              "(?:[0-9]{2}-?){2,3}(?<=-)[01][0-9]-?[034][05](?![0-9])"));
 
   private static final Pattern MIDNIGHT = Pattern.compile("(?i)[^1-9]*+|[^1-9]*+12[^1-9]*am");
   private static final double MIN_INEXACT_INTEGER = 0x1p53;
