@@ -15,6 +15,13 @@ Any text that starts with a date and is not ISO 8601 was compared with a date by
 The notations of Go and Java, `GMT` and a decimal comma are parsed. Another time of day is refused on the days where its zone, or its being midnight, can decide the row.
 Region names are not resolved, because the result would depend on each worker's time zone database.
 
+The first fixes listed the spellings of zones, and each tester found another, last `2027-01-01_23-30-00_eastern`. That list is deleted. A time now counts as UTC only if all of its suffixes are known to be neutral,
+so a gap in the list is a refusal instead of a wrong answer. Any other suffix may be a zone from -12:00 to +14:00, and refuses the job from noon of the day before the limit until 15:00 of its day.
+
+## Cost
+
+A real label in those hours, as in `2027-01-08_02-00-00_retry`, is refused too. The message names `text`, which selects the rows that release 4.0.0 did. A suffix without a time of day, such as `_1_retry`, is never a zone.
+
 ## Tests
 
-Nine pairs in `RowConditionTest`.
+Eleven pairs in `RowConditionTest`, and its `refusesATimeWhoseZoneResemblesALabel` and `comparesTheDateOfATimeWithoutAZone`.

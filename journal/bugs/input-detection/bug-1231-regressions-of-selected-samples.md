@@ -17,7 +17,7 @@ A second tester found two of these fixes incomplete. `1e5` passed beside `100000
 The values `error` and `timeout` passed for a header beside columns of those names (1282), so a header must name, or be in, a column that the job reads.
 
 It also found that `T23-30-00-0500` and `_PST` passed for local times, which count as zones now, as do `-05-00` and `_pst`.
-No pattern tells every zone from a label: `_0300_EU` is refused near a date limit, and a zone in yet another notation is compared as a local time, as in release 4.0.0.
+No pattern tells every zone from a label, so [the final rule](bug-1031-date-condition-ignores-named-zone.md) refuses any unknown suffix that could decide the row.
 
 A third tester showed that a header which renames all of the job's columns then passed (1291), so two fields with their own columns' names suffice too.
 

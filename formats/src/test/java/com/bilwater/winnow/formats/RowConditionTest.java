@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares {@code --where} in each format with the same condition in DuckDB. */
 class RowConditionTest {
@@ -276,6 +275,8 @@ class RowConditionTest {
           x >= 2027-01-08           | 2027-01-08_12-30-00      | 2027-01-07T12-30-00
           x >= 2027-01-08           | 2027-01-08_03-1000       | 2027-01-07T12-15-30
           x >= 2027-01-08           | 2027-01-08 12h30         | 2027-01-07_1_retry
+          x >= 2027-01-08           | 2027-01-08_15-00_retry   | 2027-01-07_11-59_retry
+          x >= 2027-01-08           | 2027-01-09_00-00_retry   | 2027-01-06_23-59_retry
           x > 2027-01-08            | 2027-01-08_0001          | 2027-01-07 12-30-00
           x > 2027-01-02            | 2027-01-02 00:00:00,001  | 2027-01-02 00:00:00,000
           x > 2027-01-02            | 2027-01-02 00:00:01 GMT  | 2027-01-02 00:00:00 GMT
@@ -386,14 +387,77 @@ class RowConditionTest {
         .assertRefused(ErrorCode.INVALID_PARAMETER, "cannot be compared", value);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A zone in an unknown notation cannot be told from a label",
-      withExceptions = AssertionError.class)
-  void refusesATimeWhoseZoneResemblesALabel() {
-    createProbes("2027-01-01_23-30-00_eastern", "2027-01-05")
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-01_23-30-00_eastern",
+        "2027-01-01-23-30-00-eastern",
+        "2027-01-01 at 11.30.00 PM Lima",
+        "2027-01-01_9-30pm_ET",
+        "2027-01-01_23h30m_new_york.csv",
+        "2027-01-01_23_PST",
+        "2027-01-01_23-30-00-05",
+        "2027-01-01_23:30-05",
+        "2027-01-01_233000m05",
+        "2027-01-01_233000-05-00",
+        "2027-01-01_23-30-05-00",
+        "2027-01-01T23-30-00-123-0500",
+        "2027-01-01_23-30-00_utc-5",
+        "2027-01-02_00-30-00_0100",
+        "2027-01-02_00-30-00+00-30",
+        "2027-01-02_13-30-00.kiritimati",
+        "2027-01-02+01:00"
+      })
+  void refusesATimeWhoseZoneResemblesALabel(String value) {
+    createProbes(value, "2027-01-05")
         .addConditions("x >= 2027-01-02")
-        .assertRefused(ErrorCode.INVALID_PARAMETER, "cannot be compared");
+        .assertRefused(
+            ErrorCode.INVALID_PARAMETER, "may be a zone", "--where 'x >= text \"2027-01-02\"'");
+    assertThat(
+            createProbes(value, "2027-01-05").addConditions("x >= text \"2027-01-02\"").readRows())
+        .hasSize(value.startsWith("2027-01-02") ? 2 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_HH-30-00",
+        "-HH-30-00",
+        "_HH_30_00",
+        "_HH.30",
+        "_HH",
+        "-HH",
+        "_HH3000",
+        "THH3000Z",
+        "THH-30-00.123456Z",
+        "THH-30-00-123Z",
+        "THH-30-00-123456",
+        "THH-30-00+00-00",
+        "_HH-30-00_UTC",
+        "_HH:30:00,5",
+        " HHh30",
+        "_HHh30m15s",
+        " HH\u664230\u5206",
+        " at 9.30.00 PM",
+        " 9:30 a.m.",
+        "_HH-30-00_0001",
+        "_HH-30-00_2.csv.gz",
+        "_HH-30-00-4f9c2ab",
+        "_HH-30-00_550e8400-e29b-41d4-a716-446655440000",
+        "-HH34abc",
+        "-HH-hotfix",
+        "_1_retry",
+        "_99_retry",
+        "_eastern"
+      })
+  void comparesTheDateOfATimeWithoutAZone(String suffix) {
+    assertThat(
+            createProbes(
+                    "2027-01-02" + suffix.replace("HH", "01"),
+                    "2027-01-01" + suffix.replace("HH", "23"))
+                .addConditions("x >= 2027-01-02")
+                .readRows())
+        .containsExactly(List.of(1L, 2L));
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,23 +21,42 @@ final class TextComparison {
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
   private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
   private static final Pattern LETTERS = Pattern.compile("[A-Za-z]{2}");
-  private static final Pattern TIME_PREFIX = Pattern.compile("(?i)[T_, ]++[0-9]|.[0-9]{1,2}:");
 
-  /** The name or the offset of a zone in a time of day. */
-  private static final Pattern ZONE =
+  /** The hour after a date. A single digit, or a number after a hyphen, may be a mere counter. */
+  private static final Pattern HOUR =
       Pattern.compile(
-          String.join(
-              "|",
-              "(?i:[ (\\[](?![ap]m\\b)[a-z]{2})",
-              "[0-9][_-]?(?![AP]M\\b)[A-Z]{2}",
-              "\\+[0-9]",
-              "(?::[0-9:.,]*+| )-[0-9]",
-              "(?i:[0-9][_-][a-z]{2,3}t(?![a-z]))",
-              "(?:[0-9]{2}-?){2,3}(?<=-)[01][0-9]-?[034][05](?![0-9])"));
+          "(?i)(?:[T_, ]++(?:at )?|.(?=[0-9]{1,2}(?::|[-._h]?[0-9]{2})))"
+              + "([01][0-9]|2[0-4]|[0-9](?=[:h]|[-._]?[0-9]{2}(?![0-9])| ?[ap]\\.?m))");
 
+  /** Digits with one separator, with units as in {@code 12h30}, or with neither. */
+  private static final String CLOCK =
+      "[0-9]{1,2}(?:([-:._])[0-9]{1,2}(?:\\1[0-9]{1,2})?"
+          + "|(?:(?:min|[hms\\u6642\\u65f6\\u5206\\u79d2])[0-9]{0,2})++|[0-9]*+)";
+
+  /** What follows a time of day without moving it. Any other suffix may be a zone. */
+  private static final String NEUTRAL_SUFFIX =
+      String.join(
+          "|",
+          // A hexadecimal id or a UUID.
+          "[-_.](?:\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-)?\\p{XDigit}{5,}+(?![a-z])",
+          // A fraction or a counter, unless it has the digits of an offset.
+          "(?:[.,:]|_(?!(?:0[1-9]|1[0-4])[-_]?[034][05](?![0-9])))[0-9]++",
+          "-(?:[0-9]{3})++(?![0-9])",
+          "[-_ ]?(?:[ap]\\.m\\.|[ap]m|z|utc|gmt|[-+]00[-:_]?00|\\+00$)",
+          "\\.(?:[ct]sv|jsonl?|parquet|avro|log|txt|pcap|tar|zip|gz|zst)");
+
+  /** A time of day in UTC or, if it has the group {@code offset}, possibly behind UTC. */
+  private static final Pattern UTC_TIME =
+      Pattern.compile(
+          "(?i)(?:(?:[\\W_T&&[^+]]|at )++%s)?(?:%s)*+(?<offset>-[0-9][-:0-9]*+)?"
+              .formatted(CLOCK, NEUTRAL_SUFFIX));
+
+  private static final Pattern AFTERNOON = Pattern.compile("(?i)(?<![a-z])p(?:\\.?m)?(?![a-z])");
   private static final Pattern MIDNIGHT = Pattern.compile("(?i)[^1-9]*+|[^1-9]*+12[^1-9]*am");
   private static final double MIN_INEXACT_INTEGER = 0x1p53;
   private static final int DATE_LENGTH = 10;
+  private static final int MAX_HOURS_BEHIND_UTC = 12;
+  private static final int MAX_HOURS_AHEAD_OF_UTC = 14;
   private static final int MAX_CACHED_BYTES = 64;
   private static final String NOTATION_REMEDY =
       "write both as plain numbers, in one unit, or as ISO 8601 dates or times";
@@ -268,14 +288,18 @@ final class TextComparison {
       return acceptsOrder(time.compareTo(seconds));
     }
     if (!hasDateOrder(text) && (testsOrder || Notations.resemblesNumber(text))) {
-      throw createMismatch(text, "the column must have ISO 8601 dates or times");
+      throw createMismatch(
+          text,
+          "the column must have ISO 8601 dates or times, and any other suffix of a time may be a"
+              + " zone");
     }
     return acceptsOrder(byteOrder);
   }
 
   /**
    * Returns whether the literal is a date, and {@code text} starts with a date whose bytes decide.
-   * A time of day may be midnight, and an unknown zone may move it to an adjacent day.
+   * A time of day may be midnight, and an unknown suffix may be a zone that moves it to another
+   * day.
    */
   private boolean hasDateOrder(String text) {
     BigDecimal date =
@@ -286,13 +310,21 @@ final class TextComparison {
       return false;
     }
     String time = text.substring(DATE_LENGTH);
-    if (condition.hasLegacyRules() || !TIME_PREFIX.matcher(time).lookingAt()) {
+    long days = date.subtract(seconds).longValue() / TimeUnit.DAYS.toSeconds(1);
+    Matcher clock = HOUR.matcher(time);
+    if (condition.hasLegacyRules() || days < -1 || days > 0 || !clock.lookingAt()) {
       return true;
     }
-    long days = date.subtract(seconds).longValue() / TimeUnit.DAYS.toSeconds(1);
-    return ZONE.matcher(time).find()
-        ? days < -1 || days > 0
-        : days != 0 || acceptsOrder(0) == acceptsOrder(1) || !MIDNIGHT.matcher(time).matches();
+    int hour = Integer.parseInt(clock.group(1));
+    Matcher utcTime = UTC_TIME.matcher(time);
+    if (days < 0) {
+      return (utcTime.matches() && utcTime.group("offset") == null)
+          || (hour + MAX_HOURS_BEHIND_UTC < TimeUnit.DAYS.toHours(1)
+              && !AFTERNOON.matcher(time).find());
+    }
+    return utcTime.matches()
+        ? acceptsOrder(0) == acceptsOrder(1) || !MIDNIGHT.matcher(time).matches()
+        : hour > MAX_HOURS_AHEAD_OF_UTC;
   }
 
   private boolean acceptsOrder(int order) {
