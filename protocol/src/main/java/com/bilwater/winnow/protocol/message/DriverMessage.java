@@ -76,6 +76,7 @@ public sealed interface DriverMessage extends Message {
    * @param sequence orders the reports of one worker process
    * @param appliedSequence that of the latest message, which arrived {@code elapsedMillis} ago
    * @param relayAddresses the relays through which the worker reports
+   * @param freeDiskBytes if negative, the bytes to delete before the worker can write again
    * @param idle whether the worker has a core without work of any job
    */
   record StageReport(

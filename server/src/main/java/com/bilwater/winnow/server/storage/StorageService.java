@@ -282,6 +282,10 @@ public final class StorageService implements FrameHandler<Message>, AutoCloseabl
     return store.getDirectory().getFreeBytes();
   }
 
+  public long getSignedFreeBytes() {
+    return store.getDirectory().getSignedFreeBytes();
+  }
+
   /**
    * Returns a value that is equal for the workers of this host that share their free space, or 0.
    */

@@ -74,7 +74,7 @@ final class StageEnvironment implements StageReporter.Environment, AutoCloseable
 
   @Override
   public long getFreeDiskBytes() {
-    return storage.getFreeBytes();
+    return storage.getSignedFreeBytes();
   }
 
   @Override

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A commit counts only replicas that exist, and the input keeps those that it was accepted with.
@@ -162,9 +161,6 @@ class PromisedReplicaTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1272: a worker does not report how far its free space is below its headroom",
-      withExceptions = AssertionError.class)
   void disksBelowTheirHeadroomEvictEnoughThirdReplicasOrNone() {
     List<SimulatedBlock> inputBlocks = loseTwoHoldersBesideFullDisks(64 << 20, true);
     long thirdReplicaCount = countBlocksWithHolders(inputBlocks, 3);
@@ -175,6 +171,26 @@ class PromisedReplicaTest extends ScriptedScenario {
         .satisfiesAnyOf(
             _ -> assertThat(countBlocksWithHolders(inputBlocks, 3)).isEqualTo(thirdReplicaCount),
             _ -> assertThat(countBlocksWithHolders(inputBlocks, 1)).isLessThan(singleReplicaCount));
+  }
+
+  @Test
+  void deficitThatThirdReplicasCoverYieldsSecondReplicas() {
+    List<SimulatedBlock> inputBlocks = loseTwoHoldersBesideFullDisks(10 << 20, true);
+    assertThat(countBlocksWithHolders(inputBlocks, 1)).isPositive();
+    loop.advanceTime(55_000);
+
+    assertThat(inputBlocks).allMatch(block -> getHolders(block).size() >= 2);
+  }
+
+  @Test
+  void deficitThatExceedsTheThirdReplicasEvictsNone() {
+    List<SimulatedBlock> inputBlocks = loseTwoHoldersBesideFullDisks(1L << 32, true);
+    long thirdReplicaCount = countBlocksWithHolders(inputBlocks, 3);
+    loop.advanceTime(30_000);
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    loop.advanceTime(28_000);
+
+    assertThat(countBlocksWithHolders(inputBlocks, 3)).isEqualTo(thirdReplicaCount);
   }
 
   /** Returns the input blocks. Each disk must free {@code deficitBytes} before it has room. */

@@ -50,7 +50,11 @@ final class SimulatedDisk {
   }
 
   long getFreeBytes() {
-    return fullFaultCount > 0 ? 0 : Math.max(0, capacityBytes - storedBytes);
+    return Math.max(0, getSignedFreeBytes());
+  }
+
+  long getSignedFreeBytes() {
+    return fullFaultCount > 0 ? 0 : capacityBytes - storedBytes;
   }
 
   /** Returns the blocks whose replica on this disk matches {@code filter}. */

@@ -125,7 +125,7 @@ final class SimulatedExecutor implements StageReporter.Environment {
 
   @Override
   public long getFreeDiskBytes() {
-    return worker.disk.getFreeBytes();
+    return worker.disk.getSignedFreeBytes();
   }
 
   void recordSuccess(JobLease lease, Attempt attempt, long runMillis, TaskOutput output) {

@@ -98,6 +98,16 @@ class BlockRequestTest extends StorageFixture {
   }
 
   @Test
+  void reportsTheDeficitOfADiskBeyondItsLimit() throws IOException {
+    TestNode node = startNode();
+    writeBlocks(node, 100_000);
+    node.restartStorage(node.getStorage().getStoredBytes() - 1000);
+
+    assertThat(node.getStorage().getSignedFreeBytes()).isEqualTo(-1000);
+    assertThat(node.getStorage().getFreeBytes()).isZero();
+  }
+
+  @Test
   void reportsAFullDiskAsAFailureOfTheTarget() throws IOException {
     TestNode source = startNode();
     TestNode target = startNode();

@@ -25,6 +25,9 @@ public final class WorkerDisk {
   /** The job's {@link #storedBytes} at which the disk is full, by the worker's last report. */
   private long limitBytes;
 
+  /** The bytes that must be deleted before the disk has any space, by the same report. */
+  private long deficitBytes;
+
   /**
    * Whether the last write failed for lack of space. A disk quota does not show in the free bytes.
    */
@@ -73,12 +76,19 @@ public final class WorkerDisk {
     return limitBytes;
   }
 
+  /** Records a report, whose {@code freeBytes} are negative if the disk has a deficit. */
   public void recordFreeBytes(long freeBytes) {
-    limitBytes = storedBytes + freeBytes;
+    limitBytes = storedBytes + Math.max(0, freeBytes);
+    deficitBytes = Math.max(0, -freeBytes);
+  }
+
+  /** Returns the bytes that must be deleted before {@code byteCount} more fit, if positive. */
+  public long getMissingBytes(long byteCount) {
+    return byteCount + deficitBytes - getFreeBytes();
   }
 
   /** Returns the last reported free space, less what the job has stored since. */
-  public long getFreeBytes() {
+  private long getFreeBytes() {
     return limitBytes - storedBytes;
   }
 
@@ -97,7 +107,7 @@ public final class WorkerDisk {
   }
 
   void recordLackOfSpace(long nowMillis) {
-    recordFreeBytes(0);
+    recordFreeBytes(-Math.max(0, getMissingBytes(0)));
     failing = true;
     recordWriteFailure(nowMillis);
   }

@@ -107,7 +107,7 @@ public final class ThirdReplicaEvictor {
         .anyMatch(
             worker ->
                 placement.canStore(worker, block.getCappedRecords())
-                    && worker.disk.getFreeBytes() >= block.info.byteCount()
+                    && worker.disk.getMissingBytes(block.info.byteCount()) <= 0
                     && isTarget(worker, block));
   }
 
@@ -184,7 +184,7 @@ public final class ThirdReplicaEvictor {
     long missingRecords =
         block.getCappedRecords()
             - (placement.getCap().storedRecords() - machine.getChargedRecords());
-    long missingBytes = block.info.byteCount() - worker.disk.getFreeBytes();
+    long missingBytes = worker.disk.getMissingBytes(block.info.byteCount());
     boolean writtenSinceEviction =
         worker.disk.getWriteCount() > writeCountsAtEviction.getOrDefault(worker, -1L);
     if (!placement.isAccounted(machine) || (missingBytes > 0 && !writtenSinceEviction)) {

@@ -335,17 +335,17 @@ public final class BlockDirectory {
   }
 
   public long getFreeBytes() {
+    return Math.max(0, getSignedFreeBytes());
+  }
+
+  /** Returns the free space or, if negative, the bytes to delete before any write can succeed. */
+  public long getSignedFreeBytes() {
     try {
-      return readFreeBytes();
+      return Math.min(maxBytes - getUsedBytes(), fileStore.getUsableSpace() - headroomBytes);
     } catch (IOException e) {
       LOG.debug("Cannot read the free space of {}", path, e);
       return 0;
     }
-  }
-
-  private long readFreeBytes() throws IOException {
-    long usableBytes = fileStore.getUsableSpace() - headroomBytes;
-    return Math.clamp(maxBytes - getUsedBytes(), 0, Math.max(0, usableBytes));
   }
 
   /** Returns the failure of a write or an fsync. */

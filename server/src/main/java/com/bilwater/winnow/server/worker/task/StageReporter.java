@@ -59,6 +59,7 @@ public final class StageReporter {
     /** Returns whether the worker has a core without work of any job. */
     boolean isIdle();
 
+    /** Returns the free space or, if negative, the deficit below the headroom or the limit. */
     long getFreeDiskBytes();
   }
 
