@@ -554,10 +554,16 @@ class RollbackSimulationTest {
   }
 
   static SimulatedCluster createIdleCluster(Simulation simulation) throws Exception {
+    return createIdleCluster(simulation, 4);
+  }
+
+  static SimulatedCluster createIdleCluster(Simulation simulation, int workerCount)
+      throws Exception {
     var cluster =
         new SimulatedCluster(
             simulation,
-            new SimulatedCluster.Layout(3, 4, 0, 0, Map.of(), Duration.ZERO, RelayLimits.DEFAULTS),
+            new SimulatedCluster.Layout(
+                3, workerCount, 0, 0, Map.of(), Duration.ZERO, RelayLimits.DEFAULTS),
             _ -> INPUTS);
     cluster.runJob("kept", SPEC);
     NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));

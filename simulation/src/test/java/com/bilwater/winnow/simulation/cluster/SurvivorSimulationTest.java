@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which workers a restart waits for after an outage or a shutdown. */
 class SurvivorSimulationTest {
@@ -106,7 +105,28 @@ class SurvivorSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1273: a worker announces its shutdown for only 1 s")
+  void stoppedWorkersDoNotOutvoteASurvivorThatIsUp() {
+    Seeds.runSeeds(
+        1,
+        simulation -> {
+          SimulatedCluster cluster = createIdleCluster(simulation, 7);
+          List<WorkerHost> workers = cluster.getWorkers();
+          for (WorkerHost worker : workers.subList(0, 2)) {
+            stopWorker(worker);
+          }
+          workers.subList(2, 6).forEach(worker -> worker.getMachine().losePower());
+          NodeRuntime.getCurrent().sleep(Duration.ofMinutes(1));
+
+          restartCluster(cluster, cluster.getConsensus().countEntries(), workers.subList(6, 7));
+          assertThat(submitJob(cluster, "new").getText()).contains("must register");
+
+          workers.getLast().startProcess();
+          NodeRuntime.getCurrent().sleep(Duration.ofSeconds(10));
+          submitJob(cluster, "new").parseBody(JobStatus.class);
+        });
+  }
+
+  @Test
   void aShutdownDuringAFailoverIsNoFailure() {
     Seeds.runSeeds(
         1,

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The workers that were up or stopped while most had failed. Only they can have stored a later
@@ -36,9 +37,11 @@ public final class SurvivorTable {
    */
   void addGroups(WitnessGroups witnessGroups) {
     if (!WitnessGroups.isAnyHalf(witnessGroups.listGroups(workers), this::isUpOrStopped)) {
-      for (List<WorkerEntry> group : witnessGroups.listGroups(workers, this::isUpOrStopped)) {
-        groups.add(group.stream().map(WorkerEntry::getId).toList());
-      }
+      // Workers that were stopped before the outage must not outvote those that were up.
+      Stream.concat(
+              witnessGroups.listGroups(workers, this::isUpOrStopped).stream(),
+              witnessGroups.listGroups(workers, worker -> !worker.down()).stream())
+          .forEach(group -> groups.add(group.stream().map(WorkerEntry::getId).toList()));
     }
   }
 

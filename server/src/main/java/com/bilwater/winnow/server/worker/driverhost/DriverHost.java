@@ -50,7 +50,9 @@ import org.slf4j.LoggerFactory;
 /** Runs the job drivers that the coordinators assign to this worker, on one event loop thread. */
 public final class DriverHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriverHost.class);
-  private static final long SHUTDOWN_TIMEOUT_MILLIS = 1000;
+
+  /** Longer than a failover, and shorter than the 10 s after which Docker sends SIGKILL. */
+  private static final long SHUTDOWN_TIMEOUT_MILLIS = 8000;
 
   private final NodeRuntime runtime = NodeRuntime.getCurrent();
   private final WorkerInfo host;
@@ -176,7 +178,7 @@ public final class DriverHost implements AutoCloseable {
                     runtime.startVirtualThread(
                         () -> {
                           try {
-                            var _ = coordinators.callLeader(request);
+                            var _ = coordinators.callRunningLeader(request);
                           } finally {
                             replies.countDown();
                           }

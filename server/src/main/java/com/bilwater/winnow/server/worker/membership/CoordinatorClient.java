@@ -8,9 +8,11 @@ import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.runtime.NodeRuntime;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -87,6 +89,19 @@ public final class CoordinatorClient implements AutoCloseable {
 
   /** Blocks for a bounded time; returns {@link Message.Unreachable} if no leader answers. */
   public Message callLeader(Message request) {
+    return callLeader(request, false);
+  }
+
+  /**
+   * Like {@link #callLeader}, but retries until every coordinator has refused a connection, or the
+   * thread is interrupted.
+   */
+  public Message callRunningLeader(Message request) {
+    return callLeader(request, true);
+  }
+
+  private Message callLeader(Message request, boolean retryUntilRefused) {
+    Set<String> stoppedAddresses = new HashSet<>();
     long startNanos = runtime.getTimeNanos();
     long extraMillis = extraTimeoutMillis;
     String address = Objects.requireNonNull(leaderAddress.get());
@@ -96,7 +111,7 @@ public final class CoordinatorClient implements AutoCloseable {
         !Thread.currentThread().isInterrupted() && !connections.isClosed();
         attemptCount++) {
       long elapsedMillis = getMillisSince(startNanos);
-      if (elapsedMillis > TOTAL_TIMEOUT_MILLIS) {
+      if (!retryUntilRefused && elapsedMillis > TOTAL_TIMEOUT_MILLIS) {
         LOG.warn("Cannot reach a leader among coordinators {}: {}", addresses, problem);
         break;
       }
@@ -122,6 +137,12 @@ public final class CoordinatorClient implements AutoCloseable {
           redirectAddress = leaderAddress.get();
         }
         problem = String.valueOf(e.getMessage());
+        if (retryUntilRefused && e.getKind() == TransportException.Kind.CONNECTION_REFUSED) {
+          stoppedAddresses.add(address);
+          if (stoppedAddresses.containsAll(addresses)) {
+            break;
+          }
+        }
       }
       if (redirectAddress == null || redirectAddress.equals(address)) {
         addressIndex = (addressIndex + 1) % addresses.size();

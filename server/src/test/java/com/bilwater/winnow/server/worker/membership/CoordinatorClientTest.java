@@ -59,6 +59,17 @@ class CoordinatorClientTest {
   }
 
   @Test
+  void aCallToARunningLeaderEndsOnceEveryCoordinatorHasRefusedIt() {
+    List.of("a", "b", "c")
+        .forEach(address -> coordinators.faultsByAddress.put(address, Fault.REFUSES_CONNECTIONS));
+
+    assertThat(client.callRunningLeader(new CatalogMessage.GetResult(1)))
+        .isInstanceOf(Message.Unreachable.class);
+    assertThat(coordinators.drainCalls())
+        .containsExactly("a GetResult", "b GetResult", "c GetResult");
+  }
+
+  @Test
   void closingEndsACall() throws Exception {
     coordinators.faultsByAddress.put("a", Fault.NEVER_REPLIES);
     var reply = new FutureTask<>(() -> client.callLeader(new CatalogMessage.GetResult(1)));
