@@ -14,7 +14,8 @@ import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.NavigableMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +26,25 @@ final class IntegerIdContext extends DelegatingTaskContext {
   private static final int EDGES = 0;
   private static final int TASK_OUTPUT = -1;
 
+  private interface Converter {
+    /**
+     * Opens a converting reader, with {@code bufferBytes} of the memory of {@code context} in all.
+     *
+     * @param sourceFactory opens the stored records with a buffer of the given size
+     */
+    RecordReader openReader(
+        TaskContext context, int bufferBytes, IntFunction<RecordReader> sourceFactory);
+  }
+
   private final List<Run> inputs;
 
   /**
    * By the partition of a side input, or {@link #EDGES}; absent where the stored ids are the job's.
    */
-  private final Map<Integer, UnaryOperator<RecordReader>> converters;
+  private final Map<Integer, Converter> converters;
 
   private IntegerIdContext(
-      TaskContext context, List<Run> inputs, Map<Integer, UnaryOperator<RecordReader>> converters) {
+      TaskContext context, List<Run> inputs, Map<Integer, Converter> converters) {
     super(context);
     this.inputs = inputs;
     this.converters = converters;
@@ -42,52 +53,63 @@ final class IntegerIdContext extends DelegatingTaskContext {
   /** Returns a context that hides the runs that the wrapped algorithm has not planned. */
   static TaskContext wrapContext(TaskContext context, GraphTask task) {
     NameHash hash = task.hash();
-    Map<Integer, UnaryOperator<RecordReader>> converters = new HashMap<>();
+    Map<Integer, Converter> converters = new HashMap<>();
     DictionaryPlan plan = task.plan();
     NameIds ids = new NameIds(hash, plan == null ? List.of() : plan.collidingNames());
     if (plan != null) {
       List<ColumnType> textTypes = plan.inputTypes();
       if (textTypes == null) {
-        CollidingBindings bindings =
-            new CollidingBindings(hash, ids, context, task.inputRunCount());
-        converters.put(EDGES, source -> new CorrectingReader(source, bindings));
-      } else {
+        NavigableMap<Long, Integer> bindingRuns =
+            CollidingBindings.indexRuns(context, task.inputRunCount());
         converters.put(
-            EDGES, source -> new TextIdReader(source, textTypes, List.of(0, 1), ids, hash));
+            EDGES,
+            (readerContext, bufferBytes, sourceFactory) ->
+                new CorrectingReader(
+                    sourceFactory.apply(bufferBytes - CollidingBindings.BUFFER_BYTES),
+                    new CollidingBindings(hash, ids, readerContext, bindingRuns)));
+      } else {
+        converters.put(EDGES, createTextConverter(textTypes, List.of(0, 1), ids, hash));
       }
     }
     for (SideNames side : task.sideNames()) {
       converters.put(
           side.partition(),
-          source -> new TextIdReader(source, side.storedTypes(), side.vertexColumns(), ids, hash));
+          createTextConverter(side.storedTypes(), side.vertexColumns(), ids, hash));
     }
     return new IntegerIdContext(
         context, context.getInputs().subList(0, task.inputRunCount()), converters);
   }
 
+  private static Converter createTextConverter(
+      List<ColumnType> types, List<Integer> idColumns, NameIds ids, NameHash hash) {
+    return (_, bufferBytes, sourceFactory) ->
+        new TextIdReader(sourceFactory.apply(bufferBytes), types, idColumns, ids, hash);
+  }
+
   @Override
   public RecordReader openInputs(
       int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords) {
-    UnaryOperator<RecordReader> converter = findConverter(inputs.subList(fromIndex, toIndex));
+    Converter converter = findConverter(inputs.subList(fromIndex, toIndex));
     return converter == null
         ? super.openInputs(fromIndex, toIndex, bufferBytes, maxBufferedRecords)
-        : converter.apply(
-            super.openInputs(
-                fromIndex,
-                toIndex,
-                Math.max(bufferBytes, MIN_READ_BUFFER_BYTES),
-                maxBufferedRecords));
+        : converter.openReader(
+            getDelegate(),
+            Math.max(bufferBytes, MIN_READ_BUFFER_BYTES),
+            sourceBytes -> super.openInputs(fromIndex, toIndex, sourceBytes, maxBufferedRecords));
   }
 
   @Override
   public RecordReader openBroadcast(int fromIndex, int toIndex, int bufferBytes) {
-    UnaryOperator<RecordReader> converter =
-        findConverter(getBroadcast().subList(fromIndex, toIndex));
-    RecordReader reader = super.openBroadcast(fromIndex, toIndex, bufferBytes);
-    return converter == null ? reader : converter.apply(reader);
+    Converter converter = findConverter(getBroadcast().subList(fromIndex, toIndex));
+    return converter == null
+        ? super.openBroadcast(fromIndex, toIndex, bufferBytes)
+        : converter.openReader(
+            getDelegate(),
+            bufferBytes,
+            sourceBytes -> super.openBroadcast(fromIndex, toIndex, sourceBytes));
   }
 
-  private @Nullable UnaryOperator<RecordReader> findConverter(List<Run> runs) {
+  private @Nullable Converter findConverter(List<Run> runs) {
     List<Integer> sources =
         runs.stream()
             .map(
@@ -130,7 +152,7 @@ final class IntegerIdContext extends DelegatingTaskContext {
     }
 
     @Override
-    public final void close() {
+    public void close() {
       source.close();
     }
   }
@@ -150,6 +172,12 @@ final class IntegerIdContext extends DelegatingTaskContext {
       }
       bindings.replaceHashes(batch, source.getBatchOffset());
       return true;
+    }
+
+    @Override
+    public void close() {
+      bindings.close();
+      super.close();
     }
   }
 

@@ -43,8 +43,12 @@ final class NameIds {
     }
   }
 
+  boolean hasCollision(long nameHash) {
+    return Arrays.binarySearch(sortedHashes, nameHash) >= 0;
+  }
+
   private long convertHash(long nameHash, StringColumn names, int row) {
-    if (Arrays.binarySearch(sortedHashes, nameHash) < 0) {
+    if (!hasCollision(nameHash)) {
       return nameHash;
     }
     long fingerprint =
@@ -58,7 +62,7 @@ final class NameIds {
   static WinnowException createCollisionError() {
     return new WinnowException(
         ErrorCode.INPUT_LIMIT_EXCEEDED,
-        "Vertex names with colliding hashes exceed the task memory or the limit of %d names, or alternate too often; submit the job with another --seed"
+        "Vertex names with colliding hashes exceed the task memory or the limit of %d names; submit the job with another --seed"
             .formatted(MAX_COLLIDING_NAMES));
   }
 }

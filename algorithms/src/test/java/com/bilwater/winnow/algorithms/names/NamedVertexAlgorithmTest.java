@@ -49,7 +49,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedVertexAlgorithmTest {
   private static final ClusterLimits EVERYDAY = createLimits(16, WORKER_TASK_BYTES, 0.75);
@@ -380,9 +379,6 @@ class NamedVertexAlgorithmTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1241: a task keeps one binding for each alternation of two colliding names",
-      withExceptions = WinnowException.class)
   void separatesCollidingNamesThatAlternate() {
     String[] sources = new String[60_000];
     String[] targets = new String[sources.length];
@@ -393,6 +389,26 @@ class NamedVertexAlgorithmTest {
     JobOutcome outcome = runEncoded(createSpec("msf", 1, Map.of()), 63, input);
 
     assertEquals(2, outcome.getResult().getRowCount());
+  }
+
+  /**
+   * All names have one of two hashes, so nearly every endpoint has a binding. Those of 16 bytes
+   * fill both limits of a page of bindings.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 1024})
+  void separatesManyAlternatingNamesOfOneHash(int firstNameBytes) {
+    JobInput input =
+        createInput(
+            100_000,
+            200,
+            vertex -> "x".repeat(vertex == 0 ? firstNameBytes - 3 : 13) + (100 + vertex));
+    Graph<String, DefaultWeightedEdge> graph = readGraph(input.records());
+
+    assertEquals(
+        runLoaded(FOREST, 1, LoadedInput.storeUnchanged(input), EVERYDAY, 1).tables(),
+        runJob(FOREST, 1, input, graph).tables());
+    assertEquals(100, runJob(MATCHING, 1, input, graph).getResult().getRowCount());
   }
 
   /** Returns a star with light edges, and a heavier path through its {@code leafCount} leaves. */

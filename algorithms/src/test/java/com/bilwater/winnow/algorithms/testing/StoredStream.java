@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.page.PageEncoder;
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.round.OutputKind;
@@ -84,10 +85,14 @@ final class StoredStream {
 
   private void addPages(RecordTable table, int fromRow, int toRow) {
     int pageRows = (int) Math.min(maxPageRows, RecordBatch.getMaxCapacity(table.getTypes().size()));
+    // A binding has one string column, and an edge two.
+    long maxStringBytes =
+        (table.getTypes().equals(VertexIdEncoder.BINDING_TYPES) ? 1L : 2L)
+            * RecordBatch.MAX_STRING_BYTES;
     int row = fromRow;
     while (row < toRow) {
       int rowCount = Math.min(pageRows, toRow - row);
-      while (table.countStringBytes(row, rowCount - 1) > 2 * RecordBatch.MAX_STRING_BYTES) {
+      while (table.countStringBytes(row, rowCount - 1) > maxStringBytes) {
         rowCount = Math.ceilDiv(rowCount, 2);
       }
       pages.put(recordCount, new Page(recordCount, table, row, rowCount));
