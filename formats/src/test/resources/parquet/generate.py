@@ -4,7 +4,7 @@ from decimal import Decimal
 
 import numpy
 import pandas
-from pyarrow import array, binary, duration, float16, list_, parquet, struct, table
+from pyarrow import array, binary, duration, float16, list_, parquet, struct, table, time32, time64, timestamp
 
 parquet.write_table(table({"source": [], "target": [], "weight": []}), "empty-untyped.parquet")
 parquet.write_table(table({}), "empty-without-columns.parquet")
@@ -25,6 +25,14 @@ for unit in ["ms", "ns"]:
     columns = {"tags": array([[]], list_(duration("s"))), "source": [1], "target": [2]}
     probe = array([{"rtt": 5}], struct({"rtt": duration(unit)}))
     parquet.write_table(table({**columns, "probe": probe}), f"duration-{unit}.parquet")
+times = {
+    "src": [1, 2, 3, 4],
+    "dst": [5, 6, 7, 8],
+    "millis": array([3_600_000, 34_200_000, 34_200_001, None], time32("ms")),
+    "nanos": array([3_600 * 10**9, 34_200 * 10**9, 34_200 * 10**9 + 1, None], time64("ns")),
+    "int96": array([-1, 0, 500, None], timestamp("ns")),
+}
+parquet.write_table(table(times), "times.parquet", row_group_size=2, use_deprecated_int96_timestamps=True)
 pandas.DataFrame({"x": [1.0], "y": [2.0], "région": [7]}).set_index("région").to_parquet("named-index.parquet")
 pandas.DataFrame({"b": [5, 6, 8], "c": [7, 9, 4]}, index=pandas.RangeIndex(1, 4, name="source")).to_parquet("range-index.parquet")
 

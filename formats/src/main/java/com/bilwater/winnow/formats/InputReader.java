@@ -489,7 +489,7 @@ public final class InputReader {
                             null,
                             file.signature(),
                             inspection.hasRecords(),
-                            request.getRowSelection()),
+                            inspection.rows()),
                         inspection.conclusive(),
                         inspection.firstGroupRowCount(),
                         inspection.ascendingFields(),

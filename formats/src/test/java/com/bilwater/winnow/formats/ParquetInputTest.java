@@ -429,7 +429,7 @@ class ParquetInputTest {
     new MemoryInput(InputShape.EDGES, bytes).assertRefused(INPUT_LIMIT_EXCEEDED, "decompress");
   }
 
-  private static byte[] readResource(String name) throws IOException {
+  static byte[] readResource(String name) throws IOException {
     return Files.readAllBytes(Path.of("src/test/resources/parquet", name + ".parquet"));
   }
 

@@ -34,6 +34,7 @@ class RowConditionTest {
       SELECT i AS src, i + 1 AS dst, CASE WHEN i % 7 > 0 THEN i / 4 END AS rtt,
         CASE WHEN i % 7 > 0 THEN 'ok' WHEN i % 2 = 0 THEN 'lost' END AS status,
         DATE '2027-01-01' + (i // 1000)::INT AS day, TIMESTAMP '2027-01-01' + to_minutes(i) AS probed_at,
+        TIME '00:00' + to_seconds(17 * i) AS clock,
         i % 3 = 0 AS tcp, (i % 100 / 10)::FLOAT AS loss, (i / 100)::DECIMAL(9, 2) AS price, (i / 100)::DECIMAL(30, 2) AS total,
         9007199254740000 + i AS serial, (i - 2500)::INT AS drift, i::UBIGINT AS hops,
         (18000000000000000000 + i)::UBIGINT AS card, (89000000000000000000 + i)::DECIMAL(38, 0) AS account,
@@ -59,7 +60,7 @@ class RowConditionTest {
       names.forEach(
           name ->
               object.add(
-                  name, JsonParser.parseString(values.next().replaceFirst("^2027-.*", "'$0'"))));
+                  name, JsonParser.parseString(values.next().replaceFirst("^(2027-|..:).*", "'$0'"))));
       json.append(object).append('\n');
     }
     FILES.put("jsonl", json.toString().getBytes(StandardCharsets.UTF_8));
@@ -74,6 +75,8 @@ class RowConditionTest {
         "day > '2027-01-02'",
         "probed_at <= '2027-01-02 03:00:00'",
         "probed_at > '2027-01-03T00:00:00Z'",
+        "clock >= '20:00'",
+        "clock = '00:00:17'",
         "tcp = true",
         "tcp != TRUE",
         "tcp != 0",
@@ -117,11 +120,46 @@ class RowConditionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hops != ten", "total < 5%", "tcp != 2", "tcp != ok", "src = text '7'"})
+  @ValueSource(strings = {"hops != ten", "total < 5%", "tcp != 2", "tcp != ok", "clock > 10", "clock > 2027-01-01 10:00", "src = text '7'"})
   void refusesALiteralOfAnotherType(String condition) {
     createParquetProbes()
         .addConditions(condition)
         .assertRefused(ErrorCode.INVALID_PARAMETER, "does not fit the type of its column");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "millis < 09:30, 1",
+    "millis = 09:30:00, 2",
+    "millis > 10:30+01:00, 3",
+    "nanos < 09:30, 1",
+    "nanos = 09:30:00.000000001, 3",
+    "int96 < 1970-01-01, 1",
+    "int96 = 1970-01-01, 2",
+    "int96 > 1970-01-01, 3",
+    "int96 = 1970-01-01T00:00:00.0000005, 3"
+  })
+  void comparesParquetTimesInTheirPrecision(String condition, long source) throws Exception {
+    assertThat(
+            new MemoryInput(InputShape.EDGES, ParquetInputTest.readResource("times"))
+                .setOption("columns", "src,dst")
+                .addConditions(condition)
+                .readRows())
+        .containsExactly(List.of(source, source + 4));
+  }
+
+  @Test
+  void refusesALimitOnDurationsOfDifferentUnits() throws Exception {
+    byte[] milliseconds = ParquetInputTest.readResource("duration-ms");
+    MemoryInput equalUnits = new MemoryInput(InputShape.EDGES, milliseconds, milliseconds);
+    MemoryInput mixedUnits =
+        new MemoryInput(InputShape.EDGES, milliseconds, ParquetInputTest.readResource("duration-ns"))
+            .setOption("columns", "source,target");
+
+    assertThat(equalUnits.setOption("columns", "source,target").addConditions("probe.rtt > 4").readRows()).hasSize(2);
+    assertThat(mixedUnits.addConditions("probe.rtt > 0").readRows()).hasSize(2);
+    mixedUnits.addConditions("probe.rtt > 4")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "part-1", "unit ns", "unit ms");
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leaf of a Parquet schema.
@@ -166,6 +167,9 @@ record ParquetColumn(
     } else if (getTimestampScale() > 0) {
       kind = ValuePredicate.Kind.TIMESTAMP;
       scale = getTimestampScale();
+    } else if (getTimeScale() > 0) {
+      kind = ValuePredicate.Kind.TIME;
+      scale = getTimeScale();
     } else if (!isReadable() && !isBoolean()) {
       return Optional.empty();
     } else if (isBoolean()) {
@@ -190,10 +194,7 @@ record ParquetColumn(
   /** Returns the decimal places of the seconds of a timestamp, or 0 for another type. */
   private int getTimestampScale() {
     if (hasLogicalType(LogicalType::isSetTIMESTAMP)) {
-      TimeUnit unit =
-          Objects.requireNonNull(
-              Objects.requireNonNull(element.getLogicalType()).getTIMESTAMP().getUnit());
-      return unit.isSetMILLIS() ? 3 : unit.isSetMICROS() ? MICROSECOND_SCALE : 9;
+      return getUnitScale(Objects.requireNonNull(element.getLogicalType()).getTIMESTAMP().getUnit());
     }
     ConvertedType converted = element.getConverted_type();
     return converted == ConvertedType.TIMESTAMP_MILLIS
@@ -201,6 +202,21 @@ record ParquetColumn(
         : converted == ConvertedType.TIMESTAMP_MICROS || getType() == Type.INT96
             ? MICROSECOND_SCALE
             : 0;
+  }
+
+  /** Returns the decimal places of the seconds of a time of day, or 0 for another type. */
+  private int getTimeScale() {
+    if (hasLogicalType(LogicalType::isSetTIME)) {
+      return getUnitScale(Objects.requireNonNull(element.getLogicalType()).getTIME().getUnit());
+    }
+    ConvertedType converted = element.getConverted_type();
+    return converted == ConvertedType.TIME_MILLIS
+        ? 3
+        : converted == ConvertedType.TIME_MICROS ? MICROSECOND_SCALE : 0;
+  }
+
+  private static int getUnitScale(@Nullable TimeUnit unit) {
+    return Objects.requireNonNull(unit).isSetMILLIS() ? 3 : unit.isSetMICROS() ? MICROSECOND_SCALE : 9;
   }
 
   private boolean hasLogicalType(Predicate<LogicalType> condition) {

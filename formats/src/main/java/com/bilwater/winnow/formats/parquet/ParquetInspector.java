@@ -92,6 +92,7 @@ final class ParquetInspector {
         selection
             .withUntypedOptionalColumns(nulls::isNull)
             .withSchema(ParquetReader.addWeightBits(footer, nulls.rows(), stored)),
+        nulls.rows().withUnits(conditions, fields),
         descriptions.hasRecords(),
         conclusive,
         sampler == null ? 0 : sampler.firstGroup().rowCount(),

@@ -57,6 +57,7 @@ public final class ParquetReader {
    */
   public record Inspection(
       ColumnSelection selection,
+      RowSelection rows,
       boolean hasRecords,
       boolean conclusive,
       long firstGroupRowCount,
@@ -297,6 +298,7 @@ public final class ParquetReader {
     RecordWriter writer = nulls.wrapWriter(matched, addLimitCheck(footer, part, output));
     if (!conditions.get().isEmpty()) {
       RowSelector selector = new RowSelector(file, footer.getColumns(), conditions.get());
+      rows.checkUnits(file.getLocation(), conditions.get(), fields);
       checkSignature(split);
       return readSelectedRows(footer, part, selector, interleaved, split, source, writer);
     }

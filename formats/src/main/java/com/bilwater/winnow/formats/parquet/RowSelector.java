@@ -191,11 +191,11 @@ final class RowSelector {
       }
       if (column.getType() == Type.INT96) {
         ByteBuffer time = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        long nanoseconds = time.getLong();
+        long microseconds =
+            Math.floorDiv(nanoseconds, 1000) + TimeUnit.DAYS.toMicros(time.getInt() - JULIAN_DAY_OF_1970);
         consumer.acceptRow(
-            row,
-            predicate.matchesInteger(
-                time.getLong() / 1000
-                    + TimeUnit.DAYS.toMicros(time.getInt() - JULIAN_DAY_OF_1970)));
+            row, predicate.matchesFraction(microseconds, Math.floorMod(nanoseconds, 1000)));
       } else if (column.isDecimal() || column.isUuid()) {
         consumer.acceptRow(row, predicate.matchesText(formatter.formatBinary(bytes, length)));
       } else {

@@ -9,6 +9,8 @@ import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,14 +24,44 @@ import org.jspecify.annotations.Nullable;
  * The rows of an input that a job reads, and the table that names their columns.
  *
  * @param table null unless the input is a table
+ * @param units for each condition, the unit of its column in the inspected part, or the empty
+ *     string; empty for text, and before release 5.0.0
  */
 public record RowSelection(
-    List<RowCondition> conditions, @Nullable TableSnapshot table, NullMarkers nullMarkers) {
+    List<RowCondition> conditions, @Nullable TableSnapshot table, NullMarkers nullMarkers, List<String> units) {
   public static final RowSelection ALL = new RowSelection(List.of(), null, NullMarkers.DETECT);
 
   public RowSelection {
     // The layouts of release 4.0.0 lack this component, and read every word as text.
     nullMarkers = Objects.requireNonNullElse(nullMarkers, NullMarkers.TEXT);
+  }
+
+  public RowSelection(
+      List<RowCondition> conditions, @Nullable TableSnapshot table, NullMarkers nullMarkers) {
+    this(conditions, table, nullMarkers, List.of());
+  }
+
+  /** Returns this selection with the units of {@code fields}, to which {@code bound} refers. */
+  public RowSelection withUnits(List<FieldCondition> bound, List<SourceField> fields) {
+    String[] newUnits = new String[conditions.size()];
+    Arrays.fill(newUnits, "");
+    bound.forEach(entry -> newUnits[conditions.indexOf(entry.condition())] = fields.get(entry.field()).unit());
+    return new RowSelection(conditions, table, nullMarkers, List.of(newUnits));
+  }
+
+  /** Refuses a part in which a number other than 0 means another duration than in the first. */
+  public void checkUnits(String location, List<FieldCondition> bound, List<SourceField> fields) {
+    for (FieldCondition entry : units.isEmpty() ? List.<FieldCondition>of() : bound) {
+      String expectedUnit = units.get(conditions.indexOf(entry.condition()));
+      String unit = fields.get(entry.field()).unit();
+      BigDecimal number = Notations.parseDecimal(entry.condition().value());
+      if (!unit.isEmpty() && !expectedUnit.isEmpty() && !unit.equals(expectedUnit) && number != null && number.signum() != 0) {
+        throw InputErrors.createMalformed(
+            location,
+            "the column of %s has the unit %s, but in the first part it has the unit %s; export all parts with the same units"
+                .formatted(entry.condition().formatOption(), unit, expectedUnit));
+      }
+    }
   }
 
   /**

@@ -36,6 +36,8 @@ public final class ValuePredicate {
     DATE,
     /** Multiples of 10^-scale seconds since 1970. */
     TIMESTAMP,
+    /** Multiples of 10^-scale seconds since midnight. */
+    TIME,
     /** Tested as lower-case text. */
     UUID,
     /** UTF-8, whose bounds are in byte order. */
@@ -116,9 +118,11 @@ public final class ValuePredicate {
       return truth == null ? null : truth ? BigDecimal.ONE : BigDecimal.ZERO;
     }
     BigDecimal parsed =
-        kind == Kind.DATE || kind == Kind.TIMESTAMP
-            ? Notations.parseSeconds(value)
-            : Notations.parseDecimal(value);
+        switch (kind) {
+          case DATE, TIMESTAMP -> Notations.parseSeconds(value);
+          case TIME -> value.contains(":") ? Notations.parseSeconds("1970-01-01T" + value) : null;
+          default -> Notations.parseDecimal(value);
+        };
     if (parsed == null) {
       return null;
     }
@@ -136,6 +140,7 @@ public final class ValuePredicate {
   private String describeType() {
     return switch (kind) {
       case DATE, TIMESTAMP -> "a date or time, such as 2027-01-08 or 2027-01-08T02:00:00Z";
+      case TIME -> "a time of day, such as 02:00 or 14:30:00.5";
       case BOOLEAN -> "true or false";
       case UUID -> "a UUID";
       default -> "a number";
@@ -147,9 +152,17 @@ public final class ValuePredicate {
     return text != null && text.matchesUnnamedWords();
   }
 
-  /** Tests a stored integer, date or timestamp, or a boolean as 0 or 1. */
+  /** Tests a stored integer, date or time, or a boolean as 0 or 1. */
   public boolean matchesInteger(long value) {
     return condition.operator().acceptsOrder(compareInteger(value));
+  }
+
+  /** Tests a time that exceeds {@code value} by 0 to 999 {@code thousandths} of its unit. */
+  public boolean matchesFraction(long value, int thousandths) {
+    return value != floor
+        ? matchesInteger(value)
+        : condition.operator().acceptsOrder(
+            BigDecimal.valueOf(thousandths, 3).add(BigDecimal.valueOf(value)).compareTo(threshold));
   }
 
   private int compareInteger(long value) {
