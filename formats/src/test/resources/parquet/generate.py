@@ -4,7 +4,7 @@ from decimal import Decimal
 
 import numpy
 import pandas
-from pyarrow import array, binary, duration, float16, list_, parquet, struct, table, time32, time64, timestamp
+from pyarrow import ListArray, array, binary, duration, float16, list_, parquet, struct, table, time32, time64, timestamp
 
 parquet.write_table(table({"source": [], "target": [], "weight": []}), "empty-untyped.parquet")
 parquet.write_table(table({}), "empty-without-columns.parquet")
@@ -53,3 +53,15 @@ for name, modulus in [("patient", 1000), ("height", 100)]:
         use_dictionary=False,
         compression="brotli",
     )
+# The lists of 1 and 3 values come after the rows that one window of the reader holds.
+rows = numpy.arange(5_000_000)
+offsets = numpy.arange(len(rows) + 1, dtype="int32") * 2
+offsets[4_500_002] -= 1
+lists = ListArray.from_arrays(offsets, numpy.repeat(rows // 500_000, 2).astype("float64"))
+parquet.write_table(
+    table({"x": lists, "ok": rows % 500_000 == 0}),
+    "late-irregular-lists.parquet",
+    row_group_size=len(rows),
+    max_rows_per_page=500_000,
+    compression="zstd",
+)

@@ -9,12 +9,12 @@ import com.bilwater.winnow.core.job.InputShape;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row that {@code --where} rejects decides nothing about the selected rows. */
 class RejectedRowTest {
@@ -202,7 +202,6 @@ class RejectedRowTest {
   }
 
   @Test
-  @ExpectedToFail("Only the value count of a row group shows that its lists differ in length")
   void ignoresRejectedListsWhoseLengthsAddUpToTheRegularCount(@TempDir Path directory)
       throws Exception {
     String query =
@@ -214,6 +213,27 @@ class RejectedRowTest {
                 .addConditions("status = ok")
                 .readRows())
         .containsExactly(List.of(1.0, 2.0));
+  }
+
+  @Test
+  void readsEachRowOnceIfALatePageHasIrregularLists() throws Exception {
+    assertThat(
+            new MemoryInput(
+                    InputShape.POINTS, ParquetInputTest.readResource("late-irregular-lists"))
+                .setOption("columns", "x")
+                .addConditions("ok = true")
+                .readRows())
+        .isEqualTo(IntStream.range(0, 10).mapToObj(row -> List.of(1.0 * row, 1.0 * row)).toList());
+  }
+
+  @Test
+  void refusesASelectedListThatARejectedOneMakesUpFor(@TempDir Path directory) throws Exception {
+    String query = "FROM (VALUES ([1, 2], 'ok'), ([1], 'failed'), ([1, 2, 3], 'ok')) t(x, status)";
+
+    new MemoryInput(InputShape.POINTS, DuckDb.exportParquet(directory, query, ""))
+        .setOption("columns", "x")
+        .addConditions("status = ok")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "row 3", "size is not 2");
   }
 
   @Test

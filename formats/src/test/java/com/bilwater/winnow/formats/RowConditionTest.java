@@ -60,7 +60,8 @@ class RowConditionTest {
       names.forEach(
           name ->
               object.add(
-                  name, JsonParser.parseString(values.next().replaceFirst("^(2027-|..:).*", "'$0'"))));
+                  name,
+                  JsonParser.parseString(values.next().replaceFirst("^(2027-|..:).*", "'$0'"))));
       json.append(object).append('\n');
     }
     FILES.put("jsonl", json.toString().getBytes(StandardCharsets.UTF_8));
@@ -120,7 +121,16 @@ class RowConditionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hops != ten", "total < 5%", "tcp != 2", "tcp != ok", "clock > 10", "clock > 2027-01-01 10:00", "src = text '7'"})
+  @ValueSource(
+      strings = {
+        "hops != ten",
+        "total < 5%",
+        "tcp != 2",
+        "tcp != ok",
+        "clock > 10",
+        "clock > 2027-01-01 10:00",
+        "src = text '7'"
+      })
   void refusesALiteralOfAnotherType(String condition) {
     createParquetProbes()
         .addConditions(condition)
@@ -153,12 +163,19 @@ class RowConditionTest {
     byte[] milliseconds = ParquetInputTest.readResource("duration-ms");
     MemoryInput equalUnits = new MemoryInput(InputShape.EDGES, milliseconds, milliseconds);
     MemoryInput mixedUnits =
-        new MemoryInput(InputShape.EDGES, milliseconds, ParquetInputTest.readResource("duration-ns"))
+        new MemoryInput(
+                InputShape.EDGES, milliseconds, ParquetInputTest.readResource("duration-ns"))
             .setOption("columns", "source,target");
 
-    assertThat(equalUnits.setOption("columns", "source,target").addConditions("probe.rtt > 4").readRows()).hasSize(2);
+    assertThat(
+            equalUnits
+                .setOption("columns", "source,target")
+                .addConditions("probe.rtt > 4")
+                .readRows())
+        .hasSize(2);
     assertThat(mixedUnits.addConditions("probe.rtt > 0").readRows()).hasSize(2);
-    mixedUnits.addConditions("probe.rtt > 4")
+    mixedUnits
+        .addConditions("probe.rtt > 4")
         .assertRefused(ErrorCode.INPUT_MALFORMED, "part-1", "unit ns", "unit ms");
   }
 

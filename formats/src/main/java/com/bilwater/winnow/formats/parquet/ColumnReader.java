@@ -273,7 +273,7 @@ final class ColumnReader implements AutoCloseable {
               ? 0
               : levels[0] != 0 ? length - element : length == 1 ? runLength : 1;
       if (validCount < runLength) {
-        throw InputErrors.createMalformed(
+        throw new ListLengthException(
             describeRow(pageFirstValue + index + validCount - 1), chunk.describeLengthMismatch());
       }
     }

@@ -194,7 +194,8 @@ record ParquetColumn(
   /** Returns the decimal places of the seconds of a timestamp, or 0 for another type. */
   private int getTimestampScale() {
     if (hasLogicalType(LogicalType::isSetTIMESTAMP)) {
-      return getUnitScale(Objects.requireNonNull(element.getLogicalType()).getTIMESTAMP().getUnit());
+      return getUnitScale(
+          Objects.requireNonNull(element.getLogicalType()).getTIMESTAMP().getUnit());
     }
     ConvertedType converted = element.getConverted_type();
     return converted == ConvertedType.TIMESTAMP_MILLIS
@@ -216,7 +217,9 @@ record ParquetColumn(
   }
 
   private static int getUnitScale(@Nullable TimeUnit unit) {
-    return Objects.requireNonNull(unit).isSetMILLIS() ? 3 : unit.isSetMICROS() ? MICROSECOND_SCALE : 9;
+    return Objects.requireNonNull(unit).isSetMILLIS()
+        ? 3
+        : unit.isSetMICROS() ? MICROSECOND_SCALE : 9;
   }
 
   private boolean hasLogicalType(Predicate<LogicalType> condition) {

@@ -357,19 +357,31 @@ public final class ParquetReader {
         split.endByte(),
         group -> {
           Optional<MemorySegment> workspace = filter.selectRows(group, source.getDecodingMemory());
-          if (workspace.isPresent()) {
-            boolean irregular =
+          if (workspace.isEmpty()) {
+            return;
+          }
+          Consumer<Boolean> groupReader =
+              irregular -> {
+                RowGroupReader reader =
+                    readersByKind.computeIfAbsent(
+                        interleaved || irregular,
+                        kind -> createReader(state, decoded, kind, filter));
+                reader.readRowGroup(
+                    SelectedChunk.selectChunks(file, columns, part, group, irregular),
+                    group.rowCount(),
+                    0,
+                    workspace.get());
+                reader.flushBatch();
+              };
+          try {
+            groupReader.accept(
                 SelectedChunk.hasVectors(columns, part)
-                    || SelectedChunk.hasIrregularLists(columns, part, group);
-            RowGroupReader reader =
-                readersByKind.computeIfAbsent(
-                    interleaved || irregular, kind -> createReader(state, decoded, kind, filter));
-            reader.readRowGroup(
-                SelectedChunk.selectChunks(file, columns, part, group, irregular),
-                group.rowCount(),
-                0,
-                workspace.get());
-            reader.flushBatch();
+                    || SelectedChunk.hasIrregularLists(columns, part, group));
+          } catch (ListLengthException _) {
+            // Shorter and longer lists add up to the regular count. Unflushed rows are read again.
+            readersByKind.clear();
+            filter.restartGroup();
+            groupReader.accept(true);
           }
         });
     return filter.getAcceptedCount();

@@ -25,6 +25,7 @@ final class RowGroupFilter implements RecordWriter {
   private final int[] acceptedRows;
   private long firstRow;
   private long nextRow;
+  private long filteredRowCount;
   private long acceptedCount;
 
   RowGroupFilter(
@@ -42,7 +43,14 @@ final class RowGroupFilter implements RecordWriter {
       ParquetFooter.RowGroupMetadata group, MemorySegment workspace) {
     firstRow = group.firstRow();
     nextRow = 0;
+    filteredRowCount = 0;
     return selector.selectRows(group, workspace);
+  }
+
+  /** Expects the group's rows again from its first, and drops those that it has received. */
+  void restartGroup() {
+    filteredRowCount = nextRow;
+    nextRow = 0;
   }
 
   /** Returns the number of rows that were written. */
@@ -55,7 +63,7 @@ final class RowGroupFilter implements RecordWriter {
     int count = 0;
     for (int row = 0; row < batch.getRowCount(); row++) {
       acceptedRows[count] = row;
-      count += selector.isRejected(nextRow + row) ? 0 : 1;
+      count += nextRow + row < filteredRowCount || selector.isRejected(nextRow + row) ? 0 : 1;
     }
     for (int column = 0; column < batch.getTypes().size(); column++) {
       if (selection.isStored(column)) {

@@ -193,7 +193,8 @@ final class RowSelector {
         ByteBuffer time = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         long nanoseconds = time.getLong();
         long microseconds =
-            Math.floorDiv(nanoseconds, 1000) + TimeUnit.DAYS.toMicros(time.getInt() - JULIAN_DAY_OF_1970);
+            Math.floorDiv(nanoseconds, 1000)
+                + TimeUnit.DAYS.toMicros(time.getInt() - JULIAN_DAY_OF_1970);
         consumer.acceptRow(
             row, predicate.matchesFraction(microseconds, Math.floorMod(nanoseconds, 1000)));
       } else if (column.isDecimal() || column.isUuid()) {

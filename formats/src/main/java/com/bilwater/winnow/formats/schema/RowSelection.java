@@ -7,9 +7,9 @@ import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.stores.source.InputErrors;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  *     string; empty for text, and before release 5.0.0
  */
 public record RowSelection(
-    List<RowCondition> conditions, @Nullable TableSnapshot table, NullMarkers nullMarkers, List<String> units) {
+    List<RowCondition> conditions,
+    @Nullable TableSnapshot table,
+    NullMarkers nullMarkers,
+    List<String> units) {
   public static final RowSelection ALL = new RowSelection(List.of(), null, NullMarkers.DETECT);
 
   public RowSelection {
@@ -45,7 +48,9 @@ public record RowSelection(
   public RowSelection withUnits(List<FieldCondition> bound, List<SourceField> fields) {
     String[] newUnits = new String[conditions.size()];
     Arrays.fill(newUnits, "");
-    bound.forEach(entry -> newUnits[conditions.indexOf(entry.condition())] = fields.get(entry.field()).unit());
+    bound.forEach(
+        entry ->
+            newUnits[conditions.indexOf(entry.condition())] = fields.get(entry.field()).unit());
     return new RowSelection(conditions, table, nullMarkers, List.of(newUnits));
   }
 
@@ -55,7 +60,11 @@ public record RowSelection(
       String expectedUnit = units.get(conditions.indexOf(entry.condition()));
       String unit = fields.get(entry.field()).unit();
       BigDecimal number = Notations.parseDecimal(entry.condition().value());
-      if (!unit.isEmpty() && !expectedUnit.isEmpty() && !unit.equals(expectedUnit) && number != null && number.signum() != 0) {
+      if (!unit.isEmpty()
+          && !expectedUnit.isEmpty()
+          && !unit.equals(expectedUnit)
+          && number != null
+          && number.signum() != 0) {
         throw InputErrors.createMalformed(
             location,
             "the column of %s has the unit %s, but in the first part it has the unit %s; export all parts with the same units"

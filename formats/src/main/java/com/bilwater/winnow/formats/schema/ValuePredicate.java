@@ -161,8 +161,12 @@ public final class ValuePredicate {
   public boolean matchesFraction(long value, int thousandths) {
     return value != floor
         ? matchesInteger(value)
-        : condition.operator().acceptsOrder(
-            BigDecimal.valueOf(thousandths, 3).add(BigDecimal.valueOf(value)).compareTo(threshold));
+        : condition
+            .operator()
+            .acceptsOrder(
+                BigDecimal.valueOf(thousandths, 3)
+                    .add(BigDecimal.valueOf(value))
+                    .compareTo(threshold));
   }
 
   private int compareInteger(long value) {
