@@ -6,7 +6,7 @@
 
 **Cause.** A seal had only names and sizes.
 
-**Fix.** `winnow-seal-2` has the CRC-32 of each part, which exporters can compute with zlib. Each load task checksums the bytes of its split as its reader reads them, in any order (`RangeChecksum`).
+**Fix.** `winnow-seal-2` has the CRC-32C of each part ([first the CRC-32](bug-1321-gzip-cancels-seal-checksum.md)). Each load task checksums the bytes of its split as its reader reads them, in any order (`RangeChecksum`).
 The terms of a part's splits add up by XOR, and the driver compares them before the acceptance (`SealVerifier`). A difference refuses the job, or returns it to its wait.
 Uploads and remote reads take the same path. A Parquet split owns whole row groups, so no task reads another's bytes. Seals of the first format stay valid.
 

@@ -6,10 +6,15 @@ import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.stores.source.BufferSource;
 import com.bilwater.winnow.stores.source.ByteRange;
 import com.bilwater.winnow.stores.source.RangeChecksum;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Random;
-import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,8 +43,29 @@ class RangeChecksumTest {
       }
       sum ^= checksum.finishTerm();
     }
-    CRC32 expected = new CRC32();
+    CRC32C expected = new CRC32C();
     expected.update(content);
     assertThat(sum).isEqualTo((int) expected.getValue());
+  }
+
+  /** A stored gzip member ends with the CRC-32 of its data, which cancels that CRC of the file. */
+  @Test
+  void distinguishesUncompressedGzipFilesOfEqualSize() throws IOException {
+    assertThat(computeGzipChecksum("1,2,100\n")).isNotEqualTo(computeGzipChecksum("1,2,200\n"));
+  }
+
+  private static int computeGzipChecksum(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var output =
+        new GZIPOutputStream(bytes) {
+          {
+            def.setLevel(Deflater.NO_COMPRESSION);
+          }
+        }) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return RangeChecksum.computeChecksum(
+        _ -> new BufferSource(ByteBuffer.wrap(bytes.toByteArray())),
+        new InputFile("part.csv.gz", bytes.size(), ""));
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     which is the input's marker only if the path is a file on other workers
  * @param realLocation the marker's location with its links resolved; null from an earlier client
  * @param modificationMillis by the clock of its storage; null from an earlier client
- * @param partChecksums the sealed CRC-32 of each listed part in their order, as 8 hexadecimal
+ * @param partChecksums the sealed CRC-32C of each listed part in their order, as 8 hexadecimal
  *     digits each; null unless the seal has checksums
  */
 public record MarkerIdentity(

@@ -44,7 +44,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /** Runs random jobs through the HTTP API, one at a time, and checks every answer. */
 final class JobClient {
@@ -248,7 +248,7 @@ final class JobClient {
         String text = workload.textsByName().get(names.get(index));
         textsByName.put(names.get(index), text);
         parts.add(new InputFile(prefix + names.get(index), text.length(), ""));
-        CRC32 checksum = new CRC32();
+        CRC32C checksum = new CRC32C();
         checksum.update(text.getBytes(UTF_8));
         checksums.add((int) checksum.getValue());
       }

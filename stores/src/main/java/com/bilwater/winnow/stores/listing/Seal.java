@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and reads seals. A seal is UTF-8 text: a {@link SealHeader}, then the line {@code SIZE CRC
- * NAME} for each part, which has no CRC-32 in the first format. A name is relative to the seal's
+ * NAME} for each part, which has no CRC-32C in the first format. A name is relative to the seal's
  * directory, with {@code %25} for a percent sign and {@code %0A} for a line feed. Every line ends
  * with a line feed.
  */

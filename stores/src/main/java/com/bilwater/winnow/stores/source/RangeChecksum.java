@@ -7,18 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /**
- * Computes a range's term of its file's CRC-32 from the bytes that a reader reads anyway, in any
+ * Computes a range's term of its file's CRC-32C from the bytes that a reader reads anyway, in any
  * order. The terms of ranges that partition the file have that CRC as their XOR, because the CRC of
  * A followed by n bytes B is crc(A) x^(8n) + crc(B) over GF(2). Thread-safe.
  */
 public final class RangeChecksum {
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** The generator of CRC-32. Here the highest bit of a polynomial is its constant term. */
-  private static final int POLYNOMIAL = 0xedb88320;
+  /** The generator of CRC-32C. Here the highest bit of a polynomial is its constant term. */
+  private static final int POLYNOMIAL = 0x82f63b78;
 
   /** The element at index k is x^(8 x 2^k). */
   private static final int[] BYTE_SHIFTS = new int[Long.SIZE];
@@ -45,7 +45,7 @@ public final class RangeChecksum {
     addUnreadRange(range.startByte(), range.endByte());
   }
 
-  /** Reads {@code file}, and returns its CRC-32. */
+  /** Reads {@code file}, and returns its CRC-32C. */
   public static int computeChecksum(ByteSourceOpener opener, InputFile file) throws IOException {
     try (ByteSource source = opener.openFile(file)) {
       return new RangeChecksum(file, source, new ByteRange(0, file.sizeBytes())).finishTerm();
@@ -105,7 +105,7 @@ public final class RangeChecksum {
         unread = unreadEndsByStart.lowerEntry(readEnd)) {
       long start = Math.max(position, unread.getKey());
       long end = Math.min(readEnd, unread.getValue());
-      CRC32 checksum = new CRC32();
+      CRC32C checksum = new CRC32C();
       checksum.update(bytes.slice((int) (start - position), (int) (end - start)));
       term ^= shiftChecksum((int) checksum.getValue(), file.sizeBytes() - end);
       unreadEndsByStart.remove(unread.getKey());

@@ -34,7 +34,7 @@ final class SealVerifier {
         checksumsByPart.remove(part);
         if (mismatch == null && sum.checksum != (int) part.sealedChecksum()) {
           mismatch =
-              "the sealed content of %s, whose CRC-32 is %08x instead of %08x"
+              "the sealed content of %s, whose CRC-32C is %08x instead of %08x"
                   .formatted(part.file().location(), sum.checksum, part.sealedChecksum());
         }
       }

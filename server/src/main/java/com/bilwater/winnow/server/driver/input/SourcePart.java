@@ -19,7 +19,7 @@ import java.util.function.BiConsumer;
  * @param holders for a part on the workers' own disks, the workers that have a copy; otherwise none
  * @param file with several holders, its version joins the version of each copy in their order. One
  *     string takes a fraction of the heap of a list, and a listing has up to 100,000 parts.
- * @param sealedChecksum its CRC-32 according to a seal, or {@link MarkerIdentity#NO_CHECKSUM}
+ * @param sealedChecksum its CRC-32C according to a seal, or {@link MarkerIdentity#NO_CHECKSUM}
  */
 record SourcePart(InputFile file, List<WorkerState> holders, long sealedChecksum) {
   private static final String VERSION_SEPARATOR = ",";
