@@ -130,6 +130,47 @@ class LogFormatTest {
         .containsExactly(List.of(1.0, 2.0), List.of(3.0, 4.0));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"status\":\"ok\",\"Status\":200,\"rtt\":5,\"RTT\":6",
+        "\"Status\":{},\"STATUS\":1,\"status\":\"ok\",\"RTT\":[],\"rtt\":5"
+      })
+  void prefersTheRequestedSpellingOfALateMember(String members) {
+    String lines =
+        "{\"src\":1,\"dst\":2,\"rtt\":1,\"status\":\"ok\"}\n".repeat(300)
+            + "{\"src\":3,\"dst\":4,%s}\n".formatted(members);
+
+    assertThat(
+            createEdges(lines)
+                .setOption("columns", "src,dst,rtt")
+                .addConditions("status = ok")
+                .readRows())
+        .hasSize(301)
+        .endsWith(List.of(3L, 4L, 5.0));
+    createEdges(lines)
+        .setOption("columns", "src,dst")
+        .addConditions("Status = ok")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "line 301", "occurs twice");
+  }
+
+  @Test
+  void skipsAnObjectAsInvalidUnlessItWrapsANumber() {
+    String line = "{\"src\":1,\"dst\":2,\"rtt\":%s}\n";
+    String valid = line.formatted("1.5");
+
+    assertThat(
+            createEdges(valid + line.formatted("{\"error\":\"timeout\"}"))
+                .setOption("columns", "src,dst,rtt")
+                .skipInvalidRows(_ -> {})
+                .readRows())
+        .isEqualTo(createEdges(valid + line.formatted("null")).skipInvalidRows(_ -> {}).readRows());
+    createEdges(valid + line.formatted("{\"$numberLong\":\"4\"}"))
+        .setOption("columns", "src,dst,rtt")
+        .skipInvalidRows(_ -> {})
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "line 2", "is an object");
+  }
+
   @Test
   void selectsAMemberThatAShortFirstPartOmits() {
     assertThat(

@@ -244,6 +244,75 @@ class RejectedRowTest {
         .assertRefused(ErrorCode.INPUT_MALFORMED, "line 301", "a second header");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"x < 100,x > 0,y < 100", "y < 100,x < 100,x > 0", "x < 100,y < 100,x > 0"})
+  void refusesAValueOnlyIfNoConditionRejectsItsRow(String conditions, @TempDir Path directory)
+      throws Exception {
+    for (String lastValue : List.of("250", "7")) {
+      List<List<String>> rows =
+          List.of(
+              List.of("5%", "250"),
+              List.of("12", "12"),
+              List.of("250", "true"),
+              List.of("9%", lastValue));
+      StringBuilder csv = new StringBuilder("src,dst,x,y\n");
+      StringBuilder json = new StringBuilder();
+      List<String> tuples = new ArrayList<>();
+      MemoryInput directories = createEdges();
+      MemoryInput constantParts = createEdges();
+      for (List<String> row : rows) {
+        Object[] values = {rows.indexOf(row), row.getFirst(), row.getLast()};
+        csv.append("%d,9,%s,%s\n".formatted(values));
+        json.append("{\"src\":%d,\"dst\":9,\"x\":\"%s\",\"y\":\"%s\"}\n".formatted(values));
+        tuples.add("(%d, 9, '%s', '%s')".formatted(values));
+        directories.addPart(
+            "/x=%2$s/y=%3$s/%1$d.csv".formatted(values), "src,dst\n%d,9\n".formatted(values[0]));
+        constantParts.addPart(
+            "part-" + values[0], exportTuples(directory, List.of(tuples.getLast())));
+      }
+      for (MemoryInput input :
+          List.of(
+              createEdges(csv.toString()),
+              createEdges(json.toString()),
+              new MemoryInput(InputShape.EDGES, exportTuples(directory, tuples)),
+              constantParts,
+              directories)) {
+        input.setOption("columns", "src,dst").addConditions(conditions.split(","));
+        if (lastValue.equals("250")) {
+          assertThat(input.readRows()).containsExactly(List.of(1L, 9L));
+        } else {
+          input.assertRefused(ErrorCode.INVALID_PARAMETER, "cannot be compared", "9%");
+        }
+      }
+    }
+  }
+
+  private static byte[] exportTuples(Path directory, List<String> tuples) throws Exception {
+    return DuckDb.exportParquet(
+        directory, "FROM (VALUES %s) t(src, dst, x, y)".formatted(String.join(",", tuples)), "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"error\":\"timeout\"}", "[1]", "1,\"rtt\":2"})
+  void ignoresAJsonMemberWithoutASingleValueInARejectedRow(String value) {
+    String line = "{\"src\":1,\"dst\":2,\"rtt\":%s,\"status\":\"%s\"}\n";
+    String lines = line.formatted(value, "failed") + line.formatted("1.5", "ok");
+
+    for (String condition : List.of("src > 0", "rtt > 0")) {
+      assertThat(
+              createEdges(lines)
+                  .setOption("columns", "src,dst,rtt")
+                  .addConditions(condition, "status = ok")
+                  .readRows())
+          .containsExactly(List.of(1L, 2L, 1.5));
+      createEdges(line.formatted("1.5", "ok").repeat(300) + lines)
+          .setOption("columns", "src,dst,rtt")
+          .addConditions(condition)
+          .assertRefused(ErrorCode.INPUT_MALFORMED, "line 301", "must be one number or string");
+    }
+  }
+
   @Test
   void appliesNoLaterConditionToARejectedParquetRow(@TempDir Path directory) throws Exception {
     String query =

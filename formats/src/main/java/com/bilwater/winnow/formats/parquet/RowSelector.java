@@ -1,5 +1,7 @@
 package com.bilwater.winnow.formats.parquet;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.formats.schema.ValuePredicate;
@@ -83,6 +85,7 @@ final class RowSelector {
             conflict,
             group,
             workspace,
+            false,
             (_, matches) -> {
               if (matches) {
                 throw InputErrors.createAmbiguous(
@@ -103,9 +106,7 @@ final class RowSelector {
     mask =
         workspace.asSlice(0, Math.ceilDiv(group.rowCount(), Long.SIZE) * Long.BYTES).fill((byte) 0);
     MemorySegment remainder = workspace.asSlice(mask.byteSize());
-    for (FieldTest test : tests) {
-      testValues(test, group, remainder, this::markRow);
-    }
+    markRejectedRows(group, remainder);
     for (long row = 0; row < group.rowCount(); row++) {
       if (!isRejected(row)) {
         return Optional.of(remainder);
@@ -114,14 +115,38 @@ final class RowSelector {
     return Optional.empty();
   }
 
+  /** Refuses a value that cannot be compared only if no other condition rejects its row. */
+  private void markRejectedRows(ParquetFooter.RowGroupMetadata group, MemorySegment workspace) {
+    List<FieldTest> deferredTests = new ArrayList<>();
+    for (FieldTest test : tests) {
+      try {
+        testValues(test, group, workspace, false, this::markRow);
+      } catch (WinnowException e) {
+        if (e.getCode() != ErrorCode.INVALID_PARAMETER) {
+          throw e;
+        }
+        deferredTests.add(test);
+      }
+    }
+    // The first of them marks its rows before the others are strict.
+    deferredTests.stream()
+        .skip(1)
+        .forEach(test -> testValues(test, group, workspace, true, this::markRow));
+    deferredTests.forEach(test -> testValues(test, group, workspace, false, this::markRow));
+  }
+
   private void testValues(
       FieldTest test,
       ParquetFooter.RowGroupMetadata group,
       MemorySegment workspace,
+      boolean ignoresMismatches,
       MatchConsumer consumer) {
     SelectedChunk chunk = SelectedChunk.selectLeaf(file, columns, test.source.field(), group);
     chunk.readValues(
-        split, group.rowCount(), new Tester(chunk, test.predicate, consumer), workspace);
+        split,
+        group.rowCount(),
+        new Tester(chunk, test.predicate, ignoresMismatches, consumer),
+        workspace);
   }
 
   /** Returns whether a condition that has been tested rejects {@code row} of the current group. */
@@ -143,9 +168,15 @@ final class RowSelector {
     private final ParquetColumn column;
     private final ValuePredicate predicate;
     private final ValueConverter formatter;
+    private final boolean ignoresMismatches;
     private final MatchConsumer consumer;
 
-    Tester(SelectedChunk chunk, ValuePredicate predicate, MatchConsumer consumer) {
+    Tester(
+        SelectedChunk chunk,
+        ValuePredicate predicate,
+        boolean ignoresMismatches,
+        MatchConsumer consumer) {
+      this.ignoresMismatches = ignoresMismatches;
       this.consumer = consumer;
       column = chunk.column();
       this.predicate = predicate;
@@ -200,9 +231,20 @@ final class RowSelector {
       } else if (column.isDecimal() || column.isUuid()) {
         consumer.acceptRow(row, predicate.matchesText(formatter.formatBinary(bytes, length)));
       } else {
-        consumer.acceptRow(row, predicate.matchesText(bytes, 0, length));
+        consumer.acceptRow(row, matchesText(bytes, length));
       }
       return true;
+    }
+
+    private boolean matchesText(byte[] bytes, int length) {
+      try {
+        return predicate.matchesText(bytes, 0, length);
+      } catch (WinnowException e) {
+        if (ignoresMismatches) {
+          return true;
+        }
+        throw e;
+      }
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,12 +99,30 @@ public record RowSelection(
    */
   private static boolean matchesPath(
       String location, List<RowCondition> conditions, NullMarkers nullMarkers) {
-    return conditions.stream()
-        .allMatch(
-            condition ->
-                findPartitionValue(location, condition)
-                    .map(value -> matchesPartition(value, condition, nullMarkers))
-                    .orElse(true));
+    return matchesAll(
+        conditions,
+        condition ->
+            findPartitionValue(location, condition)
+                .map(value -> matchesPartition(value, condition, nullMarkers))
+                .orElse(true));
+  }
+
+  /** Returns whether all {@code tests} match. One may refuse its value only if no other fails. */
+  public static <T> boolean matchesAll(List<T> tests, Predicate<T> matcher) {
+    WinnowException mismatch = null;
+    for (T test : tests) {
+      try {
+        if (!matcher.test(test)) {
+          return false;
+        }
+      } catch (WinnowException e) {
+        mismatch = Objects.requireNonNullElse(mismatch, e);
+      }
+    }
+    if (mismatch != null) {
+      throw mismatch;
+    }
+    return true;
   }
 
   private static boolean matchesPartition(
@@ -152,6 +171,7 @@ public record RowSelection(
    */
   public Optional<List<FieldCondition>> bindConditions(String location, List<String> fieldNames) {
     List<FieldCondition> bound = new ArrayList<>();
+    List<RowCondition> pathConditions = new ArrayList<>();
     boolean matches = true;
     for (RowCondition condition : conditions) {
       int field = findField(location, fieldNames, condition);
@@ -165,9 +185,7 @@ public record RowSelection(
       } else if (table != null && table.describesPartitions()) {
         matches &= isTestedPartition(table, location, condition);
       } else if (findPartitionValue(location, condition).isPresent()) {
-        matches &=
-            matchesPath(
-                location, List.of(condition), table == null ? nullMarkers : NullMarkers.TEXT);
+        pathConditions.add(condition);
       } else if (table != null) {
         matches = false;
       } else {
@@ -178,7 +196,10 @@ public record RowSelection(
                 .toList());
       }
     }
-    return matches ? Optional.of(bound) : Optional.empty();
+    return matches
+            && matchesPath(location, pathConditions, table == null ? nullMarkers : NullMarkers.TEXT)
+        ? Optional.of(bound)
+        : Optional.empty();
   }
 
   /** Returns whether the listing of {@code table} has selected its files by {@code condition}. */

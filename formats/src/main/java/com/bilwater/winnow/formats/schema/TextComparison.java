@@ -122,7 +122,12 @@ final class TextComparison {
   /** Returns false only if no value from {@code min} to {@code max}, in byte order, matches. */
   boolean mayMatchBounds(byte[] min, byte[] max) {
     if (Arrays.equals(min, max)) {
-      return matchesValue(min, 0, min.length);
+      try {
+        return matchesValue(min, 0, min.length);
+      } catch (WinnowException _) {
+        // Another condition may reject every row.
+        return true;
+      }
     }
     return (!condition.declaredText() && (resemblesNumber || isNumberedWord || truth != null))
         || condition

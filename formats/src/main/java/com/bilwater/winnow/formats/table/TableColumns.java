@@ -97,16 +97,16 @@ final class TableColumns {
 
   /** Returns whether the known partition values of a file meet the conditions on their columns. */
   boolean matchesPartition(Map<String, String> valuesByName) {
-    return tests.stream()
-        .allMatch(
-            test -> {
-              String value = valuesByName.get(test.name());
-              if (value != null && getType(test.name()).equals("binary")) {
-                throw InputErrors.createInvalidParameter(
-                    test.condition().formatOption() + " cannot be applied to a binary partition");
-              }
-              return value == null || test.predicate().matchesText(value);
-            });
+    return RowSelection.matchesAll(
+        tests,
+        test -> {
+          String value = valuesByName.get(test.name());
+          if (value != null && getType(test.name()).equals("binary")) {
+            throw InputErrors.createInvalidParameter(
+                test.condition().formatOption() + " cannot be applied to a binary partition");
+          }
+          return value == null || test.predicate().matchesText(value);
+        });
   }
 
   /** Records the known partition values of a selected file. */

@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the objects of a range of JSON Lines into batches. An absent member is a missing value. */
 final class JsonLinesScanner {
+  private static final String OBJECT_PROBLEM = "is an object";
+
+  /** Starts the member of a number in MongoDB's notation, which is no invalid value. */
+  private static final String WRAPPED_NUMBER = "\"$number";
+
   private final RowParser parsers;
   private final RecordBatch batch;
   private final RecordWriter writer;
@@ -36,7 +41,14 @@ final class JsonLinesScanner {
   /** Set if a member that the sample lacks may be a weight or a further coordinate. */
   private final @Nullable Set<String> expectedKeys;
 
-  // The fields of the current line. An offset is -1 until its field occurs.
+  /** By field, the spelling that prevails if an object has several, or null to refuse those. */
+  private final @Nullable String[] exactNames;
+
+  private final boolean skipsInvalidRows;
+
+  // The fields of the current line. A path is null until its field occurs.
+  private final @Nullable String[] paths;
+  private final @Nullable String[] problems;
   private final int[] startOffsets;
   private final int[] endOffsets;
   private byte[] values = new byte[256];
@@ -56,12 +68,21 @@ final class JsonLinesScanner {
     this.parsers = parsers;
     this.batch = batch;
     this.writer = writer;
+    skipsInvalidRows = schema.skipsInvalidRows() && schema.side() == null;
+    exactNames = new String[fieldNames.size()];
+    paths = new String[fieldNames.size()];
+    problems = new String[fieldNames.size()];
     startOffsets = new int[fieldNames.size()];
     endOffsets = new int[fieldNames.size()];
     RowFilter filter = parsers.getFilter();
     for (int field = 0; field < fieldNames.size(); field++) {
-      if (parsers.getFieldParser(field) != null || (filter != null && filter.readsField(field))) {
-        fieldsByKey.put(keys.getKey(fieldNames.get(field)), field);
+      String name = fieldNames.get(field);
+      boolean stored = parsers.getFieldParser(field) != null;
+      List<String> testedNames = filter == null ? List.of() : filter.listColumnNames(field);
+      if (stored || !testedNames.isEmpty()) {
+        fieldsByKey.put(keys.getKey(name), field);
+        boolean named = !(stored && selection.evidence().columnsInferred());
+        exactNames[field] = named && testedNames.stream().allMatch(name::equals) ? name : null;
       }
     }
   }
@@ -76,13 +97,12 @@ final class JsonLinesScanner {
       if (line.isBlank()) {
         continue;
       }
-      Arrays.fill(startOffsets, -1);
-      Arrays.fill(endOffsets, -1);
+      Arrays.fill(paths, null);
+      Arrays.fill(problems, null);
       valueBytes = 0;
-      JsonLines.visitFields(line, this::isRequired, this::addField, this::checkObject);
-      if (filter == null
-          || filter.acceptRow(values, field -> startOffsets[field], field -> endOffsets[field])) {
-        storeRow();
+      JsonLines.visitFields(line, this::isRequired, this::addField, this::addObject);
+      if (filter == null || filter.acceptRow(values, this::getStartOffset, this::getEndOffset)) {
+        storeRow(line);
         recordCount++;
         stringBytes += Math.min(valueBytes, InputLimits.MAX_ID_BYTES);
         if (batch.getRowCount() == batch.getCapacity()
@@ -121,23 +141,51 @@ final class JsonLinesScanner {
     return fieldsByKey.containsKey(key);
   }
 
-  private void checkObject(String path) {
-    if (fieldsByKey.containsKey(keys.getKey(path))) {
-      throw createMemberError(path, "is an object");
+  private void addObject(String path) {
+    Integer field = fieldsByKey.get(keys.getKey(path));
+    if (field != null) {
+      addMember(field, path, OBJECT_PROBLEM);
     }
   }
 
-  private static LineException createMemberError(String path, String problem) {
-    return new LineException(
-        "the member %s %s, but must be one number or string"
-            .formatted(InputErrors.quoteText(path), problem));
+  /** Records that {@code field} occurs, and returns whether this member is now its value. */
+  private boolean addMember(int field, String path, @Nullable String problem) {
+    String earlierPath = paths[field];
+    if (earlierPath != null) {
+      boolean exact = path.equals(exactNames[field]);
+      if (exact == earlierPath.equals(exactNames[field])) {
+        paths[field] = path;
+        problems[field] = "occurs twice, in any letter case";
+        return false;
+      }
+      if (!exact) {
+        return false;
+      }
+    }
+    paths[field] = path;
+    problems[field] = problem;
+    return problem == null;
+  }
+
+  /** Refuses a field that has no single value, so that only the rows that need it are refused. */
+  private int getStartOffset(int field) {
+    String path = paths[field];
+    if (path != null && problems[field] != null) {
+      throw new LineException(
+          "the member %s %s, but must be one number or string"
+              .formatted(InputErrors.quoteText(path), problems[field]));
+    }
+    return path == null ? 0 : startOffsets[field];
+  }
+
+  private int getEndOffset(int field) {
+    return paths[field] == null ? 0 : endOffsets[field];
   }
 
   private void addField(String path, String text) {
     int field = Objects.requireNonNull(fieldsByKey.get(keys.getKey(path)));
-    if (startOffsets[field] >= 0 || text.equals(JsonLines.ARRAY)) {
-      throw createMemberError(
-          path, startOffsets[field] >= 0 ? "occurs twice, in any letter case" : "is an array");
+    if (!addMember(field, path, text.equals(JsonLines.ARRAY) ? "is an array" : null)) {
+      return;
     }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     if (values.length < valueBytes + bytes.length) {
@@ -149,12 +197,17 @@ final class JsonLinesScanner {
     endOffsets[field] = valueBytes;
   }
 
-  private void storeRow() {
+  private void storeRow(String line) {
     int row = batch.getRowCount();
     for (int field : fieldsByKey.values()) {
       FieldParser parser = parsers.getFieldParser(field);
-      int start = Math.max(0, startOffsets[field]);
-      int end = Math.max(0, endOffsets[field]);
+      if (skipsInvalidRows
+          && OBJECT_PROBLEM.equals(problems[field])
+          && !line.contains(WRAPPED_NUMBER)) {
+        paths[field] = null;
+      }
+      int start = getStartOffset(field);
+      int end = getEndOffset(field);
       if (parser != null
           && !parser.storeValue(values, start, end, batch, row)
           && !parser.skipValue(values, start, end, batch, row)) {

@@ -11,11 +11,10 @@ import com.bilwater.winnow.stores.source.InputErrors;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,18 +25,17 @@ import org.jspecify.annotations.Nullable;
 public final class RowFilter {
   private final boolean matchesPath;
   private final boolean legacyRules;
-  private final int[] fields;
-  private final ValuePredicate[] predicates;
+  private final List<FieldTest> tests = new ArrayList<>();
   private final NullMarkers nullMarkers;
   private final TextDialect dialect;
 
   /** The conditions that a spelling of null may pass as a word. */
   private final RowSelection.FieldCondition[] wordConditions;
 
-  private final List<Conflict> conflicts = new ArrayList<>();
+  private final List<FieldTest> conflicts = new ArrayList<>();
   private long rejectedCount;
 
-  private record Conflict(RowSelection.FieldCondition source, ValuePredicate predicate) {}
+  private record FieldTest(RowSelection.FieldCondition source, ValuePredicate predicate) {}
 
   private RowFilter(
       Optional<List<RowSelection.FieldCondition>> bound,
@@ -48,22 +46,20 @@ public final class RowFilter {
     matchesPath = bound.isPresent();
     List<RowSelection.FieldCondition> conditions = bound.orElse(List.of());
     legacyRules = conditions.stream().anyMatch(entry -> entry.condition().hasLegacyRules());
-    fields = conditions.stream().mapToInt(RowSelection.FieldCondition::field).toArray();
-    predicates =
-        conditions.stream()
-            .map(entry -> new ValuePredicate(entry.condition(), dialect.getDecimalPoint()))
-            .toArray(ValuePredicate[]::new);
-    wordConditions =
-        IntStream.range(0, fields.length)
-            .filter(index -> predicates[index].matchesUnnamedWords())
-            .mapToObj(conditions::get)
-            .toArray(RowSelection.FieldCondition[]::new);
     for (RowSelection.FieldCondition entry : conditions) {
+      tests.add(
+          new FieldTest(entry, new ValuePredicate(entry.condition(), dialect.getDecimalPoint())));
       RowCondition conflict = entry.conflict();
       if (conflict != null) {
-        conflicts.add(new Conflict(entry, new ValuePredicate(conflict, dialect.getDecimalPoint())));
+        conflicts.add(
+            new FieldTest(entry, new ValuePredicate(conflict, dialect.getDecimalPoint())));
       }
     }
+    wordConditions =
+        tests.stream()
+            .filter(test -> test.predicate().matchesUnnamedWords())
+            .map(FieldTest::source)
+            .toArray(RowSelection.FieldCondition[]::new);
   }
 
   /** Returns null if every row of the file at {@code location} matches. */
@@ -71,7 +67,7 @@ public final class RowFilter {
       String location, RowSelection rows, List<String> fieldNames, TextDialect dialect) {
     RowFilter filter =
         new RowFilter(rows.bindConditions(location, fieldNames), rows.nullMarkers(), dialect);
-    return filter.matchesPath && filter.fields.length == 0 ? null : filter;
+    return filter.matchesPath && filter.tests.isEmpty() ? null : filter;
   }
 
   /**
@@ -116,7 +112,7 @@ public final class RowFilter {
   /** Tests a row whose fields are in {@code values}, and counts it if it is rejected. */
   boolean acceptRow(byte[] values, IntUnaryOperator startOffsets, IntUnaryOperator endOffsets) {
     for (int index = 0; index < conflicts.size(); index++) {
-      Conflict conflict = conflicts.get(index);
+      FieldTest conflict = conflicts.get(index);
       int field = conflict.source().field();
       if (conflict
           .predicate()
@@ -124,15 +120,38 @@ public final class RowFilter {
         throw new LineException(ErrorCode.INPUT_AMBIGUOUS, conflict.source().describeConflict());
       }
     }
-    boolean matches = matchesPath;
-    for (int index = 0; matches && index < fields.length; index++) {
-      matches =
-          predicates[index].matchesText(
-              values, startOffsets.applyAsInt(fields[index]), endOffsets.applyAsInt(fields[index]));
-    }
-    matches = matches && !hasNullWord(values, startOffsets, endOffsets);
+    boolean matches = matchesPath && matchesConditions(values, startOffsets, endOffsets);
     rejectedCount += matches ? 0 : 1;
     return matches;
+  }
+
+  /** Refuses a value that cannot be compared only if no other condition rejects its row. */
+  private boolean matchesConditions(
+      byte[] values, IntUnaryOperator startOffsets, IntUnaryOperator endOffsets) {
+    RuntimeException mismatch = null;
+    for (int index = 0; index < tests.size(); index++) {
+      FieldTest test = tests.get(index);
+      int field = test.source().field();
+      try {
+        if (!test.predicate()
+            .matchesText(values, startOffsets.applyAsInt(field), endOffsets.applyAsInt(field))) {
+          if (mismatch != null) {
+            // Tested first, this condition spares similar rows the exception.
+            tests.addFirst(tests.remove(index));
+          }
+          return false;
+        }
+      } catch (LineException | WinnowException e) {
+        mismatch = Objects.requireNonNullElse(mismatch, e);
+      }
+    }
+    if (hasNullWord(values, startOffsets, endOffsets)) {
+      return false;
+    }
+    if (mismatch != null) {
+      throw mismatch;
+    }
+    return true;
   }
 
   /** Refuses an ambiguous marker only if its reading decides whether the row is selected. */
@@ -169,8 +188,13 @@ public final class RowFilter {
     return legacyRules;
   }
 
-  boolean readsField(int field) {
-    return Arrays.stream(fields).anyMatch(other -> other == field);
+  /** Returns the names by which the conditions refer to {@code field}. */
+  List<String> listColumnNames(int field) {
+    return tests.stream()
+        .map(FieldTest::source)
+        .filter(entry -> entry.field() == field)
+        .map(entry -> entry.condition().column())
+        .toList();
   }
 
   long getRejectedCount() {
