@@ -31,7 +31,7 @@ twice the space outside the emptiest machine. That made a capacity of 0 common w
 109004): a request was clamped to the capacity, then found to be covered by the job's reservation of 0, and granted without a look at other jobs.
 
 Not built: moving retained results, or one job's blocks for another job. Both need the leader to start drivers for the purpose.
-docs/guarantees.md states what remains.
+An accepted job [waits for the space](bugs/admission/bug-1362-full-disks-fail-accepted-job.md) instead. docs/guarantees.md states what remains.
 
 ## A deleted replica
 

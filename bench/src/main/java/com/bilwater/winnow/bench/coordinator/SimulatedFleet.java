@@ -111,6 +111,7 @@ final class SimulatedFleet implements AutoCloseable {
                           0,
                           null,
                           null,
+                          0,
                           0))
               .toList();
       var usage = new MembershipMessage.WorkerUsage(0, 0, 200L << 20, 1L << 30, 1L << 39, 0, "", 0);

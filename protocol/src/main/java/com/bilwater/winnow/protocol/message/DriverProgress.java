@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param replicaReport null until the driver knows the blocks that the job cannot recompute
  * @param shortage what the job has been lacking, if anything
  * @param minHostTaskMemoryBytes unless 0, the driver waits to be moved to a worker with that much
+ * @param expiredDiskWaitMillis unless 0, the wait timeout, for which full disks have failed the
+ *     writes of the accepted job
  */
 public record DriverProgress(
     JobLease lease,
@@ -26,7 +28,8 @@ public record DriverProgress(
     long inputBytes,
     @Nullable ReplicaReport replicaReport,
     @Nullable Shortage shortage,
-    long minHostTaskMemoryBytes) {
+    long minHostTaskMemoryBytes,
+    long expiredDiskWaitMillis) {
   /** Returns the progress of a driver that has not reported any. */
   public static DriverProgress createInitial(JobAssignment assignment) {
     return new DriverProgress(
@@ -41,6 +44,7 @@ public record DriverProgress(
         0,
         null,
         null,
+        0,
         0);
   }
 

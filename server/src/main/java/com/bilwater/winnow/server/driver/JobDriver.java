@@ -162,15 +162,15 @@ public final class JobDriver {
             job.context.getInputBytes(),
             areReferencesKnown() ? job.storage.reporter.getReport() : null,
             findShortage(),
-            phase == null ? 0 : phase.getMinHostTaskMemoryBytes()));
+            phase == null ? 0 : phase.getMinHostTaskMemoryBytes(),
+            job.context.isDiskWaitExpired() ? job.context.settings.waitTimeoutMillis() : 0));
   }
 
   private DriverProgress.@Nullable Shortage findShortage() {
     if (job.context.getWaitMillis() > job.context.settings.waitTimeoutMillis() * 3 / 4) {
       return DriverProgress.Shortage.PROLONGED;
     }
-    return job.context.hasWaitedFor(ErrorCode.INPUT_LOST, SHORTAGE_DELAY_MILLIS)
-            || job.context.hasWaitedFor(ErrorCode.RESULT_LOST, SHORTAGE_DELAY_MILLIS)
+    return job.context.hasWaitedForLostBlock(SHORTAGE_DELAY_MILLIS)
         ? DriverProgress.Shortage.BLOCK
         : null;
   }

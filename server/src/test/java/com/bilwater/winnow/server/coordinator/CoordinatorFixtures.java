@@ -97,7 +97,19 @@ public final class CoordinatorFixtures {
             .map(
                 lease ->
                     new DriverProgress(
-                        lease, "working", 1, 2, null, false, 0, JobCounters.ZERO, 0, null, null, 0))
+                        lease,
+                        "working",
+                        1,
+                        2,
+                        null,
+                        false,
+                        0,
+                        JobCounters.ZERO,
+                        0,
+                        null,
+                        null,
+                        0,
+                        0))
             .toList();
     return new MembershipMessage.Heartbeat(
         worker.id(),

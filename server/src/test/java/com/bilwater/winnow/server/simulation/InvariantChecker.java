@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.simulation;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.protocol.api.JobState;
@@ -102,6 +103,11 @@ final class InvariantChecker {
           addEssentialBlock(
               "Repair", job.blocks.get(replicas.block().blockId()), replicas.workerIds().size());
         }
+      }
+      if (record instanceof CatalogRecord.EndJob(long jobId, Reason reason)
+          && reason.code() == ErrorCode.INSUFFICIENT_DISK
+          && cluster.getJob(jobId).diskFailureAllowed) {
+        cluster.getJob(jobId).essentialBlocks.clear();
       }
       if (record instanceof CatalogRecord.MarkWorkerDown
           || record instanceof CatalogRecord.SetWorkerMode) {

@@ -93,7 +93,7 @@ class ResultSpaceTest extends ScriptedScenario {
     disks.forEach(disk -> disk.capacityBytes = resultBytes);
     loop.runUntil(() -> getEntry().isFinished(), 3 * HostedDriver.SETTINGS.waitTimeoutMillis());
 
-    assertThat(getEntry().getReason()).isNull();
+    assertThat(getEntry().getState()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test

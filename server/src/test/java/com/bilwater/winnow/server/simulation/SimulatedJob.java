@@ -33,6 +33,9 @@ final class SimulatedJob {
   /** The reasons with which the scenario allows the job to be refused. */
   final Set<ErrorCode> allowedRefusals = new HashSet<>();
 
+  /** Whether the scenario keeps the disks full until the leader fails an accepted job. */
+  boolean diskFailureAllowed;
+
   @Nullable UploadOffer offer;
 
   /** A location that no worker finds. All others list the files of {@link #input}. */

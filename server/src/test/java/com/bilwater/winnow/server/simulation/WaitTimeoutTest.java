@@ -88,6 +88,29 @@ class WaitTimeoutTest extends ScriptedScenario {
   }
 
   @Test
+  void repairsOfOtherBlocksDoNotRestartTheTimeout() {
+    startCluster(3, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 2000);
+    submitJob(SHAPE, 6_000_000, 1);
+    waitForAcceptance();
+    loseInputBlock();
+    waitUntil("the job waits", () -> getWaitSubject().contains("input block"));
+    String address =
+        cluster.addresses.stream()
+            .filter(candidate -> !candidate.equals(getDriverHost().address))
+            .findFirst()
+            .orElseThrow();
+    for (int count = 0; count < 4; count++) {
+      loop.advanceTime(WAIT_TIMEOUT_MILLIS / 3);
+      SimulatedWorker worker = cluster.getWorker(address);
+      faults.destroyWorker(worker);
+      cluster.restartWorker(worker);
+    }
+
+    assertJobEndsWithin(1, ErrorCode.INPUT_LOST);
+  }
+
+  @Test
   void stopsReloadingASourceThatKeepsChanging() {
     startAcceptedJob(SimulatedInput.Location.SHARED, 1);
     job.input.afterAcceptance = SimulatedInput.AfterAcceptance.OVERWRITE;

@@ -379,7 +379,7 @@ public final class DriverSupervisor {
         .computeIfAbsent(lease, _ -> new DriverState());
   }
 
-  private static boolean isActive(JobEntry job) {
+  static boolean isActive(JobEntry job) {
     return !job.isFinished() && !job.isWaitingForInput();
   }
 

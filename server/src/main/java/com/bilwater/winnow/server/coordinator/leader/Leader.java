@@ -18,6 +18,7 @@ import com.bilwater.winnow.server.coordinator.fleet.FailureDetector;
 import com.bilwater.winnow.server.coordinator.fleet.IdentityGuard;
 import com.bilwater.winnow.server.coordinator.fleet.WitnessQuorum;
 import com.bilwater.winnow.server.coordinator.jobs.CrashCounter;
+import com.bilwater.winnow.server.coordinator.jobs.DiskDeadlockResolver;
 import com.bilwater.winnow.server.coordinator.jobs.DriverPlacement;
 import com.bilwater.winnow.server.coordinator.jobs.DriverSupervisor;
 import com.bilwater.winnow.server.coordinator.jobs.ExportCleaner;
@@ -58,6 +59,7 @@ public final class Leader {
   private final RepairSupervisor repairs;
   private final JobExpiry expiry;
   private final CrashCounter crashes;
+  private final DiskDeadlockResolver diskDeadlocks;
   private final InputMonitor inputs;
   private final ExportCleaner exportCleaner;
   private final WorkerRequestHandler requestHandler;
@@ -88,6 +90,7 @@ public final class Leader {
     submitter = new JobSubmitter(catalog, algorithms, budget, placement, supervisor);
     repairs = new RepairSupervisor(catalog, environment, appender, supervisor, detector);
     expiry = new JobExpiry(catalog, appender, supervisor, detector);
+    diskDeadlocks = new DiskDeadlockResolver(catalog, appender, supervisor);
     crashes = new CrashCounter(catalog, appender);
     inputs = new InputMonitor(catalog, environment, appender);
     exportCleaner = new ExportCleaner(catalog, environment, appender);
@@ -118,6 +121,7 @@ public final class Leader {
     repairs.checkResults(supervisor.getActiveJobCount() > 0);
     if (catalog.isInitialized()) {
       expiry.checkJobs();
+      diskDeadlocks.checkJobs();
     }
   }
 

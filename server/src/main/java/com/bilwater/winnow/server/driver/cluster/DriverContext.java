@@ -72,6 +72,7 @@ public final class DriverContext {
   private long inputBytes;
   private long lastSequence;
   private boolean advanceScheduled;
+  private boolean accepted;
   private boolean ending;
   private boolean inlineManifestsAllowed = true;
   private int algorithmVersion;
@@ -98,6 +99,7 @@ public final class DriverContext {
     this.settings = settings;
     this.advanceAction = advanceAction;
     lease = assignment.lease();
+    accepted = !assignment.manifests().isEmpty() || assignment.export() != null;
     loggedListings = new HashMap<>(assignment.listingsByLocation());
     algorithmVersion = assignment.algorithmVersion();
     originMillis = environment.getTimeMillis();
@@ -106,6 +108,14 @@ public final class DriverContext {
     taskCount = assignment.counters().taskCount();
     adoptedTaskCount = assignment.counters().adoptedTaskCount();
     peakHeldRecords = assignment.counters().peakHeldRecords();
+  }
+
+  public void markAccepted() {
+    accepted = true;
+  }
+
+  public boolean isAccepted() {
+    return accepted;
   }
 
   /** Returns the time since the driver was created. */
@@ -454,6 +464,12 @@ public final class DriverContext {
         || hasWaitedFor(ErrorCode.INSUFFICIENT_DISK, maxMillis);
   }
 
+  /** Like {@link #hasWaitedFor}, for a block that the job cannot recompute. */
+  public boolean hasWaitedForLostBlock(long maxMillis) {
+    return hasWaitedFor(ErrorCode.INPUT_LOST, maxMillis)
+        || hasWaitedFor(ErrorCode.RESULT_LOST, maxMillis);
+  }
+
   /** Records progress other than a copy, which may belong to an attempt that fails later. */
   public void recordProgress() {
     restartWaitTimeout();
@@ -493,6 +509,19 @@ public final class DriverContext {
   /** Returns for how long full disks have been failing writes without any progress of the job. */
   public long getDiskStallMillis() {
     return firstDiskFailureMillis < 0 ? 0 : diskStallMillis;
+  }
+
+  /**
+   * Returns whether full disks are failing the writes of an accepted job that has no result yet.
+   * Its source may be gone, so only the leader ends that wait, if it blocks all other jobs.
+   */
+  public boolean isDiskWaitUnlimited() {
+    return accepted && assignment.export() == null && hasRecentDiskFailure();
+  }
+
+  /** Returns whether that wait has lasted for the wait timeout. */
+  public boolean isDiskWaitExpired() {
+    return isDiskWaitUnlimited() && getDiskStallMillis() > settings.waitTimeoutMillis();
   }
 
   /** Returns what the job was waiting for within the last second. */

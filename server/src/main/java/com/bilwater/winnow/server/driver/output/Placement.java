@@ -68,7 +68,6 @@ public final class Placement {
   private boolean avoidingUnaccountedMachines;
   private boolean zonesRequiredForAll = true;
   private boolean zonesRequiredForDurable;
-  private boolean accepted;
 
   /** Whether the plan fits beside three input replicas, so that a lost third one is replaced. */
   boolean thirdReplicasAdmitted = true;
@@ -80,16 +79,15 @@ public final class Placement {
     this.workers = workers;
     this.unusableFiles = unusableFiles;
     zonesRequiredForDurable = context.assignment.export() == null;
-    accepted = !context.assignment.manifests().isEmpty() || !zonesRequiredForDurable;
   }
 
   /** Records that the log has accepted the job, so that a stall can end its wait for a zone. */
   public void markAccepted() {
-    accepted = true;
+    context.markAccepted();
   }
 
   public boolean isAccepted() {
-    return accepted;
+    return context.isAccepted();
   }
 
   public RecordCap getCap() {
@@ -316,7 +314,7 @@ public final class Placement {
           "lacks capacity, and no longer waits for recomputable blocks to reach a second zone");
     }
     if (zonesRequiredForDurable
-        && accepted
+        && isAccepted()
         && context.hasWaitedForCapacity(Timeouts.SINGLE_ZONE_MILLIS)) {
       zonesRequiredForDurable = false;
       context.logEvent("lacks capacity, and continues in one zone while no other has room");
@@ -602,7 +600,12 @@ public final class Placement {
         zonesRequiredForDurable && workers.getTopology().hasSeveralZones() ? " in two zones" : "";
     if (workers.getRing().stream()
         .anyMatch(worker -> now < worker.disk.getUnwritableUntilMillis())) {
-      context.reportWait(ErrorCode.INSUFFICIENT_DISK, "workers with free disk space" + zones);
+      String subject = "workers with free disk space" + zones;
+      if (context.isDiskWaitUnlimited()) {
+        context.reportOperatorWait(ErrorCode.INSUFFICIENT_DISK, subject);
+      } else {
+        context.reportWait(ErrorCode.INSUFFICIENT_DISK, subject);
+      }
     } else if (cap.storedRecords() < RecordCap.UNLIMITED.storedRecords()
         && unusableFiles.hasQuarantinedFiles()) {
       context.reportOperatorWait(

@@ -550,8 +550,8 @@ public final class Replicator {
           replica.worker.disk.recordWriteSuccess();
         }
         if (replica.state != Replica.State.DELETING) {
-          // Moves between full disks must not extend the wait timeout.
-          if (!isReplicated(block)) {
+          // Moves between full disks must not extend a wait, nor repairs that for a lost block.
+          if (!isReplicated(block) && !context.hasWaitedForLostBlock(0)) {
             context.restartWaitTimeout();
           }
           replica.state = Replica.State.PRESENT;

@@ -38,7 +38,9 @@ public final class RetryPolicy {
     boolean external = weight <= MAX_EXTERNAL_WEIGHT;
     task.inputTimeout = reason.code() == ErrorCode.INPUT_UNRESPONSIVE ? reason : null;
     task.externalFailure = external ? reason : null;
-    if (external) {
+    boolean diskWait =
+        reason.code() == ErrorCode.INSUFFICIENT_DISK && context.isDiskWaitUnlimited();
+    if (external && !diskWait) {
       updateFailingTime(attempt, runMillis, context.getWaitClockMillis());
     }
     task.addFailedWorker(worker);
@@ -48,9 +50,12 @@ public final class RetryPolicy {
     if (task.accessFailure != null) {
       return;
     }
-    task.failureWeight += external && context.isWaitClockPaused() ? 0 : weight;
     task.nextLaunchMillis =
         context.getTimeMillis() + getBackoffMillis(task.getFailedWorkers().size());
+    if (diskWait) {
+      return;
+    }
+    task.failureWeight += external && context.isWaitClockPaused() ? 0 : weight;
     boolean budgetExhausted = weight == 0 || task.failureWeight >= FAILURE_BUDGET;
     if ((budgetExhausted && (!external || task.failingMillis >= timeoutMillis))
         || (task.diskFailureCount >= MIN_DISK_FAILURES

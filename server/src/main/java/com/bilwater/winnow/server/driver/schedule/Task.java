@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A unit of work, its attempts, and the output of the one attempt that counts. */
 public abstract class Task {
+  /** Bounds the heap of a task that is retried on full disks without a timeout. */
+  private static final int MAX_FAILED_WORKERS = 1024;
+
   /** A listing or an inspection has no peers, and a mount may hang on one worker only. */
   private static final long MAX_METADATA_TASK_MILLIS = 2000;
 
@@ -316,13 +319,16 @@ public abstract class Task {
     rerunnable = false;
   }
 
-  /** Returns the worker of each failed attempt. */
+  /** Returns the worker of each of the latest failed attempts. */
   public final List<WorkerState> getFailedWorkers() {
     return failedWorkers;
   }
 
   final void addFailedWorker(WorkerState worker) {
-    failedWorkers = Stream.concat(failedWorkers.stream(), Stream.of(worker)).toList();
+    failedWorkers =
+        Stream.concat(failedWorkers.stream(), Stream.of(worker))
+            .skip(failedWorkers.size() < MAX_FAILED_WORKERS ? 0 : 1)
+            .toList();
   }
 
   /** Returns the blocks of its non-empty streams, in the order of their kinds. */
