@@ -35,8 +35,13 @@ public record DiskIdentity(
    * Returns a hash of the mount that has the normalized {@code realPath}, or 0 if it is unknown.
    */
   public long identifyMount(String realPath) {
-    Mount mount = mountsByPath == null ? null : mountsByPath.get(findDisk(realPath));
+    Mount mount = findMount(realPath);
     return mount == null ? 0 : Hashing.hashLong(mount.mountPoint.hashCode(), mount.birthMillis);
+  }
+
+  /** Returns the mount that has the normalized {@code realPath}, or null if it is unknown. */
+  public @Nullable Mount findMount(String realPath) {
+    return mountsByPath == null ? null : mountsByPath.get(findDisk(realPath));
   }
 
   /**
@@ -46,6 +51,11 @@ public record DiskIdentity(
    * @param aboveDataDirectory whether the data directory is at or below {@code mountPoint}
    */
   public record Mount(String mountPoint, long birthMillis, boolean aboveDataDirectory) {
+    /** Returns whether this mount is identified, and unaffected by a loss of the data directory. */
+    public boolean isSeparateDisk() {
+      return birthMillis != 0 && !aboveDataDirectory;
+    }
+
     /** Returns whether this mount covers a directory of {@code other}. */
     public boolean isBelow(Mount other) {
       return !mountPoint.equals(other.mountPoint)

@@ -19,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param oldestChangeMillisByDirectory the earliest inode change time of a part, by the hash of its
  *     directory. Directories beyond {@link #MAX_DIRECTORY_COUNT} share {@link #OTHER_DIRECTORIES}
  * @param listingMillis the worker's wall-clock time at the listing
+ * @param emptySeparateDisk whether there is no part, and the mount is a {@link
+ *     DiskIdentity.Mount#isSeparateDisk}
  */
 public record DiskParts(
     long mountId,
     long nameSum,
     long versionSum,
     Map<Long, Long> oldestChangeMillisByDirectory,
-    long listingMillis) {
+    long listingMillis,
+    boolean emptySeparateDisk) {
   private static final int MAX_DIRECTORY_COUNT = 8;
   private static final long OTHER_DIRECTORIES = 0;
 
@@ -42,11 +45,15 @@ public record DiskParts(
         Map.of(
             MarkerIdentity.hashText(location.substring(0, location.lastIndexOf('/') + 1)),
             changeMillis),
-        listingMillis);
+        listingMillis,
+        false);
   }
 
-  public static DiskParts createEmpty(long mountId, long listingMillis) {
-    return new DiskParts(mountId, 0, 0, Map.of(), listingMillis);
+  /** Describes the mount of {@code disks} that has the path {@code disk}, without parts. */
+  public static DiskParts createEmpty(DiskIdentity disks, String disk, long listingMillis) {
+    DiskIdentity.Mount mount = disks.findMount(disk);
+    boolean separate = mount != null && mount.isSeparateDisk();
+    return new DiskParts(disks.identifyMount(disk), 0, 0, Map.of(), listingMillis, separate);
   }
 
   /** Returns the innermost of {@code disks} at or above the normalized {@code path}, or "/". */
@@ -71,7 +78,7 @@ public record DiskParts(
                 millis,
                 Math::min));
     return new DiskParts(
-        mountId, nameSum + other.nameSum, versionSum + other.versionSum, times, listingMillis);
+        mountId, nameSum + other.nameSum, versionSum + other.versionSum, times, listingMillis, false);
   }
 
   public boolean isEmpty() {
@@ -90,7 +97,7 @@ public record DiskParts(
    */
   public boolean mayHaveExposedFiles(DiskParts lost, @Nullable DiskParts earlier) {
     DiskParts known =
-        earlier != null && earlier.mountId == mountId ? earlier : createEmpty(mountId, 0);
+        earlier != null && earlier.mountId == mountId ? earlier : new DiskParts(mountId, 0, 0, Map.of(), 0, false);
     if (mountId == lost.mountId || nameSum == known.nameSum) {
       return false;
     }

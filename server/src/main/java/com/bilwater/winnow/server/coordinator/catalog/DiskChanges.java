@@ -86,8 +86,7 @@ final class DiskChanges {
       Map<String, DiskIdentity.Mount> previous, Map<String, DiskIdentity.Mount> current) {
     return current.entrySet().stream()
         .filter(entry -> entry.getValue().equals(previous.get(entry.getKey())))
-        .filter(entry -> entry.getValue().birthMillis() != 0)
-        .filter(entry -> !entry.getValue().aboveDataDirectory())
+        .filter(entry -> entry.getValue().isSeparateDisk())
         .map(Map.Entry::getKey)
         .sorted()
         .toList();

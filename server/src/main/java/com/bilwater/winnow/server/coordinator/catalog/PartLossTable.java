@@ -63,7 +63,12 @@ public final class PartLossTable {
         listing.workerId(),
         startMillis,
         change ->
-            coversDisk(change, disk) && !(mounted && change.cause() == DiskChange.Cause.MOUNT));
+            coversDisk(change, disk)
+                && switch (change.cause()) {
+                  case MOUNT -> !mounted;
+                  case EMPTY_DIRECTORY -> !mounted || !current.emptySeparateDisk();
+                  case OLD_DIRECTORY -> true;
+                });
   }
 
   /**

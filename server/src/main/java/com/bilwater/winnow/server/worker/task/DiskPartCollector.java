@@ -52,7 +52,7 @@ final class DiskPartCollector {
 
   /** Reports the mount that has the path {@code disk}, even if it stores no part. */
   void addDisk(String disk) {
-    partsByDisk.putIfAbsent(disk, DiskParts.createEmpty(disks.identifyMount(disk), listingMillis));
+    partsByDisk.putIfAbsent(disk, DiskParts.createEmpty(disks, disk, listingMillis));
   }
 
   private Path resolveLinks(Path file) {

@@ -330,7 +330,7 @@ class DiskChangesTest {
   private boolean explainsParts(SourceIdentity.Listing recorded, String... currentPaths) {
     Map<String, DiskParts> disks = new HashMap<>(listParts(currentPaths).partsByDisk());
     for (String disk : recorded.partsByDisk().keySet()) {
-      disks.putIfAbsent(disk, DiskParts.createEmpty(getDisks().identifyMount(disk), incarnation));
+      disks.putIfAbsent(disk, DiskParts.createEmpty(getDisks(), disk, incarnation));
     }
     return catalog.getPartLosses().explainsMissingParts(recorded, 0, disks);
   }

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskInspectorTest {
@@ -42,6 +43,8 @@ class DiskInspectorTest {
   private Path directory;
   private DiskInspector inspector;
   private long incarnation;
+  private long directoryId = 1;
+  private long catalogVersion = 1;
 
   @BeforeEach
   void resolveDirectory(@TempDir Path temporaryDirectory) throws IOException {
@@ -229,6 +232,32 @@ class DiskInspectorTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"disks/part.csv, true", "disks/3/part.csv, false"})
+  void attributesNoPartOfAGroupedMountToAnEmptiedDataDirectory(String deleted, boolean expected)
+      throws IOException {
+    for (int index = 0; index <= DiskIdentity.MAX_MOUNT_COUNT; index++) {
+      Path disk = Files.createDirectories(directory.resolve("disks/" + index));
+      Files.writeString(disk.resolve("part.csv"), "1,2\n");
+      mountDisk("disks/" + index, "ext4");
+    }
+    Files.writeString(directory.resolve("disks/part.csv"), "1,2\n");
+    startWorker(directory);
+    Map<String, DiskParts> disks = digestDisks(Set.of());
+    var recorded =
+        new SourceIdentity.Listing(
+            "a", FileSetDigest.EMPTY, List.of(directory + "/disks"), List.of(), disks, "a");
+    directoryId++;
+    catalogVersion = 0;
+    startWorker(directory);
+
+    Files.delete(directory.resolve(deleted));
+
+    assertThat(
+            catalog.getPartLosses().explainsMissingParts(recorded, 0, digestDisks(disks.keySet())))
+        .isEqualTo(expected);
+  }
+
   private Map<String, DiskParts> digestDisks(Set<String> recordedDisks) {
     var request =
         new TaskMessage.DigestInput(
@@ -269,7 +298,7 @@ class DiskInspectorTest {
     var disks =
         new DiskIdentity(0, getMounts(), inspector.getSnapshot().identity().harmlessAdditions());
     var registration =
-        new MembershipMessage.RegisterWorker(info, "5", 1, 1, "/d", 0, 1, 1, 1, null, 0, disks);
+        new MembershipMessage.RegisterWorker(info, "5", 1, 1, "/d", 0, 1, catalogVersion, directoryId, null, 0, disks);
     assertThat(
             catalog.applyRecord(
                 new CatalogRecord.AddWorkers(List.of(registration)), new LogTime(0, 0)))
