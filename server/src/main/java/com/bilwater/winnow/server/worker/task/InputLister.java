@@ -241,10 +241,14 @@ final class InputLister {
     try {
       return tables.listFiles(request.location(), maxBytes);
     } catch (WinnowException failure) {
-      if (failure.getCode() != ErrorCode.INPUT_NOT_FOUND || request.recordedDisks().isEmpty()) {
-        throw failure;
+      boolean emptyTable =
+          failure.getCode() == ErrorCode.INPUT_INCOMPLETE && tables.getSnapshot() != null;
+      if (emptyTable
+          || (failure.getCode() == ErrorCode.INPUT_NOT_FOUND
+              && !request.recordedDisks().isEmpty())) {
+        return List.of();
       }
-      return List.of();
+      throw failure;
     }
   }
 
