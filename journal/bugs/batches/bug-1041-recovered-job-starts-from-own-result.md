@@ -12,4 +12,4 @@
 
 **Cost.** See [bug 1154](bug-1154-restore-refuses-waiting-job.md).
 
-**Limits.** A job that the backup lacks equals one that was never submitted. A pending replacement loses the request id when the recovery ends it, so its side inputs are not recorded.
+**Limits.** A job that the backup lacks equals one that was never submitted. [Bug 1341](bug-1341-lost-replacement-starts-from-own-result.md) covers replacements.

@@ -78,7 +78,12 @@ public record DiskParts(
                 millis,
                 Math::min));
     return new DiskParts(
-        mountId, nameSum + other.nameSum, versionSum + other.versionSum, times, listingMillis, false);
+        mountId,
+        nameSum + other.nameSum,
+        versionSum + other.versionSum,
+        times,
+        listingMillis,
+        false);
   }
 
   public boolean isEmpty() {
@@ -97,7 +102,9 @@ public record DiskParts(
    */
   public boolean mayHaveExposedFiles(DiskParts lost, @Nullable DiskParts earlier) {
     DiskParts known =
-        earlier != null && earlier.mountId == mountId ? earlier : new DiskParts(mountId, 0, 0, Map.of(), 0, false);
+        earlier != null && earlier.mountId == mountId
+            ? earlier
+            : new DiskParts(mountId, 0, 0, Map.of(), 0, false);
     if (mountId == lost.mountId || nameSum == known.nameSum) {
       return false;
     }

@@ -3,11 +3,14 @@ package com.bilwater.winnow.systemtest.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.systemtest.cli.CommandRunner.Execution;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The documented backup and restore, on a local cluster of real processes. */
 class BackupIT {
@@ -126,6 +129,65 @@ class BackupIT {
           .contains("use its credentials");
 
       assertThat(directory.resolve("cluster/cluster.json")).content().contains("0.75");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  @Test
+  void returnsNoResultWhoseReplacementWasPendingAtTheBackup() throws Exception {
+    assertThat(repeatLostReplacement(true)).contains("7,8,2.5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1379: the backup has no trace of the replacement",
+      withExceptions = AssertionError.class)
+  void returnsNoResultThatWasReplacedAfterTheBackup() throws Exception {
+    assertThat(repeatLostReplacement(false)).contains("7,8,2.5");
+  }
+
+  /**
+   * Replaces a job, deletes its source, restores a backup and repeats the command. Returns the
+   * content of the output file.
+   */
+  private String repeatLostReplacement(boolean pendingAtBackup) throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0, "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false");
+    try {
+      String run =
+          "run msf --input edges --output forest.csv --request-id night --wait-for-input 10m"
+              + " --retry-failed --cluster cluster";
+      String backup = "cluster backup catalog.backup --cluster cluster";
+      Path part = Files.createDirectory(directory.resolve("edges")).resolve("0.csv");
+      Files.writeString(part, "source,target,weight\n7,8,1.5\n");
+      Path marker = Files.createFile(part.resolveSibling("_SUCCESS"));
+      runner.runWinnow(0, run);
+      runner.runWinnow(0, backup);
+      Files.delete(marker);
+      Files.writeString(part, "source,target,weight\n7,8,2.5\n");
+      Execution replacement = runner.startProgram(CommandRunner.WINNOW, run, Map.of());
+      CommandRunner.waitUntil(
+          () -> runner.runWinnow(0, "list --cluster cluster").readStdout().contains("LOADING"));
+      if (pendingAtBackup) {
+        runner.runWinnow(0, backup);
+      }
+      Files.createFile(marker);
+      replacement.expectExit(0);
+      Files.delete(part);
+      Files.delete(marker);
+      runner.runWinnow(0, "cluster down cluster");
+      Files.move(directory.resolve("cluster/data/coordinator-0"), directory.resolve("old-data"));
+      runner.runWinnow(
+          0,
+          "cluster up cluster --coordinator-option restore=" + directory.resolve("catalog.backup"));
+
+      String repetition = run.replace(" --retry-failed", "");
+      runner.startProgram(CommandRunner.WINNOW, repetition, Map.of()).process().waitFor();
+
+      runner.runWinnow(0, "result 1 --output first.csv --cluster cluster");
+      return Files.readString(directory.resolve("forest.csv"));
     } finally {
       runner.runWinnow(0, "cluster down cluster");
     }

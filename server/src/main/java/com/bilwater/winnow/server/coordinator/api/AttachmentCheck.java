@@ -539,7 +539,14 @@ final class AttachmentCheck {
   }
 
   private static Optional<Reason> describeRefusal(
-      JobEntry job, String location, SourceComparison comparison) {
+      JobEntry job, String location, SourceComparison listed) {
+    SourceComparison comparison =
+        listed.verdict() == Verdict.GONE
+                && job.submission().origin().history().hasRecoveredReplacement(job.id())
+            ? SourceComparison.ofChange(
+                "it is gone, and a replacement that the recovery of the catalog has ended may have"
+                    + " read a newer one, so keep that job's output")
+            : listed;
     boolean changed = comparison.verdict() == Verdict.CHANGED;
     if (!changed && comparison.verdict() != Verdict.UNKNOWN) {
       return Optional.empty();

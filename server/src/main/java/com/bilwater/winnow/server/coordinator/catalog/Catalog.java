@@ -249,6 +249,9 @@ public final class Catalog {
     if (resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY) {
       originMillis = 0;
       consumedMarkers.advanceHorizon(time.wallMillis());
+      if (resumption.requestHistoriesUpdated()) {
+        jobs.recordRecovery();
+      }
       var reason =
           new Reason(
               ErrorCode.CATALOG_RECOVERED,

@@ -42,13 +42,24 @@ public sealed interface CatalogRecord {
    *
    * @param highestJobId an id that is known to have been issued
    * @param history null in a record of release 2.0.0
+   * @param requestHistoriesUpdated whether a recovery enters the {@link RequestHistory} of every
+   *     request id; false before release 5.0.0
    */
   record ResumeCatalog(
       List<Long> processIds,
       Cause cause,
       long highestJobId,
-      CatalogHistory.@Nullable Update history)
+      CatalogHistory.@Nullable Update history,
+      boolean requestHistoriesUpdated)
       implements CatalogRecord {
+    public ResumeCatalog(
+        List<Long> processIds,
+        Cause cause,
+        long highestJobId,
+        CatalogHistory.@Nullable Update history) {
+      this(processIds, cause, highestJobId, history, true);
+    }
+
     /** What preceded the record. */
     public enum Cause {
       /** A majority kept running, so no entry was lost. */

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +63,7 @@ final class JobTable {
     for (JobEntry job : jobs.values()) {
       JobOrigin origin = job.submission().origin();
       if (replacedJobId.equals(origin.replacedJobId())
-          && job.submission().spec().equals(request.job())
+          && job.hasOptions(request.job())
           && (Objects.equals(origin.submissionId(), request.submissionId())
               || (job.isPendingReplacement()
                   && job.submission().requestId().equals(request.requestId())))) {
@@ -156,6 +157,21 @@ final class JobTable {
       batches.admitJob(new SubmitRequest(requestId, pending.submission().spec(), null));
       jobs.put(pending.id(), moveRequestId(owner, pending));
     }
+  }
+
+  /** The lost entries may have replaced any job, and published the replacement's result. */
+  void recordRecovery() {
+    Map<String, List<JobEntry>> jobsByRequestId =
+        jobs.values().stream().collect(Collectors.groupingBy(job -> job.submission().requestId()));
+    jobsByRequestId.forEach(
+        (requestId, claimants) -> {
+          JobEntry owner = findJobByRequestId(requestId);
+          if (owner != null) {
+            JobOrigin origin = owner.submission().origin();
+            putJob(
+                owner.withOrigin(origin.withHistory(origin.history().addRecoveredJobs(claimants))));
+          }
+        });
   }
 
   void updateJob(long jobId, UnaryOperator<JobEntry> transition) {

@@ -125,10 +125,10 @@ final class ReplacementChecks {
       if (mayBeLostResult(history, recovered, input)) {
         return new Reason(
             ErrorCode.INPUT_CHANGED,
-            ("Job %d may have written a result that the recovered catalog lacks, and %s is not the"
-                    + " file that it started from, so this job could start from that result. If"
-                    + " that file is the result, keep it. If it is the correct '%s', use a new"
-                    + " request id, or run 'winnow delete %d' and repeat the command")
+            ("Job %d or a replacement may have written a result that the recovered catalog lacks,"
+                 + " and %s is not the file that it started from, so this job could start from that"
+                 + " result. If that file is the result, keep it. If it is the correct '%s', use a"
+                 + " new request id, or run 'winnow delete %d' and repeat the command")
                 .formatted(recovered.jobId(), input.location(), input.name(), owner.id()));
       }
     }

@@ -82,11 +82,11 @@ public record RequestHistory(
       long jobId, JobStatus.Table table, @Nullable String location, boolean succeeded) {}
 
   /**
-   * A job that a recovery of the catalog has ended. It may have published a result whose log entry
-   * is lost, so no client can recognize that result.
+   * A job that had or awaited the request id at a recovery of the catalog. It or a replacement may
+   * have published a result whose log entry is lost, so no client can recognize that result.
    *
    * @param location the job's S3 output, or null
-   * @param offers the side files that it offered at its submission, and thus before any result
+   * @param offers the side files that were offered at submissions, and thus before that result
    */
   public record RecoveredJob(long jobId, @Nullable String location, List<FileSetDigest> offers) {}
 
@@ -109,18 +109,34 @@ public record RequestHistory(
               owner.getState() == JobState.SUCCEEDED);
       addEntry(outputs, output, _ -> true, MAX_OUTPUT_COUNT);
     }
-    List<RecoveredJob> recoveredJobs = new ArrayList<>(earlier.recoveredJobs);
+    RequestHistory history =
+        new RequestHistory(List.copyOf(inputs), List.copyOf(outputs), earlier.recoveredJobs);
+    // A recovery before release 5.0.0 has left only this reason.
     Reason reason = owner.getReason();
-    if (result == null && reason != null && reason.code() == ErrorCode.CATALOG_RECOVERED) {
-      RecoveredJob job =
-          new RecoveredJob(
-              owner.id(),
-              owner.submission().spec().output(),
-              List.copyOf(owner.submission().origin().offeredSideDigests().values()));
-      addEntry(recoveredJobs, job, _ -> true, MAX_OUTPUT_COUNT);
+    return result == null && reason != null && reason.code() == ErrorCode.CATALOG_RECOVERED
+        ? history.addRecoveredJobs(List.of(owner))
+        : history;
+  }
+
+  /** Adds the job that has the request id at a recovery, and its pending replacement. */
+  RequestHistory addRecoveredJobs(List<JobEntry> jobs) {
+    List<FileSetDigest> offers =
+        jobs.stream()
+            .flatMap(job -> job.submission().origin().offeredSideDigests().values().stream())
+            .toList();
+    List<RecoveredJob> entries = new ArrayList<>(recoveredJobs);
+    for (JobEntry job : jobs) {
+      if (entries.stream().noneMatch(entry -> entry.jobId == job.id())) {
+        RecoveredJob entry = new RecoveredJob(job.id(), job.submission().spec().output(), offers);
+        addEntry(entries, entry, _ -> true, MAX_OUTPUT_COUNT);
+      }
     }
-    return new RequestHistory(
-        List.copyOf(inputs), List.copyOf(outputs), List.copyOf(recoveredJobs));
+    return new RequestHistory(inputs, outputs, List.copyOf(entries));
+  }
+
+  /** Returns whether a recovery has ended a pending replacement of the job {@code ownerId}. */
+  public boolean hasRecoveredReplacement(long ownerId) {
+    return recoveredJobs.stream().anyMatch(job -> job.jobId > ownerId);
   }
 
   /** Returns what a client compares with the local side inputs of a replacement. */

@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
@@ -21,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The replacement of a job that a recovery of the catalog has ended. */
+/** The replacement of a job after a recovery of the catalog. */
 class RecoveredJobTest {
   private static final String OUTPUT = "s3://bucket/job.csv";
 
@@ -77,8 +79,7 @@ class RecoveredJobTest {
   void acceptsOnlyTheLocalFileThatARecoveredJobHasOffered(
       String previous, String previousVersion, JobState expected) {
     spec = spec.toBuilder().sideInput("previous", "/out/job.csv").build();
-    var offer = new UploadOffer(List.of(), List.of(new InputFile("previous", 1, "1")), false);
-    long jobId = submitJob("first", 0, offer);
+    long jobId = submitJob("first", 0, createOffer("1"));
     harness.commitRecord(
         new CatalogRecord.ResumeCatalog(
             List.of(), CatalogRecord.ResumeCatalog.Cause.RECOVERY, 0, null));
@@ -88,6 +89,59 @@ class RecoveredJobTest {
     acceptJob(jobId, previousVersion);
 
     assertThat(harness.getStatus(jobId).state()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1, ACCEPTED",
+    "false, 2, REFUSED",
+    "true, 1, ACCEPTED",
+    "true, 2, ACCEPTED",
+    "true, 3, REFUSED"
+  })
+  void acceptsNoPreviousResultThatALostReplacementMayHaveOverwritten(
+      boolean pending, String previousVersion, JobState expected) {
+    spec = spec.toBuilder().sideInput("previous", "/job.csv").build();
+    long ownerId = submitJob("first", 0, createOffer("1"));
+    acceptJob(ownerId, "1");
+    if (pending) {
+      submitJob("second", ownerId, createOffer("2"));
+    } else {
+      harness.commitRecord(
+          new CatalogRecord.EndJob(ownerId, new Reason(ErrorCode.CANCELLED, "cancelled")));
+    }
+    harness.commitRecord(
+        new CatalogRecord.ResumeCatalog(
+            List.of(), CatalogRecord.ResumeCatalog.Cause.RECOVERY, 0, null));
+
+    long jobId = submitJob("third", ownerId);
+    acceptJob(jobId, previousVersion);
+
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(expected);
+  }
+
+  @Test
+  void attachesToAPendingReplacementWithoutAWaitDespiteReuseInput() {
+    long ownerId = submitJob("first", 0);
+    acceptJob(ownerId, "1");
+    long pendingId = submitJob("second", ownerId);
+
+    spec = spec.toBuilder().reuseInput(true).build();
+
+    assertThat(submitJob("third", ownerId)).isEqualTo(pendingId);
+  }
+
+  /** A coordinator that replays that record must agree with one that has a snapshot of it. */
+  @Test
+  void derivesNoHistoryFromTheRecoveryOfAnEarlierRelease() {
+    long jobId = submitJob("first", 0);
+
+    harness.commitRecord(
+        new CatalogRecord.ResumeCatalog(
+            List.of(), CatalogRecord.ResumeCatalog.Cause.RECOVERY, 0, null, false));
+
+    assertThat(harness.catalog.getJob(jobId).submission().origin().history().recoveredJobs())
+        .isEmpty();
   }
 
   @Test
@@ -105,6 +159,11 @@ class RecoveredJobTest {
     acceptJob(jobId, "1");
 
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.ACCEPTED);
+  }
+
+  private static UploadOffer createOffer(String previousVersion) {
+    return new UploadOffer(
+        List.of(), List.of(new InputFile("previous", 1, previousVersion)), false);
   }
 
   private long submitJob(String submissionId, long replacedJobId) {

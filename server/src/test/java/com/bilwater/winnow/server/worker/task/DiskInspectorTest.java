@@ -298,7 +298,8 @@ class DiskInspectorTest {
     var disks =
         new DiskIdentity(0, getMounts(), inspector.getSnapshot().identity().harmlessAdditions());
     var registration =
-        new MembershipMessage.RegisterWorker(info, "5", 1, 1, "/d", 0, 1, catalogVersion, directoryId, null, 0, disks);
+        new MembershipMessage.RegisterWorker(
+            info, "5", 1, 1, "/d", 0, 1, catalogVersion, directoryId, null, 0, disks);
     assertThat(
             catalog.applyRecord(
                 new CatalogRecord.AddWorkers(List.of(registration)), new LogTime(0, 0)))
