@@ -18,6 +18,8 @@ import com.bilwater.winnow.server.worker.result.TableDigester;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +51,33 @@ class TableDigesterTest extends StorageFixture {
     }
     assertThat(computeDigest(node, memoryBytes, new DigestCheckpoints(), prefix, remainder))
         .isEqualTo(expectedDigest);
+  }
+
+  @Test
+  void finishesWithTheThreadsThatCouldStart() throws IOException {
+    TestNode node = startNode();
+    LocatedRun run = locateRun(writeBlocks(node, ROW_COUNT), 0, ROW_COUNT, node);
+    var permits = new Semaphore(1);
+    ThreadFactory threads =
+        action -> {
+          if (!permits.tryAcquire()) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+          return Thread.ofPlatform().daemon().unstarted(action);
+        };
+
+    try (ReadSession session = openSession(node)) {
+      assertThat(
+              TableDigester.computeDigest(
+                  LEASE.jobId(),
+                  new TaskWork.DigestTable(COLUMNS, List.of(run), true, 0, 0),
+                  1 << 20,
+                  session,
+                  new StackMemory(allocateBuffer(16 << 20)),
+                  new DigestCheckpoints(),
+                  threads))
+          .isEqualTo(hashText(ROW_COUNT));
+    }
   }
 
   /** Each range of several threads opens its own streams, and waits for their round trips. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.stream.LongStream;
@@ -105,6 +106,19 @@ public final class TableDigester {
       ReadSession session,
       TaskMemory memory,
       DigestCheckpoints checkpoints) {
+    ThreadFactory threads = NodeRuntime.getCurrent().createThreadFactory("digest");
+    return computeDigest(jobId, work, bufferedRecords, session, memory, checkpoints, threads);
+  }
+
+  /** Takes the helper threads from {@code threads}. */
+  public static TaskWork.TableDigest computeDigest(
+      long jobId,
+      TaskWork.DigestTable work,
+      long bufferedRecords,
+      ReadSession session,
+      TaskMemory memory,
+      DigestCheckpoints checkpoints,
+      ThreadFactory threads) {
     TableRows rows =
         new TableRows(work.runs().stream().flatMap(run -> run.slices().stream()).toList());
     Checkpoint start =
@@ -113,7 +127,7 @@ public final class TableDigester {
       start = new Checkpoint(0, new DigestSink());
       start.digest().write(work.hasHeader() ? CsvWriter.encodeHeader(work.columns()) : new byte[0]);
     }
-    DigestSink digest = hashRows(work.columns(), rows, start, bufferedRecords, session, memory);
+    DigestSink digest = hashRows(work.columns(), rows, start, bufferedRecords, session, memory, threads);
     if (work.savedCheckpointId() != 0) {
       checkpoints.saveCheckpoint(
           new DigestCheckpoints.Key(jobId, work.savedCheckpointId()),
@@ -128,11 +142,12 @@ public final class TableDigester {
       Checkpoint start,
       long bufferedRecords,
       ReadSession session,
-      TaskMemory memory) {
+      TaskMemory memory,
+      ThreadFactory threads) {
     int threadCount = (int) (memory.getAvailableBytes() / THREAD_MEMORY_BYTES);
     if (threadCount < 2) {
       return new TableDigester(columns, rows, session, rows.getRowCount(), bufferedRecords, start)
-          .runThreads(List.of(memory.allocateBytes("input buffer", READ_BUFFER_BYTES)));
+          .runThreads(threads, List.of(memory.allocateBytes("input buffer", READ_BUFFER_BYTES)));
     }
     // A thread holds no row outside its range, whether as a page or as text.
     long rangeRowCount =
@@ -140,19 +155,24 @@ public final class TableDigester {
             MAX_RANGE_VALUE_COUNT / columns.size(), 1, Math.max(1, bufferedRecords / threadCount));
     return new TableDigester(columns, rows, session, rangeRowCount, rangeRowCount, start)
         .runThreads(
+            threads,
             Stream.generate(() -> memory.allocateBytes("digest buffers", THREAD_MEMORY_BYTES))
                 .limit(threadCount)
                 .toList());
   }
 
-  private DigestSink runThreads(List<MemorySegment> buffers) {
+  private DigestSink runThreads(ThreadFactory threads, List<MemorySegment> buffers) {
     List<CompletableFuture<?>> helpers = new ArrayList<>();
+    try {
     for (int index = 1; index < buffers.size(); index++) {
       int threadIndex = index;
       helpers.add(
           CompletableFuture.runAsync(
               () -> hashRanges(buffers.get(threadIndex), threadIndex),
-              action -> NodeRuntime.getCurrent().startThread("digest", action)));
+              action -> threads.newThread(action).start()));
+    }
+    } catch (OutOfMemoryError _) {
+      // At a limit on threads, those that have started take all ranges, and must be awaited.
     }
     helpers.add(CompletableFuture.runAsync(() -> hashRanges(buffers.getFirst(), 0), Runnable::run));
     try {

@@ -34,8 +34,12 @@ final class ParallelLoops {
   void runLoop(int count, int maxThreadCount, IntConsumer body) {
     Loop loop = new Loop(count, body);
     int helperCount = Math.min(count, getThreadCount(maxThreadCount)) - 1;
+    try {
     for (int index = 0; index < helperCount; index++) {
       helpers.execute(loop);
+    }
+    } catch (OutOfMemoryError _) {
+      // At a limit on threads, the helpers that have started are in the loop, and must be awaited.
     }
     loop.run();
     for (int index = 0; index < helperCount; index++) {

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -20,6 +21,25 @@ class ParallelLoopsTest {
       loops.runLoop(count, 8, index -> visitCounts[index]++);
       assertThat(visitCounts).containsOnly(1);
     }
+  }
+
+  @Test
+  void finishesWithTheHelpersThatCouldStart() {
+    var permits = new Semaphore(1);
+    var limitedLoops =
+        new ParallelLoops(
+            4,
+            action -> {
+              if (!permits.tryAcquire()) {
+                throw new OutOfMemoryError("unable to create native thread");
+              }
+              return Thread.ofPlatform().daemon().unstarted(action);
+            });
+    int[] visitCounts = new int[500];
+
+    limitedLoops.runLoop(visitCounts.length, 4, index -> visitCounts[index]++);
+
+    assertThat(visitCounts).containsOnly(1);
   }
 
   @Test
