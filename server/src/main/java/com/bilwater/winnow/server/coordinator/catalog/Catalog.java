@@ -248,7 +248,7 @@ public final class Catalog {
     long submissionCount = countSubmissions();
     if (resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY) {
       originMillis = 0;
-      consumedMarkers.advanceHorizon(time.wallMillis());
+      consumedMarkers.recordRecovery(jobs.getJobs(), time);
       if (resumption.requestHistoriesUpdated()) {
         jobs.recordRecovery();
       }

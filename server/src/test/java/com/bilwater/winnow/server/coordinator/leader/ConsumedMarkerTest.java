@@ -210,6 +210,24 @@ class ConsumedMarkerTest {
   }
 
   @Test
+  void replacementOfARecoveredJobTakesOnlyAMarkerFromAfterThatJobsSubmission() throws IOException {
+    consumeOldMarker("night-8/forest", "/input");
+    long earlyId = submitJob("night-9/early", createJob("/input").name("early"), null);
+    long lateId = submitJob("night-9/late", createJob("/input").name("late"), null);
+    long markerMillis = harness.catalog.getJob(lateId).submission().time().wallMillis() + 1;
+    harness.commitRecord(
+        new CatalogRecord.ResumeCatalog(
+            List.of(1L), CatalogRecord.ResumeCatalog.Cause.RECOVERY, 0, null));
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(earlyId, lateId)));
+    harness.failOver();
+    assertThat(isWaiting("night-9/late", createJob("/input").name("late"))).isTrue();
+
+    setMarker(createMarker("/input", markerMillis));
+    assertThat(isWaiting("night-10/early", createJob("/input").name("early"))).isTrue();
+    assertThat(isWaiting("night-9/early", createJob("/input").name("early"))).isFalse();
+  }
+
+  @Test
   void ignoresAClientsFailureToListAConsumedExport() {
     consumeOldMarker("night-8/forest", "/input");
     Reason failure = new Reason(ErrorCode.INPUT_UNREADABLE, "");
