@@ -25,8 +25,8 @@ from winnow.upload import resolve_location
 MAX_CONCURRENT_DOWNLOADS = 128
 
 
-def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Path, output_directory: str) -> None:
-    """Exits if a job would write what another job writes or reads. A job may start from its own result."""
+def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Path, output_directory: str) -> list[InputMatcher]:
+    """Returns the inputs. Exits if a job would write what another job writes or reads. A job may start from its own result."""
     get_matcher = cache(InputMatcher)
     readers = [
         (entry, key.replace("-", "_"), get_matcher(resolve_location(value, input_directory)))
@@ -46,6 +46,7 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
             for reader, key, matcher in readers:
                 if (reader is not entry or key not in EARLIER_RESULT_KEYS) and matcher.can_select(aliases):
                     sys.exit(f"Job '{reader.get('name')}' reads {location} of job '{name}'; give it a copy")
+    return [matcher for _, _, matcher in readers]
 
 
 def starts_from_output(entry: dict[str, Any], input_directory: Path, output: str) -> bool:
@@ -69,7 +70,7 @@ def prepare_entry(entry: dict[str, Any], input_directory: Path, output_directory
         return None
 
 
-def deliver_result(client: Client, entry: dict[str, Any], future: Future[Job], output_directory: str, restored_files: set[Path]) -> bool:
+def deliver_result(client: Client, entry: dict[str, Any], future: Future[Job], output_directory: str, restored_files: set[Path], inputs: list[InputMatcher]) -> bool:
     name = entry.get("name")
     output = f"{output_directory}/{name}.csv"
     local_output = entry.get("output") is None
@@ -80,7 +81,7 @@ def deliver_result(client: Client, entry: dict[str, Any], future: Future[Job], o
             superseded = not os.path.lexists(output)
             client.download_tables(job, output)
             if superseded:
-                delete_renamed_tables(Path(output))
+                delete_renamed_tables(Path(output), inputs)
         sys.stdout.write(f"{name}: {job.state} {job.reason.message if job.reason else ''}\n")
         succeeded = job.state == "SUCCEEDED"
     except (WinnowError, OSError) as error:
@@ -90,7 +91,7 @@ def deliver_result(client: Client, entry: dict[str, Any], future: Future[Job], o
             return False
         succeeded = False
     if local_output and not succeeded:
-        rename_earlier_tables(Path(output))
+        rename_earlier_tables(Path(output), inputs)
     return succeeded
 
 
@@ -98,7 +99,7 @@ def run_night(manifest_file: Path, output_root: str, date: str, retry_failed: bo
     client = Client(os.environ["WINNOW_CLUSTER"], os.environ["WINNOW_CREDENTIALS"])
     output_directory = f"{output_root.rstrip('/')}/{date}"
     entries = json.loads(manifest_file.read_bytes())["jobs"]
-    require_separate_outputs(entries, manifest_file.parent, output_directory)
+    inputs = require_separate_outputs(entries, manifest_file.parent, output_directory)
     restored_files: set[Path] = set()
     prepared = [prepare_entry(entry, manifest_file.parent, output_directory, restored_files) for entry in entries]
     submitted = [entry for entry in prepared if entry is not None]
@@ -111,7 +112,7 @@ def run_night(manifest_file: Path, output_root: str, date: str, retry_failed: bo
         sys.exit(str(error))
     entries_by_job = dict(zip(jobs, submitted))
     with ThreadPoolExecutor(MAX_CONCURRENT_DOWNLOADS) as executor:
-        results = [executor.submit(deliver_result, client, entries_by_job[job], job, output_directory, restored_files) for job in as_completed(jobs)]
+        results = [executor.submit(deliver_result, client, entries_by_job[job], job, output_directory, restored_files, inputs) for job in as_completed(jobs)]
     return all([result.result() for result in results]) and len(submitted) == len(entries)
 
 

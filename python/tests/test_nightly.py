@@ -5,11 +5,12 @@ import os
 import runpy
 import tempfile
 import unittest
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
-from winnow import WinnowError
+from winnow import Client, WinnowError
 from winnow.transport import Transport
 
 
@@ -62,6 +63,27 @@ class NightlyTest(unittest.TestCase):
                 run_night(Path(directory, "night.json"), directory, "1")
             self.assertEqual(names_at_submission, ["forest.csv.previous", "pairs.csv"])
             self.assertEqual(sorted(os.listdir(Path(directory, "1"))), ["forest.csv.previous", "pairs.csv.previous"])
+
+    def test_keeps_a_side_input_that_has_the_name_of_a_renamed_result(self) -> None:
+        run_night = runpy.run_path(str(Path(__file__).parents[1] / "examples/nightly.py"))["run_night"]
+        jobs = [{"name": "pairs", "type": "matching", "input": "links", "previous": "1/pairs.csv.previous"}]
+        with tempfile.TemporaryDirectory() as directory, patch.dict(os.environ, WINNOW_CLUSTER="http://127.0.0.1:1", WINNOW_CREDENTIALS=directory):
+            Path(directory, "client.token").write_text("token")
+            Path(directory, "night.json").write_text(json.dumps({"jobs": jobs}))
+            side_file = Path(directory, "1/pairs.csv.previous")
+            side_file.parent.mkdir()
+            side_file.write_text("own copy")
+            for state in ("SUCCEEDED", "FAILED"):
+                future: Future[Mock] = Future()
+                future.set_result(Mock(state=state))
+                with (
+                    patch.object(Client, "submit_batch", return_value=[future]),
+                    patch.object(Client, "download_tables", side_effect=lambda _, file: Path(file).write_text("result")),
+                    patch("sys.stdout"),
+                ):
+                    run_night(Path(directory, "night.json"), directory, "1")
+                self.assertEqual(side_file.read_text(), "own copy")
+            self.assertEqual(Path(directory, "1/_previous/pairs.csv").read_text(), "result")
 
     def test_accepts_a_start_from_the_own_result(self) -> None:
         self.assertEqual(self.count_submissions({}), 2)

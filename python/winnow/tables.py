@@ -8,7 +8,7 @@ import os
 import sys
 import threading
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -105,13 +105,16 @@ def _may_be_former_target(job: Job, job_input: InputMatcher, file: Path) -> bool
     return bool(job_input.newest_link_millis >= start_millis and size_possible and 1000 * metadata.st_mtime <= end_millis)
 
 
-def rename_earlier_tables(primary_file: Path) -> None:
-    """Renames NAME.csv and its extra tables to NAME.csv.previous and so on, after a job without a result."""
+def rename_earlier_tables(primary_file: Path, inputs: Sequence[InputMatcher] = ()) -> None:
+    """Renames NAME.csv and its extra tables to NAME.csv.previous and so on, after a job without a result. No file of inputs is replaced."""
     if not primary_file.is_file():
         return
     with _RENAME_LOCK, _lock_renames(primary_file.parent):
         _save_manifest(primary_file, None)
         for file in filter(Path.is_file, _list_files(primary_file)):
+            if _may_be_input(_get_renamed_file(file), inputs):
+                _save_file(file)
+                continue
             if os.path.lexists(_get_renamed_file(file)):
                 _save_file(_get_renamed_file(file))
             file.rename(_get_renamed_file(file))
@@ -128,10 +131,19 @@ def restore_earlier_tables(primary_file: Path) -> bool:
     return True
 
 
-def delete_renamed_tables(primary_file: Path) -> None:
-    """Deletes what rename_earlier_tables has kept, once a new result has taken its place."""
+def delete_renamed_tables(primary_file: Path, inputs: Sequence[InputMatcher]) -> None:
+    """Deletes what rename_earlier_tables has kept, once a new result has taken its place. The files of inputs stay."""
     for file in filter(Path.is_file, map(_get_renamed_file, _list_files(primary_file))):
-        file.unlink(missing_ok=True)
+        if not _may_be_input(file, inputs):
+            file.unlink(missing_ok=True)
+
+
+def _may_be_input(file: Path, inputs: Sequence[InputMatcher]) -> bool:
+    try:
+        return any(matcher.can_select(list_aliases(file)) for matcher in inputs)
+    except WinnowError:
+        # The links of an unresponsive input may lead to file.
+        return True
 
 
 def _list_files(primary_file: Path) -> list[Path]:

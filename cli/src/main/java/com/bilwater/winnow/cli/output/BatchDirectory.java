@@ -172,6 +172,7 @@ public final class BatchDirectory implements BatchOutput {
     for (String name : BatchOutput.listPossibleFileNames(job)) {
       Path file = path.resolve(name);
       if (Files.exists(getRenamedFile(file))
+          && !inputs.containsLocation(getRenamedFile(file).toString())
           && (job.name().equals(writtenFiles.findJobName(getRenamedFile(file)))
               || inputs.hasUnresolvedResultInput(job)
               || inputs.containsLocation(file.toString()))) {

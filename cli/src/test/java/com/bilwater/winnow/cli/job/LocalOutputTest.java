@@ -270,6 +270,19 @@ class LocalOutputTest {
   }
 
   @Test
+  void keepsAResultThatTheUserHasRenamedForItsJob() throws IOException {
+    assertThat(runBatch("1", CACHES)).isZero();
+    Files.move(getFile("caches.csv"), getFile("caches.csv.previous"));
+    String job = CACHES + ", 'initial_centers': '" + getFile("caches.csv.previous") + "'";
+    cluster.submissionState = JobState.REFUSED;
+    assertThat(runBatch("2", job)).isEqualTo(ExitStatus.REFUSED);
+    cluster.submissionState = JobState.SUCCEEDED;
+
+    assertThat(runBatch("3", job)).isZero();
+    assertThat(getFile("caches.csv.previous")).hasContent("result of 1/caches");
+  }
+
+  @Test
   void runReplacesNoTableUnlessItHasDownloadedAll() throws IOException {
     assertThat(cluster.runCommand(RUN + " --list-components --request-id 1")).isZero();
     cluster.lostTableName = "result";

@@ -1,0 +1,11 @@
+# Bugs 1333 and 1334: A side input named `NAME.csv.previous` is deleted or moved
+
+**Found by** a model tester of the clients.
+
+**Symptom.** `nightly.py` deleted that file after a success (1333). After a failed night, `batch` moved it to `_previous`, so every rerun was refused (1334).
+
+**Cause.** Both use that name for a result that they have set aside, and neither asked whether a job reads it.
+
+**Fix.** Both leave a file that an input selects. If `nightly.py` needs its name, it moves the earlier result to `_previous` instead.
+
+**Tests.** `LocalOutputTest.keepsAResultThatTheUserHasRenamedForItsJob` and `test_keeps_a_side_input_that_has_the_name_of_a_renamed_result` failed without the fix.
