@@ -300,7 +300,9 @@ public final class InputReader {
     if (text != null && text.stringIdsUnconfirmed()) {
       writer = new StringIdCheck(file.getLocation(), writer);
     }
-    writer = PartitionWriter.wrapWriter(file.getLocation(), selection, writer);
+    writer =
+        PartitionWriter.wrapWriter(
+            file.getLocation(), selection, layout.rows().table() != null, writer);
     if (text == null) {
       return new ParquetReader(file, layout.rows(), weightLimits)
           .readSplit(selection, startByte, endByte, workspace, writer);

@@ -17,13 +17,21 @@ import java.util.Map;
 final class PartitionWriter implements RecordWriter {
   private final String location;
   private final ColumnSelection selection;
+
+  /**
+   * Whether the metadata of a table has confirmed the directories, so no word stands for a null.
+   */
+  private final boolean inTable;
+
   private final RecordWriter writer;
   private final List<ColumnType> types;
   private final RecordBatch constants;
   private final RecordBatch output;
   private boolean hasConstants;
 
-  private PartitionWriter(String location, ColumnSelection selection, RecordWriter writer) {
+  private PartitionWriter(
+      String location, ColumnSelection selection, boolean inTable, RecordWriter writer) {
+    this.inTable = inTable;
     this.location = location;
     this.selection = selection;
     this.writer = writer;
@@ -57,9 +65,14 @@ final class PartitionWriter implements RecordWriter {
     String subject =
         "the value %s of partition column %s "
             .formatted(InputErrors.quoteText(value), selection.describeColumn(column));
-    if (parser.storeValue(bytes, 0, bytes.length, constants, 0)
+    boolean spelledNull = !inTable && parser.isNullMarker(bytes, 0, bytes.length);
+    if ((!spelledNull && parser.storeValue(bytes, 0, bytes.length, constants, 0))
         || parser.skipValue(bytes, 0, bytes.length, constants, 0)) {
       return;
+    }
+    if (spelledNull) {
+      throw InputErrors.createMalformed(
+          location, subject + "stands for a null; fill it in or remove the partition");
     }
     if (parser.isAmbiguousId(bytes, 0, bytes.length)) {
       throw InputErrors.createAmbiguous(location, subject + parser.describeAmbiguousId());
@@ -71,11 +84,12 @@ final class PartitionWriter implements RecordWriter {
   }
 
   /** Returns {@code writer} itself if the file stores every column. */
-  static RecordWriter wrapWriter(String location, ColumnSelection selection, RecordWriter writer) {
+  static RecordWriter wrapWriter(
+      String location, ColumnSelection selection, boolean inTable, RecordWriter writer) {
     checkUnusedWeight(location, selection);
     return selection.partitionKeys().isEmpty()
         ? writer
-        : new PartitionWriter(location, selection, writer);
+        : new PartitionWriter(location, selection, inTable, writer);
   }
 
   /** Refuses a directory weight=VALUE if a first part without one made the graph unweighted. */

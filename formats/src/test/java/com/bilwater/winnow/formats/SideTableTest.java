@@ -55,6 +55,19 @@ class SideTableTest {
         .containsExactly(List.of(1.0, 2.0, "a", 7.0, "true"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NULL", "%5CN", "nan"})
+  void readsANullMarkerInADirectoryAsAMissingValue(String marker) {
+    MemoryInput sites = createPoints().addPart("/city=NA/0.csv", "id\n1\n");
+    assertThat(readTable(sites, INTEGER_EDGES, SITE_COLUMNS)).containsExactly(List.of(1L, "NA"));
+
+    sites.addPart("/city=" + marker + "/0.csv", "id\n2\n");
+    MemoryInput.assertRefused(
+        () -> readTable(sites, INTEGER_EDGES, SITE_COLUMNS),
+        ErrorCode.INPUT_MALFORMED,
+        "partition column city stands for a null");
+  }
+
   @Test
   void readsIdsInTheTypeOfTheMainInput() {
     assertThat(

@@ -132,7 +132,7 @@ final class SideInputResolver {
     if (CHANGE_COLUMNS.stream().anyMatch(names::containsAll)) {
       throw InputErrors.createMalformed(
           table.getLocation(),
-          "the file has %s, so it lists the changes of a result; pass the result itself as %s, such as NAME.csv for NAME.changes.csv"
+          "the file has %s, so it lists the changes of a result; pass the result itself as %s, such as NAME.csv for NAME.changes.csv, or rename a column \"change\" that has another meaning"
               .formatted(
                   table.describeFields(), SideDeclaration.formatOption(side.declaration().name())));
     }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
@@ -18,6 +19,7 @@ public final class ValueParser {
   private final boolean idTypeInferred;
   private final boolean skipsInvalidRows;
   private final boolean optional;
+  private final boolean sideText;
 
   /** Creates a parser for typed input, which takes every id of the column's type literally. */
   public ValueParser(InputSchema schema, int column, byte decimalPoint) {
@@ -30,9 +32,21 @@ public final class ValueParser {
     this.column = column;
     skipsInvalidRows = schema.skipsInvalidRows();
     optional = schema.isOptional(column);
+    SideColumn declared = schema.findSideColumn(column);
+    sideText = declared != null && declared.kind() == SideColumn.Kind.TEXT;
     type = schema.columns().get(column).type();
     range = ValueRange.forColumn(schema, column);
     numbers = new NumberParser(decimalPoint);
+  }
+
+  /**
+   * Returns whether the column is a side input's text, such as an attribute, and the value spells a
+   * null.
+   */
+  public boolean isNullMarker(byte[] bytes, int start, int end) {
+    return sideText
+        && start < end
+        && NullMarkers.DETECT.classifyField(bytes, start, end) == NullMarkers.NULL;
   }
 
   /** Stores the value in {@code row} of {@code batch}; returns false if it is invalid. */

@@ -2,14 +2,12 @@ package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.SideColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.DigitGrouping;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.MissingValues;
-import com.bilwater.winnow.formats.schema.NullMarkers;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.schema.ValueRange;
@@ -25,10 +23,6 @@ final class FieldParser {
   private final TextDialect dialect;
   private final ValueParser values;
   private final boolean idTypeInferred;
-
-  /** Whether the column is a side input's text, such as an attribute, in a format without nulls. */
-  private final boolean readsNullMarkers;
-
   private final int nameLength;
   private final long minId;
   private final long maxId;
@@ -43,11 +37,6 @@ final class FieldParser {
     idTypeInferred =
         selection.evidence().idTypeInferred() && !dialect.format().hasNumberedVertices();
     values = new ValueParser(selection.schema(), column, dialect.getDecimalPoint(), idTypeInferred);
-    SideColumn declared = selection.schema().findSideColumn(column);
-    readsNullMarkers =
-        declared != null
-            && declared.kind() == SideColumn.Kind.TEXT
-            && dialect.format() != InputFormat.JSON_LINES;
     long vertexCount = selection.schema().declaredVertexCount();
     minId = vertexCount == 0 ? Long.MIN_VALUE : 0;
     maxId = vertexCount == 0 ? Long.MAX_VALUE : vertexCount;
@@ -74,9 +63,7 @@ final class FieldParser {
 
   private boolean isNull(byte[] bytes, int start, int end) {
     return dialect.isNull(bytes, start, end)
-        || (readsNullMarkers
-            && start < end
-            && NullMarkers.DETECT.classifyField(bytes, start, end) == NullMarkers.NULL);
+        || (dialect.format() != InputFormat.JSON_LINES && values.isNullMarker(bytes, start, end));
   }
 
   /**

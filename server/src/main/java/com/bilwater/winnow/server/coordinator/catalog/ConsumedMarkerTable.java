@@ -117,9 +117,9 @@ public final class ConsumedMarkerTable {
   }
 
   /**
-   * Records a recovery that ends the unfinished ones of {@code jobs}. A marker that would have ended
-   * the wait of such a job also ends that of its replacement, so its entry has no fingerprints, and
-   * the time of its submission.
+   * Records a recovery that ends the unfinished ones of {@code jobs}. A marker that would have
+   * ended the wait of such a job also ends that of its replacement, so its entry has no
+   * fingerprints, and the time of its submission.
    */
   void recordRecovery(Collection<JobEntry> jobs, LogTime time) {
     advanceHorizon(time.wallMillis());
@@ -179,7 +179,9 @@ public final class ConsumedMarkerTable {
     }
     long firstSubmissionMillis =
         entries.stream()
-            .filter(entry -> entry.requestHash() == requestHash && entry.export().fingerprints().length == 0)
+            .filter(
+                entry ->
+                    entry.requestHash() == requestHash && entry.export().fingerprints().length == 0)
             .mapToLong(Entry::markerMillis)
             .reduce(submissionMillis, Math::min);
     return !repeated

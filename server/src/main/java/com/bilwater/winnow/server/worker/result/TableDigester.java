@@ -127,7 +127,8 @@ public final class TableDigester {
       start = new Checkpoint(0, new DigestSink());
       start.digest().write(work.hasHeader() ? CsvWriter.encodeHeader(work.columns()) : new byte[0]);
     }
-    DigestSink digest = hashRows(work.columns(), rows, start, bufferedRecords, session, memory, threads);
+    DigestSink digest =
+        hashRows(work.columns(), rows, start, bufferedRecords, session, memory, threads);
     if (work.savedCheckpointId() != 0) {
       checkpoints.saveCheckpoint(
           new DigestCheckpoints.Key(jobId, work.savedCheckpointId()),
@@ -164,13 +165,13 @@ public final class TableDigester {
   private DigestSink runThreads(ThreadFactory threads, List<MemorySegment> buffers) {
     List<CompletableFuture<?>> helpers = new ArrayList<>();
     try {
-    for (int index = 1; index < buffers.size(); index++) {
-      int threadIndex = index;
-      helpers.add(
-          CompletableFuture.runAsync(
-              () -> hashRanges(buffers.get(threadIndex), threadIndex),
-              action -> threads.newThread(action).start()));
-    }
+      for (int index = 1; index < buffers.size(); index++) {
+        int threadIndex = index;
+        helpers.add(
+            CompletableFuture.runAsync(
+                () -> hashRanges(buffers.get(threadIndex), threadIndex),
+                action -> threads.newThread(action).start()));
+      }
     } catch (OutOfMemoryError _) {
       // At a limit on threads, those that have started take all ranges, and must be awaited.
     }

@@ -35,9 +35,9 @@ final class ParallelLoops {
     Loop loop = new Loop(count, body);
     int helperCount = Math.min(count, getThreadCount(maxThreadCount)) - 1;
     try {
-    for (int index = 0; index < helperCount; index++) {
-      helpers.execute(loop);
-    }
+      for (int index = 0; index < helperCount; index++) {
+        helpers.execute(loop);
+      }
     } catch (OutOfMemoryError _) {
       // At a limit on threads, the helpers that have started are in the loop, and must be awaited.
     }
