@@ -65,3 +65,4 @@ parquet.write_table(
     max_rows_per_page=500_000,
     compression="zstd",
 )
+parquet.write_table(table({"point": [[1.5, 2.5], [3.5, 4.5]], "source": ["a", "b"]}), "point-list.parquet", store_schema=False)

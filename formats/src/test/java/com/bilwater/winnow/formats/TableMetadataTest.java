@@ -115,6 +115,41 @@ class TableMetadataTest {
         "its values are null");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"string", "binary"})
+  void takesTheTypesOfUninspectedColumnsFromTheSchema(String idType) throws Exception {
+    Path table =
+        writeDeltaTable(
+            "old.parquet",
+            "FORMAT parquet",
+            "{name: src, type: long}, {name: dst, type: long}, {name: site, type: %s}, {name: rtt, type: float}"
+                .formatted(idType),
+            "{partitionColumns: []}",
+            "{}");
+    Path file = table.resolve("z.parquet");
+    DuckDb.runQuery("COPY (SELECT 3 src, 4 dst, 'a' site, 0.1::FLOAT rtt) TO '%s'".formatted(file));
+    writeCommit(
+        table,
+        1,
+        "{add: {path: 'z.parquet', size: %d, partitionValues: {}}}".formatted(Files.size(file)));
+    InputOptionsBuilder options = selectColumns("src,site,rtt", "rtt > 0");
+    TableStore.Listing listing = listTable(table, options);
+    InputReader reader = new InputReader(STORE);
+
+    InputLayout layout =
+        reader.inspectInput(
+            listing.files().subList(0, 1), InputShape.EDGES, options.build(), listing.snapshot());
+
+    assertThat(layout.schema())
+        .isEqualTo(
+            reader
+                .inspectInput(
+                    listing.files(), InputShape.EDGES, options.build(), listing.snapshot())
+                .schema());
+    assertThat(MemoryInput.readSplits(reader, layout, listing.files(), 1 << 20))
+        .containsExactly(List.of("3", "a", WIDENED_WEIGHT));
+  }
+
   @Test
   void readsATableOfWhichOnlySomeFilesStoreThePartition() throws Exception {
     Path table =

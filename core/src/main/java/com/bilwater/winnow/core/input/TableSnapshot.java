@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param doubleColumns the columns of type DOUBLE, which older files may store as FLOAT
  * @param partitionsByName the columns that a data file may omit although they are not null
  * @param columnsWithDefaults the columns that have a default value in the files that omit them
+ * @param typesByName the types of the columns that are not read as 64-bit numbers
  */
 public record TableSnapshot(
     String id,
@@ -28,7 +29,15 @@ public record TableSnapshot(
     List<String> columnNames,
     Set<String> doubleColumns,
     Map<String, Partition> partitionsByName,
-    Set<String> columnsWithDefaults) {
+    Set<String> columnsWithDefaults,
+    Map<String, ValueType> typesByName) {
+  /** A type that decides the layout of an input even if no inspected file stores its column. */
+  public enum ValueType {
+    STRING,
+    UUID,
+    FLOAT
+  }
+
   /**
    * What the metadata says about a partition column of the listed files.
    *

@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.parquet;
 
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.input.TableSnapshot;
+import com.bilwater.winnow.core.input.TableSnapshot.ValueType;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.MissingValues;
 import com.bilwater.winnow.formats.schema.RowSelection;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a file that have only nulls and no type: those of the Null type, and those that
@@ -39,12 +41,20 @@ record NullColumns(String location, List<ParquetColumn> columns, RowSelection ro
     List<SourceField> fields = new ArrayList<>(storedFields);
     names
         .filter(name -> !storedNames.contains(name) && table.isNullIfOmitted(name))
-        .forEach(
-            name ->
-                fields.add(
-                    new SourceField(
-                        name, SourceField.Kind.NUMBER, false, () -> "the file lacks it")));
+        .forEach(name -> fields.add(describeOmittedField(name, table.typesByName().get(name))));
     return fields;
+  }
+
+  private static SourceField describeOmittedField(String name, @Nullable ValueType type) {
+    return new SourceField(
+        name,
+        type == null || type == ValueType.FLOAT ? SourceField.Kind.NUMBER : SourceField.Kind.TEXT,
+        "",
+        type == ValueType.UUID,
+        false,
+        1,
+        SourceField.Structure.NONE,
+        () -> "the file lacks it");
   }
 
   /** As {@link RowSelection#bindConditions}. No condition selects a null. */

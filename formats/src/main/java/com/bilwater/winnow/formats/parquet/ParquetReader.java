@@ -135,8 +135,17 @@ public final class ParquetReader {
       ParquetFooter footer, RowSelection rows, ColumnSelection selection) {
     InputSchema schema = selection.schema().withWeightBits(0);
     int weightColumn = schema.getValueColumnCount() - 1;
-    if (!schema.weighted() || !selection.isStored(weightColumn)) {
+    if (!schema.weighted()) {
       return schema;
+    }
+    if (!selection.isStored(weightColumn)) {
+      TableSnapshot table = rows.table();
+      String name = selection.describeColumn(weightColumn);
+      return table != null
+              && table.isNullIfOmitted(name)
+              && table.typesByName().get(name) == TableSnapshot.ValueType.FLOAT
+          ? schema.withWeightBits(Float.SIZE)
+          : schema;
     }
     ParquetColumn column = footer.getColumns().get(selection.fieldIndexes().get(weightColumn));
     return column.isNarrowFloat()

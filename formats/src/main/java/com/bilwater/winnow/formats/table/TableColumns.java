@@ -143,6 +143,16 @@ final class TableColumns {
                 new TableSnapshot.Partition(known, known && !namesWithoutDirectory.contains(name)));
           }
         });
+    Map<String, TableSnapshot.ValueType> valueTypes = new TreeMap<>();
+    typesByName.forEach(
+        (name, type) -> {
+          switch (type) {
+            case "string", "binary" -> valueTypes.put(name, TableSnapshot.ValueType.STRING);
+            case "uuid" -> valueTypes.put(name, TableSnapshot.ValueType.UUID);
+            case "float" -> valueTypes.put(name, TableSnapshot.ValueType.FLOAT);
+            default -> {}
+          }
+        });
     return new TableSnapshot(
         id,
         namesByFieldId,
@@ -152,6 +162,7 @@ final class TableColumns {
             .filter(name -> getType(name).equals("double"))
             .collect(Collectors.toUnmodifiableSet()),
         partitions,
-        Set.copyOf(namesWithDefaults));
+        Set.copyOf(namesWithDefaults),
+        valueTypes);
   }
 }

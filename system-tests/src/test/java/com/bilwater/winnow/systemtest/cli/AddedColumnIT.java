@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Selects string columns that only the last and smallest file of a Delta table stores. */
+/** Selects columns that only the last and smallest file of a Delta table stores. */
 class AddedColumnIT {
   private static final Path FIXTURES = Path.of("../formats/src/test/resources/parquet");
   private static final String METADATA =
@@ -23,7 +23,8 @@ class AddedColumnIT {
           .formatted(
               """
               {"fields": [{"name": "height", "type": "long"}, {"name": "source", "type": "string"}, \
-              {"name": "target", "type": "string"}]}\
+              {"name": "target", "type": "string"}, \
+              {"name": "point", "type": {"type": "array", "elementType": "double"}}]}\
               """
                   .replace("\"", "\\\""));
 
@@ -49,21 +50,27 @@ class AddedColumnIT {
         .formatted(file.getFileName(), Files.size(file));
   }
 
-  private static void assertNewRowsAreRead(int oldFileCount) throws Exception {
-    String name = "table" + oldFileCount;
+  private static void assertNewRowsAreRead(int oldFileCount, boolean lists) throws Exception {
+    String name = (lists ? "points" : "edges") + oldFileCount;
     Path log = Files.createDirectories(directory.resolve(name + "/_delta_log"));
     StringBuilder actions = new StringBuilder(METADATA);
     for (int index = 0; index < oldFileCount; index++) {
       actions.append(addFile("short-part-0.parquet", log.resolveSibling(index + ".parquet")));
     }
-    actions.append(addFile("fixed-binary.parquet", log.resolveSibling("new.parquet")));
+    actions.append(
+        addFile(
+            lists ? "point-list.parquet" : "fixed-binary.parquet",
+            log.resolveSibling("new.parquet")));
     Files.writeString(log.resolve("%020d.json".formatted(0)), actions);
 
     JobStatus status =
         runner
             .runWinnow(
                 0,
-                "run matching --columns source,target --where source!=none --cluster cluster --json"
+                (lists
+                        ? "run kmeans --k 1 --columns point"
+                        : "run matching --columns source,target")
+                    + " --where source!=none --cluster cluster --json"
                     + " --output %1$s.csv --input %1$s".formatted(name))
             .readJson(JobStatus.class);
 
@@ -72,14 +79,20 @@ class AddedColumnIT {
 
   @Test
   void readsColumnsThatFewOldFilesLack() throws Exception {
-    assertNewRowsAreRead(200);
+    assertNewRowsAreRead(200, false);
+    assertNewRowsAreRead(200, true);
+  }
+
+  @Test
+  void readsColumnsThatManyOldFilesLack() throws Exception {
+    assertNewRowsAreRead(300, false);
   }
 
   @Test
   @ExpectedToFail(
-      value = "The inspection opens only the first 256 files and the largest one",
+      value = "Only a file has the length of a list, and the inspection opens at most 257",
       withExceptions = AssertionError.class)
-  void readsColumnsThatManyOldFilesLack() throws Exception {
-    assertNewRowsAreRead(300);
+  void readsAListThatManyOldFilesLack() throws Exception {
+    assertNewRowsAreRead(300, true);
   }
 }

@@ -171,7 +171,8 @@ class SourceComparisonTest {
             List.of(columnName),
             Set.of(),
             Map.of(),
-            Set.of()));
+            Set.of(),
+            Map.of()));
   }
 
   private static Verdict compareThreeHolders(
