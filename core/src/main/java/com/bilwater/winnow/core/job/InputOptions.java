@@ -44,6 +44,11 @@ public record InputOptions(
     @Nullable String nullMarkers) {
   public static final InputOptions DEFAULTS = builder().build();
 
+  public InputOptions {
+    // The job of a release before 4.0.0 is decoded with an empty list, and must equal a new one.
+    where = where == null || where.isEmpty() ? null : where;
+  }
+
   /** Returns the snapshot and the parsed conditions, or refuses the job. */
   public FileSelection parseSelection() {
     ParameterChecks.requireValid(

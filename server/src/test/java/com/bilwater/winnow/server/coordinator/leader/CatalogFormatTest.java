@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.message.BlockInfo;
@@ -21,6 +22,17 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CatalogFormatTest {
+  @Test
+  void decodesTheDefaultInputOptionsOfVersion1AsThoseOfANewJob() throws IOException {
+    Catalog catalog = new Catalog();
+
+    CatalogFormat.readSnapshot(
+        catalog, new ByteArrayInputStream(GoldenFiles.readBytes("catalog-snapshot-v1")));
+
+    assertThat(catalog.getJob(1).submission().spec().inputOptions())
+        .isEqualTo(InputOptions.DEFAULTS);
+  }
+
   @Test
   void restoresOneCatalogFromTheLogAndTheSnapshotOfVersion1() throws IOException {
     Catalog replayed = new Catalog();
