@@ -11,4 +11,4 @@ Remembering former mount points on the worker was rejected, because a worker usu
 
 **Test.** `DiskChangesTest.findsNoExposedFileInADirectoryThatHadPartsOnlyOnAnIntactDisk`.
 
-**Cost.** 16 bytes for each of at most 9 directories per disk. Beyond 8 directories, or beside a lost part that was itself a mount point, a late part still needs the exact `--min-records`, a seal or a new request id.
+**Cost.** 16 bytes for each of at most 9 directories per disk. [Bug 1284](bug-1284-many-directories-count-as-exposed.md) has replaced them.

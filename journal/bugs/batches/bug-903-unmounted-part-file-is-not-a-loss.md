@@ -13,4 +13,4 @@ A replacement is refused if another mount has taken the place of a lost one, has
 
 **Tests.** In `DiskChangesTest`, `refusesAReplacementWithoutAnUnmountedPartFile`, `acceptsAFileInPlaceOfAnUnmountedPartOnlyIfItWasWrittenLater` and `explainsOnlyTheUnmountedPartFileOfADirectory`. On real processes, an exposed file and an exposed directory are refused, and a new export is then accepted.
 
-**Cost.** If a lost part is restored beside older parts of its directory ([bug 1157](bug-1157-late-part-counts-as-exposed.md)), the replacement needs the exact `--min-records`, a seal or a new request id.
+**Cost.** Other old parts of that disk caused wrong refusals until [bug 1284](bug-1284-many-directories-count-as-exposed.md) was fixed.

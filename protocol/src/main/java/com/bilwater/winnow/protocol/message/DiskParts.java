@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.message;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param mountId see {@link DiskIdentity#identifyMount}
  * @param nameSum the sum of the hashes of the parts' locations
  * @param versionSum also covers their sizes, modification times and inode change times
- * @param oldestChangeMillisByDirectory the earliest inode change time of a part, by the hash of its
- *     directory. Directories beyond {@link #MAX_DIRECTORY_COUNT} share {@link #OTHER_DIRECTORIES}
+ * @param oldestChangeMillisByEarlierDisk the earliest inode change time of a part at or below each
+ *     of the {@link InputPolicy#earlierDiskHashes}
  * @param listingMillis the worker's wall-clock time at the listing
  * @param emptySeparateDisk whether there is no part, and the mount is a {@link
  *     DiskIdentity.Mount#isSeparateDisk}
@@ -26,27 +27,43 @@ public record DiskParts(
     long mountId,
     long nameSum,
     long versionSum,
-    Map<Long, Long> oldestChangeMillisByDirectory,
+    Map<Long, Long> oldestChangeMillisByEarlierDisk,
     long listingMillis,
     boolean emptySeparateDisk) {
-  private static final int MAX_DIRECTORY_COUNT = 8;
-  private static final long OTHER_DIRECTORIES = 0;
-
-  /** The version of {@code file} must include its change time. */
+  /**
+   * The version of {@code file} must include its change time.
+   *
+   * @param paths the normalized location of {@code file}, and its real path if that differs
+   */
   public static DiskParts ofFile(
-      long mountId, InputFile file, long changeMillis, long listingMillis) {
-    String location = file.location();
-    long nameHash = MarkerIdentity.hashText(location);
+      long mountId,
+      InputFile file,
+      List<String> paths,
+      Set<Long> earlierDiskHashes,
+      long changeMillis,
+      long listingMillis) {
+    Map<Long, Long> times = new TreeMap<>();
+    for (String path : earlierDiskHashes.isEmpty() ? List.<String>of() : paths) {
+      for (int end = path.length(); end >= 0; end = path.lastIndexOf('/', end - 1)) {
+        long diskHash = hashDisk(end == 0 ? "/" : path.substring(0, end));
+        if (earlierDiskHashes.contains(diskHash)) {
+          times.put(diskHash, changeMillis);
+        }
+      }
+    }
+    long nameHash = MarkerIdentity.hashText(file.location());
     return new DiskParts(
         mountId,
         nameHash,
         Hashing.hashLong(
             Hashing.hashLong(nameHash, MarkerIdentity.hashText(file.version())), file.sizeBytes()),
-        Map.of(
-            MarkerIdentity.hashText(location.substring(0, location.lastIndexOf('/') + 1)),
-            changeMillis),
+        times,
         listingMillis,
         false);
+  }
+
+  public static long hashDisk(String disk) {
+    return MarkerIdentity.hashText(disk);
   }
 
   /** Describes the mount of {@code disks} that has the path {@code disk}, without parts. */
@@ -68,15 +85,9 @@ public record DiskParts(
 
   /** Returns the union with the disjoint {@code other} parts of the same listing and disk. */
   public DiskParts addParts(DiskParts other) {
-    Map<Long, Long> times = new TreeMap<>(oldestChangeMillisByDirectory);
-    other.oldestChangeMillisByDirectory.forEach(
-        (directory, millis) ->
-            times.merge(
-                times.size() < MAX_DIRECTORY_COUNT || times.containsKey(directory)
-                    ? directory
-                    : OTHER_DIRECTORIES,
-                millis,
-                Math::min));
+    Map<Long, Long> times = new TreeMap<>(oldestChangeMillisByEarlierDisk);
+    other.oldestChangeMillisByEarlierDisk.forEach(
+        (diskHash, millis) -> times.merge(diskHash, millis, Math::min));
     return new DiskParts(
         mountId,
         nameSum + other.nameSum,
@@ -87,7 +98,7 @@ public record DiskParts(
   }
 
   public boolean isEmpty() {
-    return oldestChangeMillisByDirectory.isEmpty();
+    return nameSum == 0 && versionSum == 0;
   }
 
   public boolean matchesMountAndFiles(@Nullable DiskParts other) {
@@ -98,25 +109,13 @@ public record DiskParts(
    * Returns whether one of these parts may be a file that the mount of {@code lost} was hiding.
    * Such a file predates that listing, unlike a restored or corrected part.
    *
+   * @param lostDisk the disk of {@code lost}
    * @param earlier the parts of this disk in the listing of {@code lost}
    */
-  public boolean mayHaveExposedFiles(DiskParts lost, @Nullable DiskParts earlier) {
-    DiskParts known =
-        earlier != null && earlier.mountId == mountId
-            ? earlier
-            : new DiskParts(mountId, 0, 0, Map.of(), 0, false);
-    if (mountId == lost.mountId || nameSum == known.nameSum) {
-      return false;
-    }
-    // The lost mount hid nothing in a directory that had parts only on this disk.
-    Set<Long> lostDirectories = lost.oldestChangeMillisByDirectory.keySet();
-    Map<Long, Long> times = new TreeMap<>(oldestChangeMillisByDirectory);
-    if (!lostDirectories.contains(OTHER_DIRECTORIES)) {
-      known.oldestChangeMillisByDirectory.keySet().stream()
-          .filter(directory -> directory != OTHER_DIRECTORIES)
-          .filter(directory -> !lostDirectories.contains(directory))
-          .forEach(times::remove);
-    }
-    return times.values().stream().anyMatch(millis -> millis < lost.listingMillis);
+  public boolean mayHaveExposedFiles(String lostDisk, DiskParts lost, @Nullable DiskParts earlier) {
+    return mountId != lost.mountId
+        && (earlier == null || earlier.mountId != mountId || earlier.nameSum != nameSum)
+        && oldestChangeMillisByEarlierDisk.getOrDefault(hashDisk(lostDisk), Long.MAX_VALUE)
+            < lost.listingMillis;
   }
 }

@@ -15,6 +15,7 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.statistics.InputSchema;
 import com.bilwater.winnow.core.statistics.SketchOptions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public sealed interface TaskWork {
    * @param changeTimeSum that of the client's files; other files fail with {@code INPUT_NOT_FOUND}
    * @param reload whether an accepted job lists its input again
    * @param selection prunes the files of a table; the driver prunes those of other inputs
+   * @param earlierDiskHashes see {@link InputPolicy}
    */
   record ListInput(
       String location,
@@ -36,7 +38,8 @@ public sealed interface TaskWork {
       @Nullable MarkerRequirement requirement,
       @Nullable Long changeTimeSum,
       boolean reload,
-      FileSelection selection)
+      FileSelection selection,
+      Set<Long> earlierDiskHashes)
       implements TaskWork {
     public ListInput(
         String location,
@@ -44,7 +47,14 @@ public sealed interface TaskWork {
         @Nullable MarkerRequirement requirement,
         @Nullable Long changeTimeSum,
         boolean reload) {
-      this(location, maxListingBytes, requirement, changeTimeSum, reload, FileSelection.ALL);
+      this(
+          location,
+          maxListingBytes,
+          requirement,
+          changeTimeSum,
+          reload,
+          FileSelection.ALL,
+          Set.of());
     }
 
     public ListInput(String location, long maxListingBytes) {

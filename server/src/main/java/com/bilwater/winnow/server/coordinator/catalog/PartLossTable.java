@@ -110,7 +110,8 @@ public final class PartLossTable {
       String currentDisk = DiskParts.findDisk(current.partsByDisk().keySet(), disk);
       DiskParts parts = current.partsByDisk().get(currentDisk);
       if (parts != null
-          && parts.mayHaveExposedFiles(entry.getValue(), listing.partsByDisk().get(currentDisk))
+          && parts.mayHaveExposedFiles(
+              disk, entry.getValue(), listing.partsByDisk().get(currentDisk))
           && !current.digest().matchesFiles(listing.digest())
           && hasChange(listing.workerId(), startMillis, change -> coversDisk(change, disk))) {
         return disk;

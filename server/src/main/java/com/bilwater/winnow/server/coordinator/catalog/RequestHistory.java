@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.DiskParts;
 import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.SourceIdentity;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +139,15 @@ public record RequestHistory(
   /** Returns whether a recovery has ended a pending replacement of the job {@code ownerId}. */
   public boolean hasRecoveredReplacement(long ownerId) {
     return recoveredJobs.stream().anyMatch(job -> job.jobId > ownerId);
+  }
+
+  /** Returns the hashes of the disks whose parts the request id of {@code owner} has read. */
+  public static Set<Long> hashDisks(JobEntry owner) {
+    return ofOwner(owner).inputs.stream()
+        .flatMap(input -> input.source.listings().stream())
+        .flatMap(listing -> listing.partsByDisk().keySet().stream())
+        .map(DiskParts::hashDisk)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns what a client compares with the local side inputs of a replacement. */

@@ -9,6 +9,7 @@ import com.bilwater.winnow.protocol.message.MarkerSet;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.RequestHistory;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.term.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.term.RecordAppender;
@@ -187,13 +188,17 @@ public final class InputMonitor {
 
   static InputPolicy createPolicy(Catalog catalog, JobEntry job) {
     JobEntry.Submission submission = job.submission();
+    JobEntry owner = catalog.findJobByRequestId(submission.requestId());
     return new InputPolicy(
         submission.spec().strictInput() || catalog.getSettings().strictInput(),
         submission.isWaitExpired(submission.getStartTime().clusterMillis()),
         Math.max(
             Objects.requireNonNullElse(submission.spec().inputReplicas(), 0),
             catalog.getSettings().inputReplicas()),
-        submission.snapshotSelectsSchema());
+        submission.snapshotSelectsSchema(),
+        owner == null || job.execution().acceptance() != null
+            ? Set.of()
+            : RequestHistory.hashDisks(owner));
   }
 
   private @Nullable String describeConsumption(JobEntry job, MarkerIdentity marker) {

@@ -180,7 +180,8 @@ public final class SourceLocator {
             markerListed ? MarkerRequirement.fromSpec(spec) : null,
             clientChangeTimeSum,
             purpose == ListingPurpose.RELOAD,
-            location.startsWith(WorkerPartMode.SCHEME) ? FileSelection.ALL : selection);
+            location.startsWith(WorkerPartMode.SCHEME) ? FileSelection.ALL : selection,
+            context.assignment.inputPolicy().earlierDiskHashes());
     if (location.startsWith(WorkerPartMode.SCHEME)) {
       markers = createMarkers(context);
       workerListing =

@@ -12,19 +12,22 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Groups the files of one {@code worker://} listing by the disk that stores them. */
 final class DiskPartCollector {
   private final DiskIdentity disks;
+  private final Set<Long> earlierDiskHashes;
   private final long listingMillis = NodeRuntime.getCurrent().getWallTimeMillis();
   private final Map<String, DiskParts> partsByDisk = new TreeMap<>();
   private Path lastDirectory = NodeRuntime.parsePath("/");
   private Path lastRealDirectory = lastDirectory;
 
-  DiskPartCollector(DiskIdentity disks) {
+  DiskPartCollector(DiskIdentity disks, Set<Long> earlierDiskHashes) {
     this.disks = disks;
+    this.earlierDiskHashes = earlierDiskHashes;
   }
 
   /**
@@ -41,10 +44,19 @@ final class DiskPartCollector {
     InputFile timedFile = ChangeTimes.addToVersion(file, changeMillis::set);
     if (file.sizeBytes() > 0 && ChangeTimes.isInVersion(timedFile)) {
       Path path = NodeRuntime.parsePath(file.location());
-      String disk = disks.findDisk((linked ? resolveLinks(path) : path.normalize()).toString());
+      String normalPath = path.normalize().toString();
+      List<String> paths =
+          linked ? List.of(normalPath, resolveLinks(path).toString()) : List.of(normalPath);
+      String disk = disks.findDisk(paths.getLast());
       partsByDisk.merge(
           disk,
-          DiskParts.ofFile(disks.identifyMount(disk), timedFile, changeMillis.get(), listingMillis),
+          DiskParts.ofFile(
+              disks.identifyMount(disk),
+              timedFile,
+              paths,
+              earlierDiskHashes,
+              changeMillis.get(),
+              listingMillis),
           DiskParts::addParts);
     }
     return timedFile;

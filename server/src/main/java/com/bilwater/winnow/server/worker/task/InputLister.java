@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -104,7 +105,8 @@ final class InputLister {
           }
           long changeMillis = ChangeTimes.findLatestMillis(files);
           var _ = disks.refreshMounts();
-          DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().ungroupedDisks());
+          DiskPartCollector collector =
+              new DiskPartCollector(disks.getSnapshot().ungroupedDisks(), Set.of());
           request.recordedDisks().forEach(collector::addDisk);
           return new TaskMessage.InputDigest(
               FileSetDigest.ofFiles(collector.addFiles(files, true)),
@@ -199,7 +201,8 @@ final class InputLister {
   /** Also says which disks the listing has seen, because an absent path may be on a lost one. */
   private FileListing listWorkerParts(TaskWork.ListInput work, long maxListingBytes) {
     int mountVersion = disks.refreshMounts();
-    DiskPartCollector collector = new DiskPartCollector(disks.getSnapshot().ungroupedDisks());
+    DiskPartCollector collector =
+        new DiskPartCollector(disks.getSnapshot().ungroupedDisks(), work.earlierDiskHashes());
     PathCover linkTargets = new PathCover(MAX_LINK_TARGET_COUNT);
     CallTarget target = new CallTarget(work.location());
     BiConsumer<Path, Path> linkListener =

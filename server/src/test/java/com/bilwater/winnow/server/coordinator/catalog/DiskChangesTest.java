@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskChangesTest {
   private static final DiskIdentity DISKS = createDisks(5, "/data", 7);
@@ -39,6 +38,7 @@ class DiskChangesTest {
   private final Catalog catalog = new Catalog();
   private long incarnation;
   private long changeMillis;
+  private Set<Long> earlierDiskHashes = Set.of();
 
   @Test
   void recordsNothingForANewWorkerOrARestart() {
@@ -283,6 +283,8 @@ class DiskChangesTest {
           DiskParts.ofFile(
               getDisks().identifyMount(path),
               new InputFile(path, 1, "#" + changeMillis),
+              List.of(path),
+              earlierDiskHashes,
               changeMillis,
               incarnation),
           DiskParts::addParts);
@@ -310,6 +312,7 @@ class DiskChangesTest {
     applyRecord(new CatalogRecord.SubmitJob(request, 1, null, null));
     JobLease lease = new JobLease(catalog.getLastJobId(), 1);
     applyRecord(new CatalogRecord.AssignDriver(lease, new WorkerProcess("a", 1), "assigned"));
+    earlierDiskHashes = RequestHistory.hashDisks(catalog.findJobByRequestId("job"));
     var listing = listParts(paths.toArray(String[]::new));
     var source = new SourceIdentity(List.of(listing), false, 1, Set.of(), 0, paths.hashCode());
     CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(lease);
@@ -372,6 +375,7 @@ class DiskChangesTest {
     changeMillis = -1;
     registerMounts(Map.of(mountPoint, 7L));
     var recorded = listParts(lostPart, "/data/b");
+    earlierDiskHashes = Set.of(DiskParts.hashDisk("/data"), DiskParts.hashDisk(mountPoint));
     registerMounts(Map.of());
 
     assertThat(
@@ -382,9 +386,6 @@ class DiskChangesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1284: a listing tells only 8 directories of a disk apart",
-      withExceptions = AssertionError.class)
   void findsNoExposedFileAmongManyDirectoriesOfAnIntactDisk() {
     changeMillis = -1;
     registerMounts(Map.of("/data/disk1", 7L));
@@ -393,6 +394,7 @@ class DiskChangesTest {
     var recorded =
         listParts(
             Stream.concat(intactParts.stream(), Stream.of("/data/disk1/a")).toArray(String[]::new));
+    earlierDiskHashes = Set.of(DiskParts.hashDisk("/data"), DiskParts.hashDisk("/data/disk1"));
     registerMounts(Map.of());
     var current =
         listParts(

@@ -15,9 +15,13 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DiskParts;
+import com.bilwater.winnow.protocol.message.DriverMessage.ListedSources;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.SourceIdentity;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -27,6 +31,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -96,6 +102,35 @@ class InputMonitorTest {
 
     assertThat(harness.assignments.getLast().inputPolicy().parseSelection(spec))
         .isEqualTo(new FileSelection("7", List.of(), null, release4));
+  }
+
+  @Test
+  void namesTheDisksOfTheReplacedJobToTheDriver() {
+    JobSpec spec = JobSpec.builder("test", "worker:///input").build();
+    var request = new SubmitRequest("request", spec, null);
+    harness.leader.submitJob(request, reason -> assertThat(reason).isNull());
+    harness.advanceTime(200);
+    var disks = Map.of("/input/disk", new DiskParts(1, 1, 1, Map.of(), 1, false));
+    var listing =
+        new SourceIdentity.Listing("a", FileSetDigest.EMPTY, List.of(), List.of(), disks, "a");
+    CatalogMessage.AcceptJob accept = CoordinatorFixtures.createAcceptance(harness.getLease(1));
+    harness.sendAcknowledged(
+        new CatalogMessage.AcceptJob(
+            accept.lease(),
+            accept.manifest(),
+            accept.input(),
+            accept.plan(),
+            accept.taskMemoryBytes(),
+            accept.counters(),
+            new ListedSources(new SourceIdentity(List.of(listing), false, 1, Set.of()), Map.of()),
+            List.of()));
+
+    harness.leader.submitJob(request.withReplacedJob("1"), reason -> assertThat(reason).isNull());
+    harness.advanceTime(200);
+
+    assertThat(harness.assignments)
+        .extracting(assignment -> assignment.inputPolicy().earlierDiskHashes())
+        .containsExactly(Set.of(), Set.of(DiskParts.hashDisk("/input/disk")));
   }
 
   @Test

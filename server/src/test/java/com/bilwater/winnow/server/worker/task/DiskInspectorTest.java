@@ -147,7 +147,13 @@ class DiskInspectorTest {
     table.removeLast();
     var work =
         new TaskWork.ListInput(
-            "worker://" + directory + "/current/edges", 1000, null, null, false, FileSelection.ALL);
+            "worker://" + directory + "/current/edges",
+            1000,
+            null,
+            null,
+            false,
+            FileSelection.ALL,
+            Set.of());
     try (var calls = new InputCallExecutor(1, 0)) {
       var lister =
           new InputLister(InputStores.createUnrestricted(Map.of()), calls, inspector, 64 << 20);
@@ -178,7 +184,8 @@ class DiskInspectorTest {
     }
     startWorker(directory);
     String location = "worker://" + input;
-    var work = new TaskWork.ListInput(location, 10_000, null, null, false, FileSelection.ALL);
+    var work =
+        new TaskWork.ListInput(location, 10_000, null, null, false, FileSelection.ALL, Set.of());
     try (var calls = new InputCallExecutor(1, 0)) {
       var lister =
           new InputLister(InputStores.createUnrestricted(Map.of()), calls, inspector, 64 << 20);
@@ -199,6 +206,36 @@ class DiskInspectorTest {
                 MarkerIdentity.hashText(input + "/linked/a.csv")
                     + MarkerIdentity.hashText(input + "/linked/b.csv"));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"disk1, true", "disk2, true", "input/linked, true", "disk, false"})
+  void reportsThePartsInPlaceOfAnEarlierDisk(String earlierDisk, boolean expected)
+      throws IOException {
+    Path input = Files.createDirectory(directory.resolve("input"));
+    Path first = Files.createDirectory(directory.resolve("disk1"));
+    Path second = Files.createDirectory(directory.resolve("disk2"));
+    Files.writeString(first.resolve("a.csv"), "1,2\n");
+    Files.createSymbolicLink(input.resolve("linked"), first);
+    Files.createSymbolicLink(
+        input.resolve("b.csv"), Files.writeString(second.resolve("b.csv"), "1,2\n"));
+    startWorker(directory);
+    Set<Long> hashes = Set.of(DiskParts.hashDisk(directory + "/" + earlierDisk));
+    var work =
+        new TaskWork.ListInput(
+            "worker://" + input, 10_000, null, null, false, FileSelection.ALL, hashes);
+
+    try (var calls = new InputCallExecutor(1, 0)) {
+      var lister =
+          new InputLister(InputStores.createUnrestricted(Map.of()), calls, inspector, 64 << 20);
+      DiskParts parts =
+          RecordCodec.decode(FileListing.class, lister.listInput(work, () -> false))
+              .partsByDisk()
+              .get(directory.toString());
+
+      assertThat(parts.oldestChangeMillisByEarlierDisk().keySet())
+          .isEqualTo(expected ? hashes : Set.of());
     }
   }
 
