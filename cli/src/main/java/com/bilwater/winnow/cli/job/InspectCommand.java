@@ -13,6 +13,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.StrictInput;
@@ -23,14 +24,19 @@ import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.table.TableStore;
 import com.bilwater.winnow.stores.InputStores;
+import com.bilwater.winnow.stores.listing.ExportLister;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import com.bilwater.winnow.stores.source.InputErrors;
 import com.bilwater.winnow.stores.source.InputStore;
+import com.bilwater.winnow.stores.source.RangeChecksum;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,12 +87,16 @@ public final class InspectCommand implements Callable<Integer> {
       output.printResult(report, () -> formatReport(report));
       return ExitStatus.SUCCESS;
     } catch (WinnowException e) {
+      Reason reason =
+          e.getCode() == ErrorCode.INPUT_NOT_READY
+              ? SuccessMarker.createRefusal(
+                  spec.toBuilder().waitForInput(null).build(), e.getReason().message())
+              : e.getReason();
       output.printResult(
-          new Refusal(e.getReason()),
+          new Refusal(reason),
           () ->
               "The input would be refused (%s): %s"
-                  .formatted(
-                      e.getCode(), TextTable.escapeControlCharacters(e.getReason().message())));
+                  .formatted(reason.code(), TextTable.escapeControlCharacters(reason.message())));
       return ExitStatus.REFUSED;
     }
   }
@@ -97,6 +107,9 @@ public final class InspectCommand implements Callable<Integer> {
         new InputReader(store).withSkipConsumer(rows -> omittedRows = omittedRows.addCounts(rows));
     TableStore.Listing listing = listFiles(store, spec);
     List<InputFile> files = listing.files();
+    if (readAll && spec.inputVersion() != null && listing.snapshot() == null) {
+      requireSealedContent(store, spec, Set.copyOf(files));
+    }
     Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(spec.type());
     InputLayout layout =
         reader.inspectInput(
@@ -138,17 +151,30 @@ public final class InspectCommand implements Callable<Integer> {
 
   /** Checks a seal as a job does, except that it does not wait. */
   private static TableStore.Listing listFiles(InputStore store, JobSpec spec) {
-    MarkerRequirement requirement =
-        spec.inputVersion() == null ? null : new MarkerRequirement(false, spec.inputVersion());
-    try {
-      return TableStore.listInput(
-          store, spec.input(), spec.inputOptions().parseSelection(), requirement);
-    } catch (WinnowException failure) {
-      throw failure.getCode() == ErrorCode.INPUT_NOT_READY
-          ? new WinnowException(
-              SuccessMarker.createRefusal(
-                  spec.toBuilder().waitForInput(null).build(), failure.getReason().message()))
-          : failure;
+    return TableStore.listInput(
+        store, spec.input(), spec.inputOptions().parseSelection(), findRequirement(spec));
+  }
+
+  private static @Nullable MarkerRequirement findRequirement(JobSpec spec) {
+    return spec.inputVersion() == null ? null : new MarkerRequirement(false, spec.inputVersion());
+  }
+
+  /** Throws {@code INPUT_NOT_READY} if one of {@code files} differs from its sealed checksum. */
+  private static void requireSealedContent(InputStore store, JobSpec spec, Set<InputFile> files) {
+    ExportLister.Export export =
+        ExportLister.listExport(store, spec.input(), Long.MAX_VALUE, findRequirement(spec));
+    for (int index = 0; index < export.files().size(); index++) {
+      InputFile file = export.files().get(index);
+      long checksum = MarkerIdentity.getChecksum(export.marker(), index);
+      try {
+        if (checksum != MarkerIdentity.NO_CHECKSUM
+            && files.contains(file)
+            && RangeChecksum.computeChecksum(store, file) != (int) checksum) {
+          throw SuccessMarker.createNotReady("the sealed content of " + file.location());
+        }
+      } catch (IOException e) {
+        throw InputErrors.createUnreadable(file.location(), e);
+      }
     }
   }
 

@@ -53,6 +53,20 @@ class InspectCommandTest {
     assertThat(inspectInput(input, "kmeans --k 0")).isEqualTo(ExitStatus.REFUSED);
   }
 
+  @Test
+  void refusesAPartThatDiffersFromItsSealedChecksum(@TempDir Path directory) throws IOException {
+    Path part = Files.writeString(directory.resolve("part.csv"), "1,2\n");
+    assertThat(
+            new CommandLine(new SealCommand()).execute(directory.toString(), "--input-version=9"))
+        .isEqualTo(ExitStatus.SUCCESS);
+    assertThat(inspectInput(directory, "msf --all --input-version 9"))
+        .isEqualTo(ExitStatus.SUCCESS);
+
+    Files.writeString(part, "1,3\n");
+    assertThat(inspectInput(directory, "msf --all --input-version 9"))
+        .isEqualTo(ExitStatus.REFUSED);
+  }
+
   private static int inspectInput(Path input, String arguments) {
     return new CommandLine(new InspectCommand())
         .execute(

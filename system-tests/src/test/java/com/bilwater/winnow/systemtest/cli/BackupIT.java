@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -48,6 +49,30 @@ class BackupIT {
       runner.runWinnow(0, "cluster up cluster");
       assertThat(runner.runWinnow(0, "cluster configure --cluster cluster").readStdout())
           .contains("retention = 90d");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  @Test
+  void namesTheDirectoryInWhichTheLeaderCannotWriteABackup() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0, "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false");
+    try {
+      runner.runWinnow(0, "cluster backup first.backup --cluster cluster");
+      Path backups;
+      try (Stream<Path> paths = Files.walk(directory.resolve("cluster/data/coordinator-0"), 3)) {
+        backups = paths.filter(path -> path.endsWith("backups")).findFirst().orElseThrow();
+      }
+      Files.move(backups, directory.resolve("backups"));
+      Files.createFile(backups);
+
+      assertThat(
+              runner
+                  .runWinnow(5, "cluster backup second.backup --cluster cluster --retry-timeout 2s")
+                  .readStderr())
+          .contains("cannot write the backup", "coordinator-0");
     } finally {
       runner.runWinnow(0, "cluster down cluster");
     }

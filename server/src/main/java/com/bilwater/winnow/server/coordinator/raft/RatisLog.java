@@ -411,13 +411,23 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public void readBackup(String clusterId, BackupReader reader) throws IOException {
-    Path backupDirectory = directory.createBackupDirectory();
+    Path file = null;
     try {
-      Path file = backupDirectory.resolve("backup");
-      ratisStateMachine.writeBackup(file, clusterId);
+      try {
+        file = directory.createBackupDirectory().resolve("backup");
+        ratisStateMachine.writeBackup(file, clusterId);
+      } catch (IOException e) {
+        throw new WinnowException(
+            ErrorCode.INSUFFICIENT_DISK,
+            "The leading coordinator cannot write the backup below %s (%s); free room for a copy of the catalog there"
+                .formatted(configuration.directory(), e),
+            e);
+      }
       reader.readFile(file);
     } finally {
-      FileUtils.deleteFully(backupDirectory);
+      if (file != null) {
+        FileUtils.deleteFully(file.getParent());
+      }
     }
   }
 
