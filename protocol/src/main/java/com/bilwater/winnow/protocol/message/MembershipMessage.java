@@ -225,6 +225,8 @@ public sealed interface MembershipMessage extends Message {
    * @param suspectWorkerIds workers that are not down yet, but slow or late with a heartbeat
    * @param idleWorkerIds a sample of at most 32 idle workers
    * @param busy whether most workers report a busy CPU
+   * @param restartAgeMillis the time since workers were last returning from a restart of the
+   *     cluster, or {@link Long#MAX_VALUE}
    */
   record ViewUpdate(
       long membershipVersion,
@@ -235,7 +237,8 @@ public sealed interface MembershipMessage extends Message {
       List<String> idleWorkerIds,
       boolean busy,
       int activeJobCount,
-      DiskView disks) {}
+      DiskView disks,
+      long restartAgeMillis) {}
 
   /**
    * The worker fences epochs up to {@code lastEpoch}, cancels their tasks, and deletes every block

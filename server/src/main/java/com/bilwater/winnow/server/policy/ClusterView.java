@@ -18,6 +18,8 @@ import java.util.Set;
  * @param idleWorkerIds a recent sample of idle workers
  * @param busy whether most workers have just run tasks, or share a machine whose cores are in use
  * @param activeJobCount the unfinished jobs of the cluster
+ * @param restartAgeMillis the time since workers were last returning from a restart of the cluster,
+ *     or {@link Long#MAX_VALUE}
  */
 public record ClusterView(
     Map<String, WorkerInfo> workers,
@@ -27,7 +29,8 @@ public record ClusterView(
     List<String> idleWorkerIds,
     boolean busy,
     int activeJobCount,
-    DiskView disks) {
+    DiskView disks,
+    long restartAgeMillis) {
   /** The leader truncates the suspects to this many. */
   public static final int MAX_SUSPECT_COUNT = 256;
 

@@ -194,7 +194,16 @@ public final class EmbeddedCluster implements AutoCloseable {
             Objects.equals(heartbeat.membershipVersion(), 0L) ? getWorkers() : List.of();
         var view =
             new MembershipMessage.ViewUpdate(
-                1, changed, List.of(), List.of(), List.of(), List.of(), false, 0, DiskView.EMPTY);
+                1,
+                changed,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                0,
+                DiskView.EMPTY,
+                Long.MAX_VALUE);
         return new MembershipMessage.HeartbeatReply(
             view,
             List.of(),

@@ -50,6 +50,28 @@ class WaitTimeoutTest extends ScriptedScenario {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void waitsWhileWorkersReturnFromARestart(boolean holdersReturn) {
+    startAcceptedJob(SimulatedInput.Location.SHARED, 1);
+    job.input.afterAcceptance = SimulatedInput.AfterAcceptance.DELETE;
+    List<SimulatedWorker> holders = findInputHolders();
+    holders.forEach(holdersReturn ? SimulatedWorker::killProcess : faults::destroyWorker);
+    // The quorum is missing for two timeouts, and then one worker registers per half timeout.
+    for (int step = 0; step < 8; step++) {
+      cluster.coordinator.leader.recordMissingWorkers(step < 4 ? 8 : 10 - step, step >= 4);
+      loop.advanceTime(WAIT_TIMEOUT_MILLIS / 2);
+    }
+    assertThat(getEntry().isFinished()).isFalse();
+
+    if (holdersReturn) {
+      holders.forEach(cluster::restartWorker);
+      assertJobSucceeds();
+    } else {
+      assertJobEndsWithin(WAIT_TIMEOUT_MILLIS, ErrorCode.INPUT_LOST);
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"SHARED", "WORKERS"})
   void reloadsFromASourceThatReturns(SimulatedInput.Location location) {
     startAcceptedJob(location, 1);

@@ -32,12 +32,14 @@ public final class JobExpiry {
   /** The count limit of batches that have no retained job. */
   public static final int MAX_EMPTY_BATCHES = 32;
 
+  /** How long an accepted job waits for a worker, or for most workers after a restart. */
+  public static final long ACCEPTED_NO_WORKER_TIMEOUT_MILLIS = 3_600_000;
+
   private static final long BATCH_CHECK_INTERVAL_MILLIS = 5_000;
   private static final long MIN_CLOCK_RECORD_INTERVAL_MILLIS = 5_000;
   private static final long OUTAGE_CLOCK_RECORD_INTERVAL_MILLIS = 500;
   private static final long MAX_CLOCK_RECORD_INTERVAL_MILLIS = 60_000;
   private static final long LOADING_NO_WORKER_TIMEOUT_MILLIS = 120_000;
-  private static final long ACCEPTED_NO_WORKER_TIMEOUT_MILLIS = 3_600_000;
 
   /** The count limit deletes no job before its client has had this long to download the result. */
   private static final long MIN_RETENTION_MILLIS = 60_000;

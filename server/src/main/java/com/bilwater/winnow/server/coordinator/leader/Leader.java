@@ -66,6 +66,7 @@ public final class Leader {
   private final JobReporter reporter;
   private final FleetView fleet;
   private final WitnessQuorum witnesses;
+  private final RestartTracker restart;
 
   public Leader(
       Catalog catalog,
@@ -94,6 +95,7 @@ public final class Leader {
     crashes = new CrashCounter(catalog, appender);
     inputs = new InputMonitor(catalog, environment, appender);
     exportCleaner = new ExportCleaner(catalog, environment, appender);
+    restart = new RestartTracker(environment::getTimeMillis);
     requestHandler =
         new WorkerRequestHandler(
             catalog,
@@ -105,7 +107,8 @@ public final class Leader {
             repairs,
             diskQueue,
             new ExportLeaseQueue(catalog, appender, supervisor, exportCleaner),
-            new IdentityGuard(catalog.getWorkers(), environment, detector));
+            new IdentityGuard(catalog.getWorkers(), environment, detector),
+            restart);
     reporter = new JobReporter(catalog, supervisor, inputs);
     fleet = new FleetView(catalog, detector, supervisor, repairs);
     witnesses = new WitnessQuorum(catalog, environment, appender, detector);
@@ -130,6 +133,11 @@ public final class Leader {
     initializeCluster();
     detector.checkWorkers(supervisor::isDriverHost);
     detector.checkHealth(supervisor.getActiveJobCount() > 0);
+  }
+
+  /** Records how many listed workers have yet to register after a restart of the cluster. */
+  public void recordMissingWorkers(int missingCount, boolean quorumReached) {
+    restart.recordMissingWorkers(missingCount, quorumReached);
   }
 
   /** Records the workers' addresses to which this coordinator's connection has broken. */

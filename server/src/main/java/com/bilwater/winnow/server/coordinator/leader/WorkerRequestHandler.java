@@ -44,6 +44,7 @@ final class WorkerRequestHandler {
   private final RepairSupervisor repairs;
   private final DiskQueue diskQueue;
   private final ExportLeaseQueue exportLeases;
+  private final RestartTracker restart;
 
   WorkerRequestHandler(
       Catalog catalog,
@@ -55,7 +56,9 @@ final class WorkerRequestHandler {
       RepairSupervisor repairs,
       DiskQueue diskQueue,
       ExportLeaseQueue exportLeases,
-      IdentityGuard identities) {
+      IdentityGuard identities,
+      RestartTracker restart) {
+    this.restart = restart;
     this.identities = identities;
     this.catalog = catalog;
     this.settings = settings;
@@ -241,7 +244,8 @@ final class WorkerRequestHandler {
         detector.sampleIdleIds(),
         detector.isFleetBusy(),
         supervisor.getActiveJobCount(),
-        detector.getDiskView());
+        detector.getDiskView(),
+        restart.getAgeMillis());
   }
 
   private CatalogMessage.PublishedResult createPublishedResult(long jobId) {

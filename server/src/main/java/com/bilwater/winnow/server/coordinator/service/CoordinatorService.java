@@ -389,6 +389,8 @@ public final class CoordinatorService implements AutoCloseable {
     if (current != null && continuity.isRolledBack()) {
       current.checkWorkers();
     } else if (current != null) {
+      current.recordMissingWorkers(
+          registrationQuorum.getMissingIds().size(), registrationQuorum.isReached());
       current.runChecks();
       // Other groups would let the next restart proceed without the workers that show a loss.
       if (registrationQuorum.isReached()) {

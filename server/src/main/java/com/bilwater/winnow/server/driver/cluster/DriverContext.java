@@ -412,7 +412,8 @@ public final class DriverContext {
 
   /**
    * Records that the job cannot proceed, and ends it with {@code code} once such reports have
-   * continued without progress for the wait timeout.
+   * continued without progress for the wait timeout. An accepted job also waits that long after
+   * workers were last returning from a restart of the cluster.
    */
   public void reportWait(ErrorCode code, String subject) {
     long now = getWaitClockMillis();
@@ -425,7 +426,9 @@ public final class DriverContext {
     }
     waitReason = new Reason(code, subject);
     waitReportedMillis = getTimeMillis();
-    if (now - waitStartMillis > settings.waitTimeoutMillis()) {
+    if (now - waitStartMillis > settings.waitTimeoutMillis()
+        && !(accepted
+            && environment.getClusterView().restartAgeMillis() < settings.waitTimeoutMillis())) {
       throw new WinnowException(
           code, "Waited %d s for %s".formatted(settings.waitTimeoutMillis() / 1000, subject));
     }

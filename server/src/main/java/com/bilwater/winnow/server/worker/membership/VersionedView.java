@@ -19,7 +19,15 @@ public record VersionedView(long membershipVersion, ClusterView cluster) {
       new VersionedView(
           0,
           new ClusterView(
-              Map.of(), Set.of(), Set.of(), Set.of(), List.of(), false, 0, DiskView.EMPTY));
+              Map.of(),
+              Set.of(),
+              Set.of(),
+              Set.of(),
+              List.of(),
+              false,
+              0,
+              DiskView.EMPTY,
+              Long.MAX_VALUE));
 
   /**
    * Returns the view after {@code update}, which must answer a heartbeat with this view's version.
@@ -42,6 +50,7 @@ public record VersionedView(long membershipVersion, ClusterView cluster) {
             update.idleWorkerIds(),
             update.busy(),
             update.activeJobCount(),
-            update.disks()));
+            update.disks(),
+            update.restartAgeMillis()));
   }
 }

@@ -40,7 +40,8 @@ class MassSuspicionTest {
         List.of(),
         false,
         1,
-        DiskView.EMPTY);
+        DiskView.EMPTY,
+        Long.MAX_VALUE);
   }
 
   private static WorkerInfo createInfo(String id) {

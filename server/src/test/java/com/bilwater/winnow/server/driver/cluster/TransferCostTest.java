@@ -45,7 +45,8 @@ class TransferCostTest {
             ids.subList(0, idleCount),
             busy,
             jobCount,
-            DiskView.EMPTY);
+            DiskView.EMPTY,
+            Long.MAX_VALUE);
     WorkerTable workers = new WorkerTable(WorkerFixtures.createContext(view));
     workers.refreshWorkers();
 

@@ -126,7 +126,8 @@ class MembershipAgentTest implements MembershipAgent.Participant {
             List.of(),
             false,
             0,
-            DiskView.EMPTY);
+            DiskView.EMPTY,
+            Long.MAX_VALUE);
     return new MembershipMessage.HeartbeatReply(
         heartbeat.membershipVersion() == null ? null : view,
         List.of("other:1"),

@@ -234,7 +234,15 @@ class RelayTreeTest {
 
   private ClusterView createView() {
     return new ClusterView(
-        workers, suspectIds, Set.of(), Set.of(), List.of(), false, 1, DiskView.EMPTY);
+        workers,
+        suspectIds,
+        Set.of(),
+        Set.of(),
+        List.of(),
+        false,
+        1,
+        DiskView.EMPTY,
+        Long.MAX_VALUE);
   }
 
   private void scatterProbe(List<WorkerInfo> recipients) {
