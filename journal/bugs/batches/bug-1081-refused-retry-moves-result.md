@@ -12,3 +12,4 @@ If the input has changed and the replacement is refused, the result is outdated,
 **Test.** `ResubmissionIT.refusedBatchRetryKeepsTheEarlierLocalResult`.
 
 **Limits.** Without `--retry-failed`, the cluster reports the conflict before it compares the input. The client then cannot tell a valid result from an outdated one, so it stays in `_previous/`.
+`ConflictingBatchIT.keepsTheEarlierLocalResult` is expected to fail.
