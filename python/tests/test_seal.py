@@ -4,8 +4,10 @@ import os
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from winnow import WinnowError
+from winnow.listing import list_parts
 from winnow.upload import LocalInput
 
 SEAL = "winnow-seal-1 parts=2 bytes=8 input-version=night 9\n4 a.csv\n4 day=1/100%25.csv\n"
@@ -49,6 +51,30 @@ class SealTest(unittest.TestCase):
         (self.directory / "a.csv.tmp").write_text("1,2")
         upload = LocalInput(f"{self.directory}/absent", {"previous": str(self.directory)}, True).find_upload()
         self.assertEqual(upload and (upload.offer["side_files"], upload.failure), ([], None))
+
+    def test_reports_the_deletion_of_an_offered_part_as_a_change(self) -> None:
+        upload = LocalInput(str(self.directory), {}, True, "night 9").find_upload()
+        assert upload
+        (self.directory / "a.csv").unlink()
+        with self.assertRaisesRegex(WinnowError, "INPUT_CHANGED"):
+            list(upload._read_blocks(str(self.directory / "a.csv"), 0, 4))
+
+    def test_waits_for_a_part_that_is_deleted_during_a_listing(self) -> None:
+        def list_and_delete(location: str) -> list[Path]:
+            parts = list_parts(location)
+            (self.directory / "a.csv").unlink(missing_ok=True)
+            return parts
+
+        with mock.patch("winnow.upload.list_parts", list_and_delete):
+            self.assertIsNone(LocalInput(str(self.directory), {}, True, "night 9").find_upload())
+
+    def test_refuses_a_file_of_another_kind_only_if_the_awaited_seal_lists_it(self) -> None:
+        (self.directory / "a.csv.partial").write_text("1,2\n")
+        self.assertIsNone(LocalInput(str(self.directory), {}, True, "night 9").find_upload())
+
+        (self.directory / "_SUCCESS").write_text(SEAL.replace("parts=2 bytes=8", "parts=3 bytes=12") + "4 a.csv.partial\n")
+        upload = LocalInput(str(self.directory), {}, True, "night 9").find_upload()
+        self.assertEqual(upload and upload.failure and upload.failure.code, "INPUT_AMBIGUOUS")
 
     def test_refuses_every_truncation(self) -> None:
         for name in ("a.csv", "_SUCCESS"):

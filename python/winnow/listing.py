@@ -30,6 +30,12 @@ RANDOM_SUFFIX = re.compile(r"\.(?=[0-9]*[a-f])[0-9a-f]{8,}$")
 EXTENSION = re.compile(r".*(\.[a-z]+~?)[0-9._-]*")
 
 
+class AmbiguousPartsError(WinnowError):
+    """The names of the listed files, which are in parts, are not those of one export."""
+
+    parts: list[Path]
+
+
 def has_marker(location: str) -> bool:
     """Returns whether the input has a _SUCCESS that is not an earlier export's."""
     marker = resolve_marker(Path(location))
@@ -161,8 +167,12 @@ class _Listing:
                 "export is complete, or select its finished parts with a glob",
             )
         self._check_current_parts(parts, table_roots)
-        _check_same_kind(self._location, sorted(self._implicit_parts))
-        _check_no_compressed_copy(self._location, [str(part) for part in parts])
+        try:
+            _check_same_kind(self._location, sorted(self._implicit_parts))
+            _check_no_compressed_copy(self._location, [str(part) for part in parts])
+        except AmbiguousPartsError as error:
+            error.parts = parts
+            raise
         return parts
 
     def scan_parts(self, base: Path, state: GlobState) -> list[Path]:
@@ -272,7 +282,7 @@ class _Listing:
 def _check_same_kind(location: str, parts: list[Path]) -> None:
     examples = {_get_kind(part.name): str(part) for part in reversed(parts)}
     if len(examples) > 1:
-        raise WinnowError(
+        raise AmbiguousPartsError(
             "INPUT_AMBIGUOUS",
             f"Input {location} has files of {len(examples)} kinds, such as {' and '.join(examples.values())}. "
             "Remove those that are not parts, or select the parts with a glob such as *.csv",
@@ -284,7 +294,7 @@ def _check_no_compressed_copy(location: str, names: list[str]) -> None:
     for name in names:
         original = names_by_part.setdefault(COMPRESSION_SUFFIX.sub("", name), name)
         if original != name:
-            raise WinnowError(
+            raise AmbiguousPartsError(
                 "INPUT_AMBIGUOUS",
                 f"Input {location} has both {original} and its compressed copy {name}. Remove or rename one of them",
             )

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .listing import find_marker, has_marker, list_parts
+from .listing import AmbiguousPartsError, find_marker, has_marker, list_parts
 from .model import WinnowError
 from .seal import IncompleteExportError, check_seal
 from .table_formats import is_readable_table
@@ -118,7 +118,9 @@ class Upload:
             description = _describe_file(Path(location))
             change_time = os.stat(location).st_ctime_ns
         except OSError as error:
-            raise LocalInputError("INPUT_UNREADABLE", f"Cannot read input file {location}: {error}") from error
+            # A copy of a sealed export may delete a part before it writes it.
+            replaced = isinstance(error, FileNotFoundError) and "seal" in (self._marker or {}) and Path(location) in self._paths
+            raise LocalInputError("INPUT_CHANGED" if replaced else "INPUT_UNREADABLE", f"Cannot read input file {location}: {error}") from error
         if byte_count > 0 or description != self._files[location] or change_time != self._change_times[location]:
             raise LocalInputError("INPUT_CHANGED", f"Input file {location} changed during the upload")
         yield block
@@ -141,14 +143,22 @@ class LocalInput:
         except WinnowError as error:
             if marker is None:
                 raise
-            # An export that starts again replaces its marker before its parts.
-            if marker != self._find_awaited_marker():
+            # An export that starts again replaces its marker before its parts. A sealed one may be copied in any order.
+            if marker != self._find_awaited_marker() or (self.input_version is not None and not self._repeats_failure(error)):
                 return self._create_upload(lambda: ([], None))
             # The cluster ignores the failure of an export that cannot end the wait.
             upload = Upload([], {}, marker)
             upload.failure = error
             upload.offer["failure"] = describe_failure(error)
             return upload
+
+    def _repeats_failure(self, failure: WinnowError) -> bool:
+        """Lists again. The failure for a part that is deleted during a listing does not repeat."""
+        try:
+            self._create_upload(self._list_export)
+        except WinnowError as error:
+            return str(error) == str(failure)
+        return False
 
     def _find_awaited_marker(self) -> dict[str, object] | None:
         try:
@@ -208,6 +218,11 @@ class LocalInput:
         check_seal(self.location, self.input_version)
         try:
             paths = _list_visible_parts(self.location)
+        except AmbiguousPartsError as error:
+            if self.waiting:
+                # A file that the seal does not list may be a temporary one of a running copy.
+                check_seal(self.location, self.input_version, error.parts)
+            raise
         except WinnowError as error:
             if error.code in ("INPUT_INCOMPLETE", "INPUT_CHANGED"):
                 raise IncompleteExportError(f"the end of the export ({error})") from error

@@ -84,8 +84,10 @@ public final class OfferLister {
     if (!waiting || offer == null || offer.failure() == null) {
       return offer;
     }
-    // An export that starts again replaces its marker before its parts.
-    if (!Objects.equals(marker, findMarker())) {
+    // An export that starts again replaces its marker before its parts. A sealed one may be copied
+    // in any order, and the failure for a part that is deleted during a listing does not repeat.
+    if (!Objects.equals(marker, findMarker())
+        || (spec.inputVersion() != null && !offer.equals(createOffer(this::listExport)))) {
       return createOffer(() -> NO_EXPORT);
     }
     // The cluster ignores the failure of an export that cannot end the wait.
@@ -172,13 +174,18 @@ public final class OfferLister {
 
   /**
    * Returns the offer that follows a failed upload. If only change times differ, it starts the
-   * upload again; otherwise it refuses the job.
+   * upload again; otherwise it reports the failure, which is a change if a sealed part is gone.
    */
   public UploadOffer renewOffer(UploadOffer previous, Reason failure) {
     UploadOffer current = findOffer();
-    return current != null && current.hasSameFiles(previous) && !current.equals(previous)
-        ? current
-        : previous.withFailure(failure);
+    if (current != null && current.hasSameFiles(previous) && !current.equals(previous)) {
+      return current;
+    }
+    boolean sealedPartsChanged =
+        MarkerRequirement.fromSpec(spec).awaitsSeal()
+            && !previous.files().equals(current == null ? List.of() : current.files());
+    return previous.withFailure(
+        sealedPartsChanged ? new Reason(ErrorCode.INPUT_CHANGED, failure.message()) : failure);
   }
 
   /** Returns the files of the last offer by location, with change times in their versions. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
@@ -130,6 +131,42 @@ class OfferListerTest {
     Files.delete(part);
     assertThat(findOffer(job, false).failure().code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
     assertThat(findOffer(job.waitForInput(Duration.ofHours(1)), true).failure()).isNull();
+  }
+
+  @Test
+  void reportsTheDeletionOfAnAwaitedSealedPartAsAChange() throws IOException {
+    Path part = Files.writeString(directory.resolve("a.csv"), "1,2\n");
+    Files.writeString(
+        directory.resolve("_SUCCESS"), "winnow-seal-1 parts=1 bytes=4 input-version=9\n4 a.csv\n");
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory.toString())
+            .inputVersion("9")
+            .waitForInput(Duration.ofHours(1));
+    OfferLister lister = new OfferLister(job.build(), false);
+    UploadOffer offer = lister.findOffer();
+    Reason failure = new Reason(ErrorCode.INPUT_UNREADABLE, "a.csv is missing or unreadable");
+    assertThat(lister.renewOffer(offer, failure).failure()).isEqualTo(failure);
+
+    Files.delete(part);
+    assertThat(lister.renewOffer(offer, failure).failure().code())
+        .isEqualTo(ErrorCode.INPUT_CHANGED);
+  }
+
+  @Test
+  void refusesAFileOfAnotherKindOnlyIfTheAwaitedSealListsIt() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "1,2\n");
+    Files.writeString(directory.resolve("a.csv.partial"), "1,2\n");
+    Path seal = directory.resolve("_SUCCESS");
+    Files.writeString(seal, "winnow-seal-1 parts=1 bytes=4 input-version=9\n4 a.csv\n");
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory.toString())
+            .inputVersion("9")
+            .waitForInput(Duration.ofHours(1));
+    assertThat(findOffer(job, false)).isNull();
+
+    Files.writeString(
+        seal, "winnow-seal-1 parts=2 bytes=8 input-version=9\n4 a.csv\n4 a.csv.partial\n");
+    assertThat(findOffer(job, false).failure().code()).isEqualTo(ErrorCode.INPUT_AMBIGUOUS);
   }
 
   @Test

@@ -25,6 +25,11 @@ public record MarkerRequirement(
         waiting && spec.inputVersion() == null ? spec.inputOptions().snapshot() : null);
   }
 
+  /** Returns whether the job waits for a sealed export, which may arrive in any order. */
+  public boolean awaitsSeal() {
+    return waiting && inputVersion != null;
+  }
+
   /** If false, a listing only reports a marker that exists. */
   public boolean isMarkerRequired() {
     return waiting || inputVersion != null;

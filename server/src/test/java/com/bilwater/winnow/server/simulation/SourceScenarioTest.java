@@ -478,6 +478,99 @@ class SourceScenarioTest {
     assertThat(getJob().events()).anyMatch(event -> event.type().equals("INPUT_NOT_READY"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SHARED, INPUT_MALFORMED, 1",
+    "SHARED, INVALID_PARAMETER, 1",
+    "WORKERS, INPUT_MALFORMED, 1",
+    "SHARED, INPUT_NOT_FOUND, 0",
+    "WORKERS, INPUT_NOT_FOUND, 0"
+  })
+  void waitsForASealedPartThatIsIncompleteOrDeleted(
+      SimulatedInput.Location location, ErrorCode code, int checksum) {
+    SimulatedInput input = createAwaitedPart(location, 1);
+    input.checksumByAddress = _ -> checksum;
+    rejectLoads(input, code);
+
+    assertWaitsUntilCopied(input);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"verify", "copies"})
+  void waitsForACopyThatDiffersFromItsSeal(String mode) {
+    SimulatedInput input = createAwaitedPart(SimulatedInput.Location.WORKERS, 2);
+    input.workerPartMode = mode;
+    input.checksumByAddress = address -> address.equals(addresses.get(1)) ? 1 : 0;
+    rejectLoads(input, ErrorCode.INPUT_MALFORMED);
+
+    assertWaitsUntilCopied(input);
+  }
+
+  @Test
+  void waitsAgainIfASealedCopyChangesDuringItsComparison() {
+    SimulatedInput input = createAwaitedPart(SimulatedInput.Location.WORKERS, 2);
+    cluster.launchListener = (_, _) -> input.versionByAddress = address -> address + "2";
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(countWaits()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesMalformedSealedContentWithoutWaiting(boolean holderKilled) {
+    SimulatedInput input = createAwaitedPart(SimulatedInput.Location.WORKERS, 2);
+    input.workerPartMode = "copies";
+    rejectLoads(input, ErrorCode.INPUT_MALFORMED);
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (holderKilled && attempt.work() instanceof TaskWork.ChecksumSplits) {
+            loop.scheduleAction(0, () -> cluster.getWorker(addresses.get(1)).killProcess());
+          }
+        };
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_MALFORMED);
+
+    assertThat(waitForJob().getReason().code()).isEqualTo(ErrorCode.INPUT_MALFORMED);
+    assertThat(countWaits()).isZero();
+  }
+
+  /** Returns one part whose sealed checksum is 0. */
+  private SimulatedInput createAwaitedPart(SimulatedInput.Location location, int holderCount) {
+    SimulatedInput input = new SimulatedInput(cluster, location, 1000, 1, 16);
+    input.setHolders(addresses.subList(0, holderCount));
+    input.inputVersion = "9";
+    input.inputWait = Duration.ofHours(1);
+    input.markerByAddress =
+        _ ->
+            new MarkerIdentity("1", new SealHeader("9", 0, 1, 1, 1), false, null, null, "00000000");
+    return input;
+  }
+
+  private static void rejectLoads(SimulatedInput input, ErrorCode code) {
+    input.loadListener =
+        (_, _) -> {
+          throw new WinnowException(code, "injected failure");
+        };
+  }
+
+  private void assertWaitsUntilCopied(SimulatedInput input) {
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
+    loop.advanceTime(600_000);
+    assertThat(getJob().getState()).isEqualTo(JobState.LOADING);
+    assertThat(countWaits()).isBetween(1L, 20L);
+
+    input.checksumByAddress = _ -> 0;
+    input.loadListener = (_, _) -> {};
+    loop.advanceTime(60_000);
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private long countWaits() {
+    return getJob().events().stream()
+        .filter(event -> event.type().equals("INPUT_NOT_READY"))
+        .count();
+  }
+
   @Test
   void loadsTheOtherCopiesOfAHolderThatCannotReadItsOwn() {
     SimulatedInput input =

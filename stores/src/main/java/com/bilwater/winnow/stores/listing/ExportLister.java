@@ -147,6 +147,12 @@ public final class ExportLister {
     List<InputFile> files;
     try {
       files = findFiles(maxListingBytes);
+    } catch (AmbiguousPartsException failure) {
+      if (requirement.waiting()) {
+        // A file that the seal does not list may be a temporary one of a running copy.
+        var _ = readSeal(marker.file(), failure.getFiles());
+      }
+      throw failure;
     } catch (WinnowException failure) {
       throw failure.getCode() == ErrorCode.INPUT_INCOMPLETE
               || failure.getCode() == ErrorCode.INPUT_CHANGED

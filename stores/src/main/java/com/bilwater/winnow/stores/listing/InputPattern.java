@@ -291,13 +291,17 @@ public final class InputPattern {
     }
     requireCurrentParts(tree, tables, tableRoots);
     List<InputFile> files = partsByLocation.values().stream().map(Part::file).toList();
-    PartNames.checkSameKind(
-        location,
-        partsByLocation.values().stream()
-            .filter(part -> !part.selectedByEnding() && part.file().sizeBytes() > 0)
-            .map(Part::file)
-            .toList());
-    PartNames.checkNoCompressedCopy(location, files);
+    try {
+      PartNames.checkSameKind(
+          location,
+          partsByLocation.values().stream()
+              .filter(part -> !part.selectedByEnding() && part.file().sizeBytes() > 0)
+              .map(Part::file)
+              .toList());
+      PartNames.checkNoCompressedCopy(location, files);
+    } catch (WinnowException refusal) {
+      throw new AmbiguousPartsException(refusal, files);
+    }
     return files;
   }
 

@@ -114,7 +114,10 @@ public final class RangeChecksum {
     }
   }
 
-  private static int shiftChecksum(int checksum, long byteCount) {
+  /**
+   * Returns the term of a range with the CRC {@code checksum} that {@code byteCount} bytes follow.
+   */
+  public static int shiftChecksum(int checksum, long byteCount) {
     int product = checksum;
     for (long bits = byteCount; bits != 0; bits &= bits - 1) {
       product = multiplyPolynomials(product, BYTE_SHIFTS[Long.numberOfTrailingZeros(bits)]);

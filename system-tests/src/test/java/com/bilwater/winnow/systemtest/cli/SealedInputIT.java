@@ -133,6 +133,30 @@ class SealedInputIT {
   }
 
   @Test
+  void refusesAnAwaitedExportAsMalformedOnlyIfItEqualsItsSeal() throws Exception {
+    writeFile("preallocated/part-0.csv", "1,2\n");
+    writeFile("preallocated/part-1.csv", "2,3\n\0\0\0\0");
+    runWinnow(0, "seal preallocated --input-version 9");
+    String job =
+        "submit msf --input preallocated --input-version 9 --reuse-input --wait-for-input ";
+    for (String options : List.of("5m", "5m --upload")) {
+      assertThat(runWinnow(ExitStatus.REFUSED, job + options)).contains("INPUT_MALFORMED");
+    }
+
+    writeFile("preallocated/part-1.csv", "2,3\n3,4\n");
+    runWinnow(0, "seal preallocated --input-version 9");
+    writeFile("preallocated/part-1.csv", "2,3\n\0\0\0\0");
+    List<Execution> jobs = List.of(startWinnow(job + "5m"), startWinnow(job + "5m --upload"));
+    for (Execution execution : jobs) {
+      CommandRunner.waitUntil(() -> execution.readStderr().contains("the sealed content of"));
+    }
+    writeFile("preallocated/part-1.csv", "2,3\n3,4\n");
+    for (Execution execution : jobs) {
+      execution.expectExit(0);
+    }
+  }
+
+  @Test
   void givesTheInputVersionOfABatchToNoJobWithASnapshot() throws Exception {
     writeFile(
         "table.json",

@@ -5,6 +5,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -24,10 +25,13 @@ final class CopyComparison {
   private record Group(List<SourceSet.FileRange> ranges, List<Task> tasks) {}
 
   private final TaskScheduler scheduler;
+  private final boolean sealAwaited;
   private final List<Group> pendingGroups = new ArrayList<>();
 
   /** Starts the comparison; {@code progressStage} receives its tasks. */
-  CopyComparison(TaskScheduler scheduler, Stage progressStage, SourceSet sources) {
+  CopyComparison(
+      TaskScheduler scheduler, Stage progressStage, SourceSet sources, boolean sealAwaited) {
+    this.sealAwaited = sealAwaited;
     this.scheduler = scheduler;
     // Row order is irrelevant here, so all parts with the same holders are read together.
     Map<List<WorkerState>, List<SourcePart>> partsByHolders = new LinkedHashMap<>();
@@ -92,7 +96,7 @@ final class CopyComparison {
    * @throws WinnowException if two copies differ
    */
   List<Task> findPendingTasks() {
-    pendingGroups.removeIf(CopyComparison::compareCopies);
+    pendingGroups.removeIf(this::compareCopies);
     return pendingGroups.stream()
         .flatMap(group -> group.tasks().stream())
         .filter(task -> !task.isFinished())
@@ -139,19 +143,23 @@ final class CopyComparison {
   }
 
   /** Returns whether all copies of the group have been compared. */
-  private static boolean compareCopies(Group group) {
+  private boolean compareCopies(Group group) {
     List<Task> finishedTasks = group.tasks().stream().filter(Task::isFinished).toList();
     for (int index = 1; index < finishedTasks.size(); index++) {
       Task first = finishedTasks.getFirst();
       Task other = finishedTasks.get(index);
       int rangeIndex = Arrays.mismatch(getChecksums(first), getChecksums(other));
       if (rangeIndex >= 0) {
-        throw WorkerPartTable.createConflict(
-            "%s has different content on %s and %s"
-                .formatted(
-                    group.ranges().get(rangeIndex).part().file().location(),
-                    getHolder(first).getInfo().id(),
-                    getHolder(other).getInfo().id()));
+        SourcePart part = group.ranges().get(rangeIndex).part();
+        String location = part.file().location();
+        String holders =
+            getHolder(first).getInfo().id() + " and " + getHolder(other).getInfo().id();
+        // The listing has refused seals with different checksums, so a copy differs from its seal.
+        throw sealAwaited && part.isChecksummed()
+            ? SuccessMarker.createNotReady(
+                "the sealed content of %s, which differs on %s".formatted(location, holders))
+            : WorkerPartTable.createConflict(
+                "%s has different content on %s".formatted(location, holders));
       }
     }
     return finishedTasks.size() == group.tasks().size();

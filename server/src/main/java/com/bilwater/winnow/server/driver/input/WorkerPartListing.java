@@ -281,7 +281,7 @@ final class WorkerPartListing {
     // The comparison may remove copies, which a repeated submission will still find.
     identity = identifyParts(sources.parts());
     if (mode != WorkerPartMode.COPIES) {
-      comparison = new CopyComparison(scheduler, stage, sources);
+      comparison = new CopyComparison(scheduler, stage, sources, requirement.awaitsSeal());
     }
     return true;
   }
@@ -500,7 +500,11 @@ final class WorkerPartListing {
   private void reportPendingWorker(PendingWorker pending) {
     WorkerState worker = pending.worker();
     if (pending.failure() != null) {
-      throw new WinnowException(pending.failure());
+      throw listed
+              && requirement.awaitsSeal()
+              && SealComparison.isPartChange(pending.failure().code())
+          ? SuccessMarker.createChangingPart(location)
+          : new WinnowException(pending.failure());
     }
     if (!worker.isResponsive() || worker.isDegraded()) {
       String workerId = worker.getInfo().id();

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.data.SideDeclaration;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
@@ -17,6 +18,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.commit.DiskRelease;
 import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.input.LoadBalance;
+import com.bilwater.winnow.server.driver.input.SealComparison;
 import com.bilwater.winnow.server.driver.input.SourceIdentifier;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
@@ -77,6 +79,9 @@ public final class LoadPhase implements Phase {
 
   /** A failure that awaits {@link SourceLocator#isSettled}. A later pass may not repeat it. */
   private @Nullable WinnowException deferredFailure;
+
+  /** Once set, it refuses the job or returns it to its wait. */
+  private @Nullable SealComparison sealComparison;
 
   public LoadPhase(JobServices job, Algorithm algorithm, UploadOffer offer) {
     this.job = job;
@@ -164,14 +169,18 @@ public final class LoadPhase implements Phase {
       return this;
     }
     getActiveUploads().forEach(Upload::refreshChunks);
+    if (sealComparison != null) {
+      sealComparison.throwIfFinished();
+      return this;
+    }
     reduceMachineCountIfStalled();
     if (acceptance == null) {
-      // A load that has started reads each part from one copy, and so needs no second checksum.
-      if (mainLoader.getLocator().pollDiscardedCopies() && loadStage == null) {
-        discardUncomparedCopies();
-      }
+      advanceCopyComparison();
       boolean preparing = loadStage == null;
       Stage loaded = advanceLoad();
+      if (sealComparison != null) {
+        return this;
+      }
       if (preparing && !HeapQueuePhase.tryReserve(job, estimateHeapDemand())) {
         return new HeapQueuePhase(job, estimateHeapDemand(), createFactory(job, algorithm, offer));
       }
@@ -253,6 +262,13 @@ public final class LoadPhase implements Phase {
     }
     capacity.chargeUndeletedChunks();
     return computePhase;
+  }
+
+  private void advanceCopyComparison() {
+    // A load that has started reads each part from one copy, and so needs no second checksum.
+    if (mainLoader.getLocator().pollDiscardedCopies() && loadStage == null) {
+      discardUncomparedCopies();
+    }
   }
 
   private void reduceMachineCountIfStalled() {
@@ -385,15 +401,32 @@ public final class LoadPhase implements Phase {
     if (!activeLoader.switchToUpload(code)
         && !activeLoader.switchToComparison(code)
         && !activeLoader.switchToConsecutiveParts(code)) {
-      // A copy of the sealed export may be overwriting an older part.
-      throw code == ErrorCode.INPUT_CHANGED
-              && activeLoader == mainLoader
-              && spec.inputVersion() != null
-              && spec.waitForInputSeconds() != null
-          ? SuccessMarker.createChangingPart(spec.input())
-          : failure;
+      startSealComparisonOrThrow(failure);
     }
     discardLoadStage();
+  }
+
+  /** A copy of an awaited, sealed export may still be replacing the parts of an older one. */
+  private void startSealComparisonOrThrow(WinnowException failure) {
+    ErrorCode code = failure.getCode();
+    if (!MarkerRequirement.fromSpec(spec).awaitsSeal()) {
+      throw failure;
+    }
+    if (activeLoader == mainLoader
+        && (mainLoader.isListed()
+            ? SealComparison.isPartChange(code)
+            : code == ErrorCode.INPUT_CHANGED)) {
+      throw SuccessMarker.createChangingPart(spec.input());
+    }
+    if (!SealComparison.isApplicable(mainLoader, code)) {
+      throw failure;
+    }
+    job.context.logEvent("compares its input with the seal after " + code);
+    listLoaders().forEach(SourceLoader::withdrawTasks);
+    sealComparison =
+        new SealComparison(
+            job.scheduler, job.workers.getClusterLimits().slotCount(), mainLoader, failure);
+    job.context.requestAdvance();
   }
 
   private SourceLoader activateLoader(SourceLoader loader) {
@@ -541,6 +574,9 @@ public final class LoadPhase implements Phase {
 
   @Override
   public Stage getCurrentStage() {
+    if (sealComparison != null) {
+      return sealComparison.getStage();
+    }
     return loadStage == null ? mainLoader.getStage() : loadStage;
   }
 }

@@ -81,7 +81,7 @@ public final class WorkExecutor implements AttemptExecutor {
       case TaskWork.Compute _ -> attempt.memoryBytes();
       case TaskWork.ListInput _ -> 0;
       case TaskWork.WriteObject work -> ObjectExporter.getMemoryBytes(work.operation());
-      case TaskWork.ChecksumSplits _ -> ChecksumTask.BUFFER_BYTES;
+      case TaskWork.ChecksumSplits work -> ChecksumTask.getMemoryBytes(work);
       case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work);
       case TaskWork.CountRecords work -> getReadMemoryBytes(work.inspection(), work.splits());
       case TaskWork.SampleFile work ->
@@ -172,7 +172,7 @@ public final class WorkExecutor implements AttemptExecutor {
           ScopedValue.where(InputStore.PROGRESS_LISTENER, context::countProgress)
               .call(() -> lister.listInput(work, context::isOtherJobQueued));
       case TaskWork.ChecksumSplits work ->
-          new ChecksumTask(context, opener, memory).checksumSplits(work);
+          new ChecksumTask(context, opener, session, memory).checksumSplits(work);
       case TaskWork.InspectInput work ->
           new InputTask(context, opener, client, session, memory).inspectInput(work);
       case TaskWork.CountRecords work ->
