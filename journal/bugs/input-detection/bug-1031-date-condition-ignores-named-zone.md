@@ -25,3 +25,6 @@ A real label in those hours, as in `2027-01-08_02-00-00_retry`, is refused too. 
 ## Tests
 
 Eleven pairs in `RowConditionTest`, and its `refusesATimeWhoseZoneResemblesALabel` and `comparesTheDateOfATimeWithoutAZone`.
+
+**Bugs 1411 and 1412,** found by a model tester of that rule. A time after an unlisted separator, as in `2027-01-07 - 23:30:00 -0500`, still passed for UTC; an unmistakable clock now counts after any text.
+Common extensions such as `.bz2`, and counters such as `-0001`, were refused; they are now neutral. Eleven new cases of `RowConditionTest` failed before.

@@ -461,6 +461,12 @@ class RowConditionTest {
         "2027-01-02_00-30-00_0100",
         "2027-01-02_00-30-00+00-30",
         "2027-01-02_13-30-00.kiritimati",
+        "2027-01-01 - 23:30:00 -0500",
+        "2027-01-01 Fri 23:30 EST",
+        "2027-01-01 (23:30 EST)",
+        "2027-01-01--23-30-00_EST",
+        "2027-01-01-23 EST",
+        "2027-01-01 EST 23:30",
         "2027-01-02+01:00"
       })
   void refusesATimeWhoseZoneResemblesALabel(String value) {
@@ -499,6 +505,14 @@ class RowConditionTest {
         "_HH-30-00_2.csv.gz",
         "_HH-30-00-4f9c2ab",
         "_HH-30-00_550e8400-e29b-41d4-a716-446655440000",
+        "THH00.bz2",
+        "_HH-30-00.snappy.parquet",
+        "_HH-30-00-1.log",
+        "_HH-30-00-0001",
+        " - HH:30:00",
+        " Fri HH:30",
+        " (HH:30)",
+        "_001_baseline",
         "-HH34abc",
         "-HH-hotfix",
         "_1_retry",

@@ -25,7 +25,9 @@ final class TextComparison {
   /** The hour after a date. A single digit, or a number after a hyphen, may be a mere counter. */
   private static final Pattern HOUR =
       Pattern.compile(
-          "(?i)(?:[T_, ]++(?:at )?|.(?=[0-9]{1,2}(?::|[-._h]?[0-9]{2})))"
+          "(?i)(?:[T_, ]++(?:at )?(?!0[0-9]{2}(?![0-9]))|.(?=[0-9]{1,2}(?::|[-._h]?[0-9]{2}| [a-z]))(?!0[0-9]{2}(?![0-9]))"
+              // An unmistakable clock may follow any text.
+              + "|.*?[^0-9](?=[0-9]{1,2}:[0-9]{2}|[0-9]{2}(?:[-._][0-9]{2}){2}(?![0-9])))"
               + "([01][0-9]|2[0-4]|[0-9](?=[:h]|[-._]?[0-9]{2}(?![0-9])| ?[ap]\\.?m))");
 
   /** Digits with one separator, with units as in {@code 12h30}, or with neither. */
@@ -41,14 +43,17 @@ final class TextComparison {
           "[-_.](?:\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-)?\\p{XDigit}{5,}+(?![a-z])",
           // A fraction or a counter, unless it has the digits of an offset.
           "(?:[.,:]|_(?!(?:0[1-9]|1[0-4])[-_]?[034][05](?![0-9])))[0-9]++",
-          "-(?:[0-9]{3})++(?![0-9])",
+          "-(?:(?:[0-9]{3})++|(?![01][0-9][034][05])[0-9]{4})(?![0-9])",
+          "(?<=[0-9])-[0-9](?=\\.[a-z])",
+          "[)\\]]",
           "[-_ ]?(?:[ap]\\.m\\.|[ap]m|z|utc|gmt|[-+]00[-:_]?00|\\+00$)",
-          "\\.(?:[ct]sv|jsonl?|parquet|avro|log|txt|pcap|tar|zip|gz|zst)");
+          "\\.(?:[ct]sv|(?:nd)?jsonl?|parquet|avro|orc|xml|log|txt|dat|bin|pcap(?:ng)?|jpg|png)",
+          "\\.(?:tar|zip|t?gz|zstd?|bz2|xz|lz4|snappy)");
 
   /** A time of day in UTC or, if it has the group {@code offset}, possibly behind UTC. */
   private static final Pattern UTC_TIME =
       Pattern.compile(
-          "(?i)(?:(?:[\\W_T&&[^+]]|at )++%s)?(?:%s)*+(?<offset>-[0-9][-:0-9]*+)?"
+          "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun|[\\W_T&&[^+]]|at )++%s)?(?:%s)*+(?<offset>-[0-9][-:0-9]*+)?"
               .formatted(CLOCK, NEUTRAL_SUFFIX));
 
   private static final Pattern AFTERNOON = Pattern.compile("(?i)(?<![a-z])p(?:\\.?m)?(?![a-z])");

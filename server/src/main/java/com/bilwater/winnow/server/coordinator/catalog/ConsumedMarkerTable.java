@@ -10,7 +10,6 @@ import com.bilwater.winnow.protocol.message.MarkerSet;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -116,23 +115,8 @@ public final class ConsumedMarkerTable {
     }
   }
 
-  /**
-   * Records a recovery that ends the unfinished ones of {@code jobs}. A marker that would have
-   * ended the wait of such a job also ends that of its replacement, so its entry has no
-   * fingerprints, and the time of its submission.
-   */
-  void recordRecovery(Collection<JobEntry> jobs, LogTime time) {
-    advanceHorizon(time.wallMillis());
-    for (JobEntry job : jobs) {
-      JobEntry.Submission submission = job.submission();
-      if (!job.getState().isTerminal() && submission.spec().waitForInputSeconds() != null) {
-        addEntry(job, LongStream.empty(), job.id(), submission.time().wallMillis());
-      }
-    }
-  }
-
   /** Records that the table may lack markers that were written up to {@code millis}. */
-  private void advanceHorizon(long millis) {
+  void advanceHorizon(long millis) {
     horizonMillis = Math.max(horizonMillis, millis);
   }
 
@@ -177,17 +161,10 @@ public final class ConsumedMarkerTable {
             "job %d consumed the present one in another batch".formatted(first.export().jobId()));
       }
     }
-    long firstSubmissionMillis =
-        entries.stream()
-            .filter(
-                entry ->
-                    entry.requestHash() == requestHash && entry.export().fingerprints().length == 0)
-            .mapToLong(Entry::markerMillis)
-            .reduce(submissionMillis, Math::min);
     return !repeated
             && spec.inputVersion() == null
             && horizonMillis > 0
-            && markers.minMillis() <= Math.min(horizonMillis, firstSubmissionMillis)
+            && markers.minMillis() <= Math.min(horizonMillis, submissionMillis)
         ? describeWait(
             spec,
             "the cluster no longer knows which ones up to %s were consumed"
