@@ -19,7 +19,7 @@ from typing import Any
 from winnow import Client, Job, WinnowError
 from winnow.model import EARLIER_RESULT_KEYS, SIDE_INPUT_KEYS
 from winnow.selection import InputMatcher, list_aliases
-from winnow.tables import EXTRA_TABLE_NAMES, delete_renamed_tables, rename_earlier_tables, restore_earlier_tables
+from winnow.tables import EXTRA_TABLE_NAMES, delete_renamed_tables, is_renamed_file_an_input, rename_earlier_tables, restore_earlier_tables
 from winnow.upload import resolve_location
 
 MAX_CONCURRENT_DOWNLOADS = 128
@@ -34,6 +34,7 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
         for key, value in entry.items()
         if value and key.replace("-", "_") in ("input", *SIDE_INPUT_KEYS)
     ]
+    inputs = [matcher for _, _, matcher in readers]
     locations = set()
     for entry in entries:
         name = entry.get("name")
@@ -46,7 +47,10 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
             for reader, key, matcher in readers:
                 if (reader is not entry or key not in EARLIER_RESULT_KEYS) and matcher.can_select(aliases):
                     sys.exit(f"Job '{reader.get('name')}' reads {location} of job '{name}'; give it a copy")
-    return [matcher for _, _, matcher in readers]
+        output = stem + suffix
+        if "://" not in output and starts_from_output(entry, input_directory, output) and is_renamed_file_an_input(Path(output), inputs):
+            sys.exit(f"A job reads {output}.previous, which a failure of job '{name}' would replace; rename that file")
+    return inputs
 
 
 def starts_from_output(entry: dict[str, Any], input_directory: Path, output: str) -> bool:

@@ -85,6 +85,10 @@ class NightlyTest(unittest.TestCase):
                 self.assertEqual(side_file.read_text(), "own copy")
             self.assertEqual(Path(directory, "1/_previous/pairs.csv").read_text(), "result")
 
+    def test_refuses_an_input_that_a_failed_night_would_replace(self) -> None:
+        with self.assertRaisesRegex(SystemExit, "out/1/caches.csv.previous"):
+            self.count_submissions({"candidates": "out/1/caches.csv.previous"})
+
     def test_accepts_a_start_from_the_own_result(self) -> None:
         self.assertEqual(self.count_submissions({}), 2)
 

@@ -112,7 +112,7 @@ def rename_earlier_tables(primary_file: Path, inputs: Sequence[InputMatcher] = (
     with _RENAME_LOCK, _lock_renames(primary_file.parent):
         _save_manifest(primary_file, None)
         for file in filter(Path.is_file, _list_files(primary_file)):
-            if _may_be_input(_get_renamed_file(file), inputs):
+            if is_renamed_file_an_input(file, inputs):
                 _save_file(file)
                 continue
             if os.path.lexists(_get_renamed_file(file)):
@@ -133,16 +133,18 @@ def restore_earlier_tables(primary_file: Path) -> bool:
 
 def delete_renamed_tables(primary_file: Path, inputs: Sequence[InputMatcher]) -> None:
     """Deletes what rename_earlier_tables has kept, once a new result has taken its place. The files of inputs stay."""
-    for file in filter(Path.is_file, map(_get_renamed_file, _list_files(primary_file))):
-        if not _may_be_input(file, inputs):
-            file.unlink(missing_ok=True)
+    for file in _list_files(primary_file):
+        if _get_renamed_file(file).is_file() and not is_renamed_file_an_input(file, inputs):
+            _get_renamed_file(file).unlink(missing_ok=True)
 
 
-def _may_be_input(file: Path, inputs: Sequence[InputMatcher]) -> bool:
+def is_renamed_file_an_input(file: Path, inputs: Sequence[InputMatcher]) -> bool:
+    """An input that selects both names reads whichever of them the result has."""
+    aliases, renamed_aliases = list_aliases(file), list_aliases(_get_renamed_file(file))
     try:
-        return any(matcher.can_select(list_aliases(file)) for matcher in inputs)
+        return any(matcher.can_select(renamed_aliases) and not matcher.can_select(aliases) for matcher in inputs)
     except WinnowError:
-        # The links of an unresponsive input may lead to file.
+        # The links of an unresponsive input may lead to that file.
         return True
 
 

@@ -107,6 +107,9 @@ public final class BatchDirectory implements BatchOutput {
       for (Path file : listFiles(job)) {
         checkedInputs.requireUnread(previous.getSavedFile(file).toString(), job);
       }
+      if (startsFromOwnResult(job) && isRenamedFileAnInput(getResultFile(job))) {
+        inputs.requireUnread(getRenamedFile(getResultFile(job)).toString(), null);
+      }
     }
   }
 
@@ -172,13 +175,18 @@ public final class BatchDirectory implements BatchOutput {
     for (String name : BatchOutput.listPossibleFileNames(job)) {
       Path file = path.resolve(name);
       if (Files.exists(getRenamedFile(file))
-          && !inputs.containsLocation(getRenamedFile(file).toString())
+          && !isRenamedFileAnInput(file)
           && (job.name().equals(writtenFiles.findJobName(getRenamedFile(file)))
               || inputs.hasUnresolvedResultInput(job)
               || inputs.containsLocation(file.toString()))) {
         restoreFile(file);
       }
     }
+  }
+
+  /** An input that selects both names reads whichever of them the batch has given the result. */
+  private boolean isRenamedFileAnInput(Path file) {
+    return inputs.hasExclusiveReader(getRenamedFile(file).toString(), file.toString());
   }
 
   private static void restoreFile(Path file) throws IOException {

@@ -101,6 +101,11 @@ public final class JobInputs {
     return !listReaders(location).isEmpty();
   }
 
+  /** Returns whether an input selects {@code location}, but not {@code otherLocation}. */
+  boolean hasExclusiveReader(String location, String otherLocation) {
+    return !listReaders(otherLocation).containsAll(listReaders(location));
+  }
+
   /**
    * Returns whether a job reads {@code location}, except as the earlier result of {@code jobName}.
    */

@@ -283,6 +283,27 @@ class LocalOutputTest {
   }
 
   @Test
+  void refusesAnInputThatAFailedNightWouldReplace() throws IOException {
+    Files.writeString(getFile("caches.csv.previous"), "own file");
+
+    assertThat(runBatch("1", WARM_START + ", 'candidates': 'out/caches.csv.previous'"))
+        .isEqualTo(ExitStatus.USAGE);
+    assertThat(getFile("caches.csv.previous")).hasContent("own file");
+  }
+
+  @Test
+  void restoresARenamedResultThatItsJobsGlobSelectsToo() throws IOException {
+    Files.writeString(getFile("caches.csv"), "centers");
+    String job = CACHES + ", 'initial_centers': 'out/caches.csv*'";
+    cluster.submissionState = JobState.REFUSED;
+    assertThat(runBatch("1", job)).isEqualTo(ExitStatus.REFUSED);
+    cluster.submissionState = JobState.SUCCEEDED;
+
+    assertThat(runBatch("2", job)).isZero();
+    assertThat(getFile("caches.csv.previous")).doesNotExist();
+  }
+
+  @Test
   void runReplacesNoTableUnlessItHasDownloadedAll() throws IOException {
     assertThat(cluster.runCommand(RUN + " --list-components --request-id 1")).isZero();
     cluster.lostTableName = "result";
