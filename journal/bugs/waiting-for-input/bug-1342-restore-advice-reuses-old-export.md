@@ -6,8 +6,10 @@
 
 **Cause.** After a restore, every earlier marker needed `--reuse-input`, which also accepts markers that are known to be consumed.
 
-**Fix.** A recovery records the submission time of each waiting job that it ends. A later job of that request id takes any unconsumed marker from after that time, as the ended job would have. So `--retry-failed` alone finishes the night, and the manual says so.
+**A fix that was undone (392e8655).** A recovery recorded the submission time of each waiting job that it ended, and the replacement took any unconsumed marker from after that time, without the option.
+A model tester restored a backup of the second of three nights. The retry of that night read the third night's export, and overwrote its right result (bug 1421).
+Bounding the waiver by the job's deadline would leave that open for every wait that is longer than the exports' interval.
 
-**What remains.** A job that the backup lacks still needs the option, because the catalog cannot know which markers the lost jobs consumed. The option keeps its meaning, so the manual says when it is safe.
+**Fix.** The lost log is the only evidence of which night a marker belongs to, so the cluster keeps refusing, and the user must state it. The manual now says what `--reuse-input` accepts, and when it is safe.
 
-**Test.** `ConsumedMarkerTest.replacementOfARecoveredJobTakesOnlyAMarkerFromAfterThatJobsSubmission` failed without the fix.
+**Test.** `ConsumedMarkerTest.replacementOfARecoveredJobTakesNoMarkerFromBeforeTheRecovery` pins the refusal.

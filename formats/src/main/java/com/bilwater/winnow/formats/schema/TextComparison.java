@@ -25,7 +25,8 @@ final class TextComparison {
   /** The hour after a date. A single digit, or a number after a hyphen, may be a mere counter. */
   private static final Pattern HOUR =
       Pattern.compile(
-          "(?i)(?:[T_, ]++(?:at )?(?!0[0-9]{2}(?![0-9]))|.(?=[0-9]{1,2}(?::|[-._h]?[0-9]{2}| [a-z]))(?!0[0-9]{2}(?![0-9]))"
+          "(?i)(?:[T_, ]++(?:at )?(?!0[0-9]{2}(?![0-9]))|.(?=[0-9]{1,2}(?::|[-._h]?[0-9]{2}|"
+              + " [a-z]))(?!0[0-9]{2}(?![0-9]))"
               // An unmistakable clock may follow any text.
               + "|.*?[^0-9](?=[0-9]{1,2}:[0-9]{2}|[0-9]{2}(?:[-._][0-9]{2}){2}(?![0-9])))"
               + "([01][0-9]|2[0-4]|[0-9](?=[:h]|[-._]?[0-9]{2}(?![0-9])| ?[ap]\\.?m))");

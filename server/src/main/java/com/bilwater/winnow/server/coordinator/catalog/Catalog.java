@@ -248,7 +248,7 @@ public final class Catalog {
     long submissionCount = countSubmissions();
     if (resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY) {
       originMillis = 0;
-      consumedMarkers.recordRecovery(jobs.getJobs(), time);
+      consumedMarkers.advanceHorizon(time.wallMillis());
       if (resumption.requestHistoriesUpdated()) {
         jobs.recordRecovery();
       }

@@ -209,22 +209,20 @@ class ConsumedMarkerTest {
     assertThat(isWaiting("night-10/forest", createJob("/input"))).isFalse();
   }
 
+  /** The lost log may have a later night, whose export is now at that location. */
   @Test
-  void replacementOfARecoveredJobTakesOnlyAMarkerFromAfterThatJobsSubmission() throws IOException {
+  void replacementOfARecoveredJobTakesNoMarkerFromBeforeTheRecovery() throws IOException {
     consumeOldMarker("night-8/forest", "/input");
-    long earlyId = submitJob("night-9/early", createJob("/input").name("early"), null);
-    long lateId = submitJob("night-9/late", createJob("/input").name("late"), null);
-    long markerMillis = harness.catalog.getJob(lateId).submission().time().wallMillis() + 1;
+    long jobId = submitJob("night-9/forest", createJob("/input"), null);
+    long markerMillis = harness.catalog.getJob(jobId).submission().time().wallMillis() + 1;
     harness.commitRecord(
         new CatalogRecord.ResumeCatalog(
             List.of(1L), CatalogRecord.ResumeCatalog.Cause.RECOVERY, 0, null));
-    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(earlyId, lateId)));
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(jobId)));
     harness.failOver();
-    assertThat(isWaiting("night-9/late", createJob("/input").name("late"))).isTrue();
-
     setMarker(createMarker("/input", markerMillis));
-    assertThat(isWaiting("night-10/early", createJob("/input").name("early"))).isTrue();
-    assertThat(isWaiting("night-9/early", createJob("/input").name("early"))).isFalse();
+
+    assertThat(isWaiting("night-9/forest", createJob("/input"))).isTrue();
   }
 
   @Test
