@@ -11,6 +11,9 @@ Found by a model tester, who compared the fixes of bugs 507 and 515 with that re
 An object is skipped like other text, except MongoDB's `{"$numberLong": "4"}`, which is a number in another notation (bug 515).
 A partition value that cannot be compared is still refused if only a condition on the files' columns would reject its rows, because the listing does not read them.
 
-**Tests.** `RejectedRowTest.refusesAValueOnlyIfNoConditionRejectsItsRow` and `ignoresAJsonMemberWithoutASingleValueInARejectedRow`, and `LogFormatTest.prefersTheRequestedSpellingOfALateMember` and `skipsAnObjectAsInvalidUnlessItWrapsANumber`.
+**Tests.** `RejectedRowTest.refusesAValueOnlyIfNoConditionRejectsItsRow` and `ignoresAJsonMemberWithoutASingleValueInARejectedRow`, and `LogFormatTest.prefersOnlyAConditionsSpellingOfALateMember` and `skipsAnObjectAsInvalidUnlessItWrapsANumber`.
 
 **Cost.** A Parquet column with such a value is read up to three times. In text, the rejecting condition moves to the front, so few rows cost an exception. The time was not measured.
+
+**Bug 1416,** found by a model tester of that fix. With `--columns src,dst,RTT`, a late line with `rtt` and `RTT` gave the value of `rtt`, which was the sample's spelling.
+The layout lacks the requested spelling of a stored column, so such a line is refused again; only a member that a condition alone reads may have two spellings. `LogFormatTest` has the case.

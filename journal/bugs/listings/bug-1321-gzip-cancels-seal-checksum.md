@@ -11,3 +11,5 @@
 **Test.** `RangeChecksumTest.distinguishesUncompressedGzipFilesOfEqualSize` failed without the fix.
 
 **Cost.** An exporter that writes its own seals in Python needs a package for CRC-32C, or keeps the first format.
+
+**Bug 1418,** found by a model tester of this fix, was older: `winnow seal` printed the JVM's warning about native access for a large part. The launcher now enables that access for it.

@@ -10,5 +10,5 @@
 
 **Tests.** `LocalOutputTest.keepsAResultThatTheUserHasRenamedForItsJob` and `test_keeps_a_side_input_that_has_the_name_of_a_renamed_result` failed without the fix.
 
-**Bugs 1413 and 1414,** found by a model tester of that fix. If the job of `NAME.csv` starts from its own result, a failed night still renamed that over the other input; both clients now refuse such a manifest.
+**Bugs 1413, 1414 and 1417,** found by a model tester of that fix. If the job of `NAME.csv` starts from its own result, a failed night still renamed that over the other input, and a rerun of `nightly.py` then overwrote that input; both clients now refuse such a manifest.
 A glob that selects both names was no longer renamed back, which refused later nights; only an input that selects the renamed name alone now counts. `LocalOutputTest` has a case for each, which failed before.

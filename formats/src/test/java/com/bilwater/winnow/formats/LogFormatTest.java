@@ -136,18 +136,21 @@ class LogFormatTest {
         "\"status\":\"ok\",\"Status\":200,\"rtt\":5,\"RTT\":6",
         "\"Status\":{},\"STATUS\":1,\"status\":\"ok\",\"RTT\":[],\"rtt\":5"
       })
-  void prefersTheRequestedSpellingOfALateMember(String members) {
+  void prefersOnlyAConditionsSpellingOfALateMember(String members) {
     String lines =
         "{\"src\":1,\"dst\":2,\"rtt\":1,\"status\":\"ok\"}\n".repeat(300)
             + "{\"src\":3,\"dst\":4,%s}\n".formatted(members);
 
     assertThat(
             createEdges(lines)
-                .setOption("columns", "src,dst,rtt")
+                .setOption("columns", "src,dst")
                 .addConditions("status = ok")
                 .readRows())
         .hasSize(301)
-        .endsWith(List.of(3L, 4L, 5.0));
+        .endsWith(List.of(3L, 4L));
+    createEdges(lines)
+        .setOption("columns", "src,dst,RTT")
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "line 301", "occurs twice");
     createEdges(lines)
         .setOption("columns", "src,dst")
         .addConditions("Status = ok")

@@ -81,8 +81,8 @@ final class JsonLinesScanner {
       List<String> testedNames = filter == null ? List.of() : filter.listColumnNames(field);
       if (stored || !testedNames.isEmpty()) {
         fieldsByKey.put(keys.getKey(name), field);
-        boolean named = !(stored && selection.evidence().columnsInferred());
-        exactNames[field] = named && testedNames.stream().allMatch(name::equals) ? name : null;
+        // The layout has the sample's spelling of a stored field, not that of --columns.
+        exactNames[field] = !stored && testedNames.stream().allMatch(name::equals) ? name : null;
       }
     }
   }
