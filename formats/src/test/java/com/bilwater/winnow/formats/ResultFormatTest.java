@@ -84,6 +84,14 @@ class ResultFormatTest {
             new Column("source", idType),
             new Column("target", idType),
             new Column("weight", ColumnType.FLOAT64));
+    return writeTable(writerFactory, columns, rows, batchCapacity);
+  }
+
+  private static byte[] writeTable(
+      BiFunction<List<Column>, OutputStream, ResultWriter> writerFactory,
+      List<Column> columns,
+      List<List<Object>> rows,
+      int batchCapacity) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     ResultWriter writer = writerFactory.apply(columns, output);
     RecordBatch batch = new RecordBatch(Column.getTypes(columns), batchCapacity);
@@ -252,6 +260,64 @@ class ResultFormatTest {
     assertThat(rereadRowCount).hasValue(3L * rows.size());
     assertThat(Arrays.mismatch(writeRows(ResultFormat.PARQUET, idType, rows, 1000), bytes))
         .isEqualTo(-1);
+  }
+
+  /** The batches of 2 rows model the pages of a small input-fraction cap. */
+  @ParameterizedTest
+  @CsvSource({
+    "4097, 70, 1, 0, 0, 32",
+    "4097, 70, 1, 5, 0, 32",
+    "1024, 300, 4, 0, 0, 32",
+    "256, 1100, 16, 0, 0, 32",
+    "1024, 300, 4, 0, 7, 64",
+    "1024, 100, 2, 0, 0, 50"
+  })
+  void readsAWideParquetRowGroupInFewPassesThatPrefetchAtMostOneBatch(
+      int columnCount,
+      int rowCount,
+      int batchCapacity,
+      int maxBufferedRowCount,
+      int stringColumnCount,
+      int maxPassCount) {
+    List<Column> columns = new ArrayList<>();
+    for (int index = 0; index < columnCount; index++) {
+      boolean isString = index % 100 == 1 && index / 100 < stringColumnCount;
+      columns.add(new Column("c" + index, isString ? ColumnType.STRING : ColumnType.INT64));
+    }
+    SplittableRandom random = new SplittableRandom(1);
+    List<List<Object>> rows = new ArrayList<>();
+    for (int row = 0; row < rowCount; row++) {
+      List<Object> values = new ArrayList<>();
+      for (Column column : columns) {
+        boolean isString = column.type() == ColumnType.STRING;
+        values.add(isString ? "a".repeat(random.nextInt(2000)) : random.nextLong());
+      }
+      rows.add(values);
+    }
+    List<List<Long>> ranges = new ArrayList<>();
+    RowSource source =
+        (firstRow, count) -> {
+          ranges.add(List.of(firstRow, count));
+          return new ListReader(rows.subList((int) firstRow, (int) (firstRow + count)));
+        };
+
+    byte[] bytes =
+        writeTable(
+            (_, output) ->
+                ResultFormat.PARQUET.openWriter(columns, output, maxBufferedRowCount, source),
+            columns,
+            rows,
+            batchCapacity);
+
+    assertThat(ranges).isNotEmpty();
+    for (List<Long> range : ranges.stream().distinct().toList()) {
+      long columnsPerPass = 1 + (long) columnCount * batchCapacity / range.get(1);
+      assertThat(Collections.frequency(ranges, range))
+          .as("passes over %s", range)
+          .isBetween((int) Math.ceilDiv(columnCount, columnsPerPass), maxPassCount);
+    }
+    byte[] expectedBytes = writeTable(ResultFormat.PARQUET::openWriter, columns, rows, 50);
+    assertThat(Arrays.mismatch(expectedBytes, bytes)).isEqualTo(-1);
   }
 
   @Test

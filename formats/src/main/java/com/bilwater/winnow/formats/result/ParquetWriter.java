@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The heap holds one row group of at most about 1 MiB, and about one byte for each column of
  * each earlier row group. A row group with more than {@code maxBufferedRowCount} rows is only
- * measured for its page headers, and then read again for each column.
+ * measured for its page headers, and then read again in passes. A pass streams one column, and
+ * prefetches as many of the following ones as hold the values of one batch.
  */
 final class ParquetWriter implements ResultWriter {
   private static final int ROW_GROUP_BYTES = 1024 * 1024;
@@ -41,6 +42,11 @@ final class ParquetWriter implements ResultWriter {
 
   /** After a read from the source, a larger page or column of strings is not kept for reuse. */
   private static final int MAX_RETAINED_BYTES = 8 << 10;
+
+  private static final int MAX_PREFETCH_BYTES = 32 << 10;
+
+  /** A pass prefetches at most this fraction of the columns, and so none of a narrow table. */
+  private static final int PREFETCH_COLUMN_DIVISOR = 16;
 
   private final List<Column> columns;
   private final OutputStream output;
@@ -54,6 +60,7 @@ final class ParquetWriter implements ResultWriter {
   private long maxBufferedRowCount;
   private long fileOffset;
   private long writtenRowCount;
+  private int maxBatchRowCount;
   private int groupRowCount;
   private int groupBytes;
 
@@ -88,6 +95,7 @@ final class ParquetWriter implements ResultWriter {
 
   @Override
   public void writeBatch(RecordBatch batch) {
+    maxBatchRowCount = Math.max(maxBatchRowCount, batch.getRowCount());
     for (int row = 0; row < batch.getRowCount(); row++) {
       groupRowCount++;
       for (int column = 0; column < pages.length; column++) {
@@ -115,10 +123,24 @@ final class ParquetWriter implements ResultWriter {
     pages[column].clear();
   }
 
-  private void copyValuesFromSource(int column) {
+  /** Allocates the pages that the pass of {@code column} prefetches, and returns their end index. */
+  private int allocatePrefetchPages(int column) {
+    int divisor = Math.max(PREFETCH_COLUMN_DIVISOR, Math.ceilDiv(groupRowCount, maxBatchRowCount));
+    int maxEndColumn = Math.min(pages.length, column + 1 + pages.length / divisor);
+    int endColumn = column + 1;
+    int remainingBytes = MAX_PREFETCH_BYTES;
+    for (; endColumn < maxEndColumn && pageSizes[endColumn] <= remainingBytes; endColumn++) {
+      pages[endColumn] = allocateBuffer(pageSizes[endColumn]);
+      remainingBytes -= pageSizes[endColumn];
+    }
+    return endColumn;
+  }
+
+  /** Writes {@code column}, and fills the pages of the later columns before {@code endColumn}. */
+  private void copyValuesFromSource(int column, int endColumn) {
     try (RecordReader reader =
         Objects.requireNonNull(source).openRows(writtenRowCount, groupRowCount)) {
-      while (appendNextBatch(reader, column)) {
+      while (appendNextBatch(reader, column, endColumn)) {
         writeValues(column);
       }
     }
@@ -126,12 +148,14 @@ final class ParquetWriter implements ResultWriter {
   }
 
   /** A write can block for long, so its frame must not refer to a batch of long strings. */
-  private boolean appendNextBatch(RecordReader reader, int column) {
+  private boolean appendNextBatch(RecordReader reader, int firstColumn, int endColumn) {
     RecordBatch batch =
         sourceBatch == null ? RecordBatch.createSmallBatch(Column.getTypes(columns)) : sourceBatch;
     boolean hasBatch = reader.readBatch(batch);
     for (int row = 0; hasBatch && row < batch.getRowCount(); row++) {
-      appendValue(batch, column, row);
+      for (int column = firstColumn; column < endColumn; column++) {
+        appendValue(batch, column, row);
+      }
     }
     boolean large = false;
     for (int stringColumn : stringColumns) {
@@ -190,6 +214,9 @@ final class ParquetWriter implements ResultWriter {
     long[] chunkSizes = new long[pages.length];
     for (int column = 0; column < pages.length; column++) {
       measureValues(column);
+    }
+    int prefetchEndColumn = 0;
+    for (int column = 0; column < pages.length; column++) {
       PageHeader header =
           new PageHeader(PageType.DATA_PAGE, pageSizes[column], pageSizes[column])
               .setCrc((int) pageChecksums[column].getValue())
@@ -198,8 +225,11 @@ final class ParquetWriter implements ResultWriter {
       long pageOffset = fileOffset;
       writeStructure(buffer -> Util.writePageHeader(header, buffer));
       writeValues(column);
-      if (groupRowCount > maxBufferedRowCount) {
-        copyValuesFromSource(column);
+      if (column < prefetchEndColumn) {
+        pages[column] = allocateBuffer(Long.BYTES);
+      } else if (groupRowCount > maxBufferedRowCount) {
+        prefetchEndColumn = allocatePrefetchPages(column);
+        copyValuesFromSource(column, prefetchEndColumn);
       }
       pageSizes[column] = 0;
       pageChecksums[column].reset();

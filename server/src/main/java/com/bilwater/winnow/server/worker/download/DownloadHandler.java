@@ -42,7 +42,7 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   /** About twice what a download without a slot keeps for its connection and one batch. */
   private static final long HEAP_BYTES_PER_DOWNLOAD = 600 << 10;
 
-  /** Further Parquet downloads read each row group again for each column. */
+  /** Further Parquet downloads read each row group again, in several passes. */
   private static final int MAX_BUFFERED_ROW_GROUPS = 2;
 
   /** A row group has 1 MiB, in pages that grow by doubling. */
