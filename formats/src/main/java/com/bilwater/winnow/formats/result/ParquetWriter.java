@@ -123,7 +123,9 @@ final class ParquetWriter implements ResultWriter {
     pages[column].clear();
   }
 
-  /** Allocates the pages that the pass of {@code column} prefetches, and returns their end index. */
+  /**
+   * Allocates the pages that the pass of {@code column} prefetches, and returns their end index.
+   */
   private int allocatePrefetchPages(int column) {
     int divisor = Math.max(PREFETCH_COLUMN_DIVISOR, Math.ceilDiv(groupRowCount, maxBatchRowCount));
     int maxEndColumn = Math.min(pages.length, column + 1 + pages.length / divisor);
