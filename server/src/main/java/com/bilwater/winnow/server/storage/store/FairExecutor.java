@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.storage.store;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.runtime.NodeRuntime;
+import com.bilwater.winnow.runtime.ServiceError;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.LongSupplier;
 
@@ -39,15 +41,14 @@ public final class FairExecutor implements AutoCloseable {
   }
 
   public FairExecutor(String threadName, int threadCount) {
-    this(threadName, threadCount, NodeRuntime.getCurrent()::getTimeNanos);
+    this(NodeRuntime.getCurrent().createThreadFactory(threadName), threadCount, NodeRuntime.getCurrent()::getTimeNanos);
   }
 
-  FairExecutor(String threadName, int threadCount, LongSupplier nanoClock) {
+  FairExecutor(ThreadFactory threadFactory, int threadCount, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    NodeRuntime runtime = NodeRuntime.getCurrent();
     threads =
-        runtime.createFixedPool(
-            runtime.createThreadFactory(threadName), threadCount, Duration.ofSeconds(30));
+        NodeRuntime.getCurrent().createFixedPool(
+            threadFactory, threadCount, Duration.ofSeconds(30));
   }
 
   /** Returns the queue of one job. */
@@ -63,6 +64,10 @@ public final class FairExecutor implements AutoCloseable {
         threads.execute(this::runNextAction);
       } catch (RejectedExecutionException e) {
         throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, "The worker is shutting down", e);
+      } catch (OutOfMemoryError e) {
+        // The queue would have more actions than runners for ever.
+        ServiceError.reportFailure("Cannot start a storage thread", e);
+        throw e;
       }
     };
   }
