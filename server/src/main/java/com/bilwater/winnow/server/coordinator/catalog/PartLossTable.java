@@ -107,11 +107,16 @@ public final class PartLossTable {
       SourceIdentity.Listing listing, long startMillis, SourceIdentity.Listing current) {
     for (Map.Entry<String, DiskParts> entry : listing.partsByDisk().entrySet()) {
       String disk = entry.getKey();
-      String currentDisk = DiskParts.findDisk(current.partsByDisk().keySet(), disk);
-      DiskParts parts = current.partsByDisk().get(currentDisk);
-      if (parts != null
-          && parts.mayHaveExposedFiles(
-              disk, entry.getValue(), listing.partsByDisk().get(currentDisk))
+      DiskParts successor = current.partsByDisk().get(disk);
+      // An exposed link counts for the disk of its target, which may be any.
+      if ((successor == null || successor.mountId() != entry.getValue().mountId())
+          && current.partsByDisk().entrySet().stream()
+              .anyMatch(
+                  parts ->
+                      parts
+                          .getValue()
+                          .mayHaveExposedFiles(
+                              disk, entry.getValue(), listing.partsByDisk().get(parts.getKey())))
           && !current.digest().matchesFiles(listing.digest())
           && hasChange(listing.workerId(), startMillis, change -> coversDisk(change, disk))) {
         return disk;

@@ -41,14 +41,17 @@ public final class FairExecutor implements AutoCloseable {
   }
 
   public FairExecutor(String threadName, int threadCount) {
-    this(NodeRuntime.getCurrent().createThreadFactory(threadName), threadCount, NodeRuntime.getCurrent()::getTimeNanos);
+    this(
+        NodeRuntime.getCurrent().createThreadFactory(threadName),
+        threadCount,
+        NodeRuntime.getCurrent()::getTimeNanos);
   }
 
   FairExecutor(ThreadFactory threadFactory, int threadCount, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     threads =
-        NodeRuntime.getCurrent().createFixedPool(
-            threadFactory, threadCount, Duration.ofSeconds(30));
+        NodeRuntime.getCurrent()
+            .createFixedPool(threadFactory, threadCount, Duration.ofSeconds(30));
   }
 
   /** Returns the queue of one job. */

@@ -45,8 +45,7 @@ final class DiskPartCollector {
     if (file.sizeBytes() > 0 && ChangeTimes.isInVersion(timedFile)) {
       Path path = NodeRuntime.parsePath(file.location());
       String normalPath = path.normalize().toString();
-      List<String> paths =
-          linked ? List.of(normalPath, resolveLinks(path).toString()) : List.of(normalPath);
+      List<String> paths = linked ? listPaths(normalPath, path) : List.of(normalPath);
       String disk = disks.findDisk(paths.getLast());
       partsByDisk.merge(
           disk,
@@ -67,17 +66,18 @@ final class DiskPartCollector {
     partsByDisk.putIfAbsent(disk, DiskParts.createEmpty(disks, disk, listingMillis));
   }
 
-  private Path resolveLinks(Path file) {
+  /** Returns {@code normalPath}, the path of the directory entry, and last the real path. */
+  private List<String> listPaths(String normalPath, Path file) {
     try {
-      if (FileLookup.isSymbolicLink(file)) {
-        return file.toRealPath();
-      }
       Path directory = Objects.requireNonNull(file.getParent());
       if (!directory.equals(lastDirectory)) {
         lastRealDirectory = directory.toRealPath();
         lastDirectory = directory;
       }
-      return lastRealDirectory.resolve(file.getFileName());
+      String entryPath = lastRealDirectory.resolve(file.getFileName()).toString();
+      return FileLookup.isSymbolicLink(file)
+          ? List.of(normalPath, entryPath, file.toRealPath().toString())
+          : List.of(normalPath, entryPath);
     } catch (IOException e) {
       throw InputErrors.createUnreadable(file.toString(), e);
     }

@@ -386,6 +386,25 @@ class DiskChangesTest {
   }
 
   @Test
+  void findsAnExposedLinkToAnotherDisk() {
+    registerMounts(Map.of("/data/disk1", 7L, "/data/disk2", 6L));
+    var recorded = listParts("/data/disk1/a");
+    registerMounts(Map.of("/data/disk2", 6L));
+    var target = new DiskParts(6, 1, 1, Map.of(DiskParts.hashDisk("/data/disk1"), -1L), 0, false);
+    var current =
+        new SourceIdentity.Listing(
+            "a",
+            FileSetDigest.EMPTY,
+            List.of("/data"),
+            List.of(),
+            Map.of("/data/disk2", target),
+            "machine");
+
+    assertThat(catalog.getPartLosses().findDiskWithExposedFiles(recorded, 0, current))
+        .isEqualTo("/data/disk1");
+  }
+
+  @Test
   void findsNoExposedFileAmongManyDirectoriesOfAnIntactDisk() {
     changeMillis = -1;
     registerMounts(Map.of("/data/disk1", 7L));

@@ -3,10 +3,10 @@ package com.bilwater.winnow.server.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.runtime.ServiceError;
-import java.util.concurrent.ThreadFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,8 @@ class FairExecutorTest {
     AtomicLong clock = new AtomicLong();
     List<String> order = new CopyOnWriteArrayList<>();
     CompletableFuture<Boolean> released = new CompletableFuture<>();
-    try (FairExecutor executor = new FairExecutor(Thread.ofPlatform().daemon().factory(), 1, clock::get)) {
+    try (FairExecutor executor =
+        new FairExecutor(Thread.ofPlatform().daemon().factory(), 1, clock::get)) {
       executor.getExecutor(0).execute(released::join);
       List<CompletableFuture<Void>> results =
           Stream.of("a1", "a2", "a3", "b1", "b2", "b3", "b4", "c1")

@@ -210,7 +210,7 @@ class DiskInspectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"disk1, true", "disk2, true", "input/linked, true", "disk, false"})
+  @CsvSource({"disk1, true", "disk2, true", "input/linked, true", "disk3, true", "disk, false"})
   void reportsThePartsInPlaceOfAnEarlierDisk(String earlierDisk, boolean expected)
       throws IOException {
     Path input = Files.createDirectory(directory.resolve("input"));
@@ -218,6 +218,10 @@ class DiskInspectorTest {
     Path second = Files.createDirectory(directory.resolve("disk2"));
     Files.writeString(first.resolve("a.csv"), "1,2\n");
     Files.createSymbolicLink(input.resolve("linked"), first);
+    Path third = Files.createDirectory(directory.resolve("disk3"));
+    Files.createSymbolicLink(input.resolve("alias"), third);
+    Files.createSymbolicLink(
+        third.resolve("c.csv"), Files.writeString(second.resolve("c.csv"), "1,2\n"));
     Files.createSymbolicLink(
         input.resolve("b.csv"), Files.writeString(second.resolve("b.csv"), "1,2\n"));
     startWorker(directory);
