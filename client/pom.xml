@@ -18,15 +18,11 @@
       <groupId>com.bilwater.winnow</groupId>
       <artifactId>winnow-protocol</artifactId>
     </dependency>
-    <!-- Only the Parquet writer is used, so the libraries of the input readers are excluded. -->
+    <!-- Only the Parquet writer and the conditions are used, so the readers' libraries are excluded. -->
     <dependency>
       <groupId>com.bilwater.winnow</groupId>
       <artifactId>winnow-formats</artifactId>
       <exclusions>
-        <exclusion>
-          <groupId>ch.randelshofer</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
         <exclusion>
           <groupId>com.github.davidmoten</groupId>
           <artifactId>*</artifactId>

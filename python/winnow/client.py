@@ -121,7 +121,9 @@ class Client:
         if side_locations:
             spec["side_inputs"] = side_locations
         waiting = spec.get("wait_for_input_seconds") is not None
-        local_input = LocalInput(location, side_locations, waiting, _format_version(spec.get("input_version")))
+        input_options = spec.get("input_options")
+        has_conditions = isinstance(input_options, Mapping) and bool(input_options.get("where"))
+        local_input = LocalInput(location, side_locations, waiting, _format_version(spec.get("input_version")), has_conditions)
         return self._submit_single_job({"job": spec}, request_id, local_input, retry_failed)
 
     def submit_manifest_entry(
@@ -417,6 +419,7 @@ def _parse_entry(entry: Mapping[str, object], base_directory: str | Path) -> tup
         {key: resolve_location(values[key], directory) for key in SIDE_INPUT_KEYS if key in values},
         "wait_for_input" in values,
         _format_version(values.get("input_version")),
+        "where" in values,
     )
     return {"manifest_entry": entry, "base_directory": str(directory)}, local_input
 

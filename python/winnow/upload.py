@@ -40,16 +40,17 @@ def _fits_request(files: list[dict[str, object]], marker: dict[str, object] | No
 class Upload:
     """The files that a client offers, with the sizes and versions that they must keep."""
 
-    def __init__(self, paths: list[Path], side_paths: Mapping[str, list[Path]], marker: dict[str, object] | None = None) -> None:
-        """side_paths has the files of each side input by name."""
+    def __init__(self, paths: list[Path], side_paths: Mapping[str, list[Path]], marker: dict[str, object] | None = None, has_conditions: bool = False) -> None:
+        """side_paths has the files of each side input by name. has_conditions is whether the job has a where option."""
         self.failure: WinnowError | None = None
         all_side_paths = [path for listed_paths in side_paths.values() for path in listed_paths]
         self._files = {str(path): _describe_file(path) for path in paths + all_side_paths}
         # A copy or a rewrite can keep the size and the modification time, but not the change time.
         self._change_times = {str(path): path.stat().st_ctime_ns for path in paths + all_side_paths}
-        self._paths, self._side_paths, self._marker = paths, side_paths, marker
+        self._paths, self._side_paths, self._marker, self._has_conditions = paths, side_paths, marker, has_conditions
         # Only the workers can read more files, and the sum shows whether they see these.
-        offered = _fits_request([self._files[str(path)] for path in paths + all_side_paths], marker)
+        files = [self._files[str(path)] for path in paths + all_side_paths]
+        offered = _fits_request(files, marker)
         self.offer: dict[str, object] = {
             "files": [self._files[str(path)] for path in paths] if offered else [],
             "side_files": [self._files[str(path)] for path in all_side_paths],
@@ -58,6 +59,11 @@ class Upload:
             "side_change_time_sum": self._sum_change_times(all_side_paths),
             "marker": marker if offered or marker is None else marker | {"part_checksums": None},
         }
+        if has_conditions and offered:
+            # The cluster sums the change times of the partitions that the conditions select.
+            change_times = [self._sum_change_times([path]) for path in paths]
+            if len(json.dumps([files, marker, change_times])) <= MAX_OFFER_BYTES:
+                self.offer["change_times"] = change_times
         if len(side_paths) > 1:
             self.offer["side_ranges"] = dict(self._list_side_ranges())
 
@@ -70,7 +76,7 @@ class Upload:
     def renew_offer(self) -> Upload | None:
         """Returns an upload that starts again if only change times differ, and otherwise None."""
         try:
-            current = Upload(self._paths, self._side_paths, self._marker)
+            current = Upload(self._paths, self._side_paths, self._marker, self._has_conditions)
         except OSError:
             return None
         return current if current._files == self._files and current._change_times != self._change_times else None
@@ -134,6 +140,7 @@ class LocalInput:
     side_locations: Mapping[str, str]
     waiting: bool
     input_version: str | None = None
+    has_conditions: bool = False
 
     def find_upload(self) -> Upload | None:
         """Returns None if there is nothing to offer. Until an awaited export is complete, only side files are offered."""
@@ -172,7 +179,7 @@ class LocalInput:
             paths, marker = list_export()
             try:
                 side_paths = {name: _list_visible_parts(location) for name, location in self.side_locations.items()}
-                upload = Upload(paths, side_paths, marker)
+                upload = Upload(paths, side_paths, marker, self.has_conditions)
             except (OSError, WinnowError):
                 # While the job waits for its main input, a side input may be in any state of its writing.
                 if paths or not self.waiting:

@@ -8,10 +8,13 @@ import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.MarkerRequirement;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.stores.listing.ExportLister;
 import com.bilwater.winnow.stores.listing.ExportStore;
+import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.LocalInputFiles;
 import com.bilwater.winnow.stores.listing.MarkerFile;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
@@ -143,7 +146,8 @@ public final class OfferLister {
                   offered || export.marker() == null
                       ? export.marker()
                       : export.marker().withoutChecksums())
-              .withSideRanges(sideRanges.size() > 1 ? sideRanges : Map.of());
+              .withSideRanges(sideRanges.size() > 1 ? sideRanges : Map.of())
+              .withSelection(digestSelectedFiles(files));
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());
@@ -154,6 +158,13 @@ public final class OfferLister {
               .formatted(e.getInput(), System.getProperty("native.encoding")),
           e);
     }
+  }
+
+  private UploadOffer.@Nullable Selection digestSelectedFiles(List<InputFile> files) {
+    List<InputFile> selected = RowSelection.selectOfferedFiles(spec, files);
+    return selected.isEmpty()
+        ? null
+        : FileSetDigest.ofOffer(selected, sumChangeTimes(selected)).toSelection();
   }
 
   private static boolean fitsRequest(List<InputFile> files, @Nullable MarkerIdentity marker) {
@@ -209,7 +220,13 @@ public final class OfferLister {
     }
     MarkerRequirement requirement = MarkerRequirement.fromSpec(spec);
     try {
-      return ExportLister.listExport(new ClientStore(), spec.input(), Long.MAX_VALUE, requirement);
+      return ScopedValue.where(
+              InputPattern.EXCLUSION_TEST,
+              RowSelection.createExclusionTest(RowSelection.parseUnsealedSelection(spec)))
+          .call(
+              () ->
+                  ExportLister.listExport(
+                      new ClientStore(), spec.input(), Long.MAX_VALUE, requirement));
     } catch (WinnowException failure) {
       if (failure instanceof TableInputException && !forced) {
         return NO_EXPORT;

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.FileSelection;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RowCondition;
 import com.bilwater.winnow.stores.source.InputErrors;
 import java.math.BigDecimal;
@@ -163,6 +164,50 @@ public record RowSelection(
           "--where selects none of the %d files of %s".formatted(parts.size(), location));
     }
     return selected;
+  }
+
+  /**
+   * Returns a test for the paths that are proven to fail {@code selection}. It leaves a value that
+   * cannot be compared to {@link #prunePartitions}, which refuses it.
+   */
+  public static Predicate<String> createExclusionTest(FileSelection selection) {
+    if (selection.conditions().isEmpty()) {
+      return _ -> false;
+    }
+    NullMarkers nullMarkers = NullMarkers.parseOption(selection.nullMarkers());
+    return path -> {
+      try {
+        return !matchesPath(path, selection.conditions(), nullMarkers);
+      } catch (WinnowException _) {
+        return false;
+      }
+    };
+  }
+
+  /** Returns {@code files} without the excluded partitions. */
+  public static List<InputFile> omitExcludedFiles(List<InputFile> files, FileSelection selection) {
+    Predicate<String> excluded = createExclusionTest(selection);
+    return selection.conditions().isEmpty()
+        ? files
+        : files.stream().filter(file -> !excluded.test(file.location())).toList();
+  }
+
+  /**
+   * Returns those of a client's {@code files} that are compared instead of all, or none if the job
+   * has no condition, or a seal, which covers the whole export.
+   */
+  public static List<InputFile> selectOfferedFiles(JobSpec spec, List<InputFile> files) {
+    FileSelection selection = parseUnsealedSelection(spec);
+    return selection.conditions().isEmpty() ? List.of() : omitExcludedFiles(files, selection);
+  }
+
+  /** Returns no conditions for a sealed input, and for options that the cluster will refuse. */
+  public static FileSelection parseUnsealedSelection(JobSpec spec) {
+    try {
+      return spec.inputVersion() == null ? spec.inputOptions().parseSelection() : FileSelection.ALL;
+    } catch (WinnowException _) {
+      return FileSelection.ALL;
+    }
   }
 
   /**

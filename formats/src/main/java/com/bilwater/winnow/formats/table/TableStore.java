@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.input.TableSnapshot;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.stores.listing.ExportLister;
+import com.bilwater.winnow.stores.listing.InputPattern;
 import com.bilwater.winnow.stores.listing.MarkerFile;
 import com.bilwater.winnow.stores.listing.TableInputException;
 import com.bilwater.winnow.stores.source.ByteSource;
@@ -64,7 +65,9 @@ public final class TableStore implements InputStore {
   public List<InputFile> listFiles(String location, long maxListingBytes) {
     if (selection.snapshotId() == null) {
       try {
-        return store.listFiles(location, maxListingBytes);
+        return ScopedValue.where(
+                InputPattern.EXCLUSION_TEST, RowSelection.createExclusionTest(selection))
+            .call(() -> store.listFiles(location, maxListingBytes));
       } catch (TableInputException _) {
         // Other inputs take no further request to be told from a table.
       }

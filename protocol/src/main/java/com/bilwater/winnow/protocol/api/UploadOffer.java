@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param marker the marker of {@code files}, with its seal if they equal that
  * @param sideRanges the part of {@code sideFiles} of each side input by name; empty if the job has
  *     only one
+ * @param selection null unless the job has {@code --where} and no input version
+ * @param changeTimes that of each of {@code files}, from a client that cannot compute {@code
+ *     selection}. The coordinator computes it from them, and stores none
  */
 public record UploadOffer(
     List<InputFile> files,
@@ -30,7 +33,19 @@ public record UploadOffer(
     @Nullable Long sideChangeTimeSum,
     @Nullable Reserved unfinishedExport,
     @Nullable MarkerIdentity marker,
-    Map<String, SideRange> sideRanges) {
+    Map<String, SideRange> sideRanges,
+    @Nullable Selection selection,
+    List<Long> changeTimes) {
+  /**
+   * The digest of the client's files in the partitions that {@code --where} selects. Comparisons
+   * use it instead of all files, so that a writer in another partition causes no change.
+   */
+  public record Selection(int fileCount, long hashSum, @Nullable Long changeTimeSum) {
+    public boolean hasSameFiles(Selection other) {
+      return fileCount == other.fileCount && hashSum == other.hashSum;
+    }
+  }
+
   /** Consecutive side files, and their {@link ChangeTimes}. */
   public record SideRange(int firstIndex, int fileCount, @Nullable Long changeTimeSum) {}
 
@@ -66,12 +81,44 @@ public record UploadOffer(
         sideChangeTimeSum,
         null,
         marker,
-        Map.of());
+        Map.of(),
+        null,
+        List.of());
   }
 
   public UploadOffer withSideRanges(Map<String, SideRange> ranges) {
     return new UploadOffer(
-        files, sideFiles, forced, failure, changeTimeSum, sideChangeTimeSum, null, marker, ranges);
+        files,
+        sideFiles,
+        forced,
+        failure,
+        changeTimeSum,
+        sideChangeTimeSum,
+        null,
+        marker,
+        ranges,
+        selection,
+        changeTimes);
+  }
+
+  public UploadOffer withSelection(@Nullable Selection newSelection) {
+    return new UploadOffer(
+        files,
+        sideFiles,
+        forced,
+        failure,
+        changeTimeSum,
+        sideChangeTimeSum,
+        null,
+        marker,
+        sideRanges,
+        newSelection,
+        List.of());
+  }
+
+  /** Returns the sum that the workers' files, or those of the selected partitions, must have. */
+  public @Nullable Long getRequiredChangeTimeSum() {
+    return selection == null ? changeTimeSum : selection.changeTimeSum;
   }
 
   /** Returns the offer for the side input {@code name}. */
@@ -92,7 +139,8 @@ public record UploadOffer(
   public UploadOffer withFailure(Reason newFailure) {
     return new UploadOffer(
             files, sideFiles, forced, newFailure, changeTimeSum, sideChangeTimeSum, marker)
-        .withSideRanges(sideRanges);
+        .withSideRanges(sideRanges)
+        .withSelection(selection);
   }
 
   /** Returns whether the names, sizes and versions are equal; the change times may differ. */
@@ -101,7 +149,8 @@ public record UploadOffer(
   }
 
   public UploadOffer withoutSideFiles() {
-    return new UploadOffer(files, List.of(), forced, failure, changeTimeSum, null, marker);
+    return new UploadOffer(files, List.of(), forced, failure, changeTimeSum, null, marker)
+        .withSelection(selection);
   }
 
   /**

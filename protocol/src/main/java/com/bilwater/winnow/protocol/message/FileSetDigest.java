@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.message;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,14 @@ public record FileSetDigest(int fileCount, long hashSum, @Nullable Long changeTi
   public static FileSetDigest ofOffer(List<InputFile> files, @Nullable Long changeTimeSum) {
     return new FileSetDigest(
         files.size(), files.stream().mapToLong(FileSetDigest::hashFile).sum(), changeTimeSum);
+  }
+
+  public static FileSetDigest ofSelection(UploadOffer.Selection selection) {
+    return new FileSetDigest(selection.fileCount(), selection.hashSum(), selection.changeTimeSum());
+  }
+
+  public UploadOffer.Selection toSelection() {
+    return new UploadOffer.Selection(fileCount, hashSum, changeTimeSum);
   }
 
   public static FileSetDigest ofFile(InputFile file) {

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param partNameSum for parts on the workers' disks, the sum of the hashes of their names, without
  *     copies, and once more with their sizes and versions if they are distinct; 0 before release
  *     5.0.0
- * @param selectedDigest for a shared input with {@code --where} that is no table, the files of the
- *     selected partitions; null otherwise, and before release 5.0.0
+ * @param selectedDigest for a shared or uploaded input with {@code --where} that is no table, the
+ *     files of the selected partitions; null otherwise, and before release 5.0.0
  */
 public record SourceIdentity(
     List<Listing> listings,

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,6 +57,12 @@ public final class InputPattern {
   private static final Pattern PARTITION_DIRECTORY = Pattern.compile("(.*/)[^/=]+=[^/]*/");
 
   private static final int MAX_SCAN_COUNT = 5;
+
+  /**
+   * Tests whether the job's conditions exclude a path. Such files are listed, but may be added or
+   * removed between the scans, and their export may be running.
+   */
+  public static final ScopedValue<Predicate<String>> EXCLUSION_TEST = ScopedValue.newInstance();
 
   /**
    * A selected file.
@@ -338,6 +345,7 @@ public final class InputPattern {
       listingBytes = 0;
       tableRoots.forEach(directory -> probeDirectory(tree, directory, baseState));
       boolean atomic = tree.scanEntries(this) && tableRoots.size() == 1;
+      temporaryDirectories.keySet().removeIf(this::isExcludedDirectory);
       temporaryDirectories.forEach(
           (directory, selected) -> {
             if ((selected || !getPartsBelow(directory).isEmpty())
@@ -347,6 +355,7 @@ public final class InputPattern {
           });
       DigestSink names = new DigestSink();
       Stream.concat(partsByLocation.keySet().stream(), temporaryDirectories.keySet().stream())
+          .filter(name -> temporaryDirectories.containsKey(name) || !isExcluded(name))
           .forEach(name -> names.write((name + '\0').getBytes(StandardCharsets.UTF_8)));
       String digest = names.finishDigest();
       if (digest.equals(previousDigest) || (atomic && temporaryDirectories.isEmpty())) {
@@ -358,6 +367,17 @@ public final class InputPattern {
         ErrorCode.INPUT_CHANGED,
         "Input %s had other files in each of %d listings; submit the job once the export is complete, or select its finished parts with a glob"
             .formatted(location, MAX_SCAN_COUNT));
+  }
+
+  private static boolean isExcluded(String path) {
+    return EXCLUSION_TEST.isBound() && EXCLUSION_TEST.get().test(path);
+  }
+
+  /** The innermost directory of a key decides, so one above the base directory proves nothing. */
+  private boolean isExcludedDirectory(String directory) {
+    return directory.startsWith(baseDirectory)
+        && isExcluded(directory.substring(baseDirectory.length()))
+        && getPartsBelow(directory).stream().allMatch(part -> isExcluded(part.file().location()));
   }
 
   /** Returns the directory of {@code location}, which does not end in a slash, with its slash. */

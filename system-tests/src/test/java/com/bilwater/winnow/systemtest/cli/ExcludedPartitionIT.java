@@ -2,12 +2,17 @@ package com.bilwater.winnow.systemtest.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.systemtest.cli.CommandRunner.Execution;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -85,11 +90,100 @@ class ExcludedPartitionIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The identity of an upload covers every partition",
-      withExceptions = AssertionError.class)
   void ignoresAnExcludedPartitionOfAnUpload() throws Exception {
     assertOnlySelectedPartitionsAreCompared("", " --upload");
+  }
+
+  /** Returns the job id, or the error code of the Python client. */
+  private String submitJob(String client) throws Exception {
+    Path input = directory.resolve(name);
+    if (!client.equals("python")) {
+      return runJob(
+          "run msf --input %s --where day=d1 --output %s.csv --request-id %2$s%s"
+              .formatted(input, name, client.equals("upload") ? " --upload" : ""));
+    }
+    LocalCluster cluster = LocalCluster.open(directory.resolve("cluster"));
+    Files.writeString(
+        directory.resolve("submit.py"),
+        """
+        import sys, winnow
+        try:
+            client = winnow.Client(sys.argv[3], sys.argv[4])
+            job = client.submit_job("msf", sys.argv[1], request_id=sys.argv[2], where=["day=d1"])
+            assert client.wait_for_job(job.id).state == "SUCCEEDED"
+            print(job.id)
+        except winnow.WinnowError as error:
+            print(error.code)
+        """);
+    return runner
+        .startProgram(
+            Path.of("python3"),
+            "-B submit.py %s %s %s %s"
+                .formatted(
+                    input,
+                    name,
+                    cluster.getCoordinatorUrls().getFirst(),
+                    cluster.getCredentialsDirectory()),
+            Map.of("PYTHONPATH", CommandRunner.REPOSITORY.resolve("python").toString()))
+        .expectExit(0)
+        .readStdout()
+        .strip();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shared", "upload", "python"})
+  void ignoresAGrowingFileInAnExcludedPartition(String client) throws Exception {
+    writePartition("d1", "1,2,5");
+    writePartition("d2", "2,3,5");
+    Path growingFile = directory.resolve(name + "/day=d2/0.csv");
+    AtomicBoolean stopped = new AtomicBoolean();
+    FutureTask<Boolean> writer =
+        new FutureTask<>(
+            () -> {
+              while (!stopped.get()) {
+                Files.writeString(growingFile, "3,4,5\n", StandardOpenOption.APPEND);
+                Thread.sleep(1);
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(writer);
+    try {
+      String jobId = submitJob(client);
+      assertThat(jobId).containsOnlyDigits();
+      assertThat(submitJob(client)).isEqualTo(jobId);
+      assertThat(submitJob(client.equals("python") ? "shared" : "python")).isEqualTo(jobId);
+
+      writePartition("d1", "1,2,6");
+      assertThat(submitJob("python")).isEqualTo("INPUT_CHANGED");
+    } finally {
+      stopped.set(true);
+      writer.get();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "s3://bucket/"})
+  void refusesARunningExportOnlyInASelectedPartition(String prefix) throws Exception {
+    writePartition("d1", "1,2,5");
+    writePartition("d2", "2,3,5");
+    Files.createDirectory(directory.resolve(name + "/day=d2/_temporary"));
+    server.putObject(name + "/day=d2/_temporary/0", new byte[1]);
+    String run = "run msf --input %s%s --output %2$s.csv --where day=".formatted(prefix, name);
+
+    runJob(run + "d1");
+    assertThat(runOnCluster(3, run + "d2").readStdout()).contains("INPUT_INCOMPLETE");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The Python client cannot evaluate a condition while it lists its files",
+      withExceptions = AssertionError.class)
+  void pythonClientIgnoresARunningExportInAnExcludedPartition() throws Exception {
+    writePartition("d1", "1,2,5");
+    writePartition("d2", "2,3,5");
+    Files.createDirectory(directory.resolve(name + "/day=d2/_temporary"));
+
+    assertThat(submitJob("python")).containsOnlyDigits();
   }
 
   @Test

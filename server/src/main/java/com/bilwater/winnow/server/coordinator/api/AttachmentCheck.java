@@ -83,6 +83,7 @@ final class AttachmentCheck {
       long jobId,
       String submissionId,
       FileSetDigest mainOffer,
+      UploadOffer.@Nullable Selection selectedOffer,
       Map<String, FileSetDigest> sideOffers,
       @Nullable Reason offerFailure,
       boolean filesWithheld,
@@ -105,6 +106,7 @@ final class AttachmentCheck {
               job.id(),
               submissionId,
               FileSetDigest.ofOffer(offer.files(), offer.changeTimeSum()),
+              offer.selection(),
               sideOffers,
               offer.failure(),
               request.filesWithheld(),
@@ -362,10 +364,17 @@ final class AttachmentCheck {
     FileSetDigest offer = attachment.getOffer(name);
     FileSetDigest digest = recorded == null ? null : recorded.listings().getFirst().digest();
     FileSelection selection = main ? spec.inputOptions().parseSelection() : FileSelection.ALL;
+    if (main
+        && recorded != null
+        && recorded.selectedDigest() != null
+        && attachment.selectedOffer() != null) {
+      return SourceComparison.compareFiles(
+          recorded.selectedDigest(), FileSetDigest.ofSelection(attachment.selectedOffer()));
+    }
     if (recorded != null
         && recorded.selectedDigest() != null
         && !matchesOffer(recorded.listings().getFirst().digest(), offer)) {
-      // An offer has every partition, so a worker that sees the same files selects from them.
+      // This offer has no selection, so a worker that sees the same files selects from them.
       List<Message> replies = digestSharedInput(location, selection);
       if (!replies.isEmpty()
           && replies.getLast() instanceof TaskMessage.InputDigest current

@@ -4,23 +4,28 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.input.ChangeTimes;
 import com.bilwater.winnow.core.input.InputFile;
 import com.bilwater.winnow.core.input.MarkerIdentity;
 import com.bilwater.winnow.core.input.SealHeader;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
 import com.bilwater.winnow.protocol.api.RandomIds;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.FileSetDigest;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.google.gson.JsonElement;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +92,8 @@ record Submission(
                         upload.changeTimeSum(),
                         upload.sideChangeTimeSum(),
                         checkMarker(upload.marker()))
-                    .withSideRanges(checkSideRanges(upload, spec))),
+                    .withSideRanges(checkSideRanges(upload, spec))
+                    .withSelection(resolveSelection(upload, spec))),
         runId,
         Objects.requireNonNullElse(submissionId, defaultSubmissionId),
         sideInputResultJobId,
@@ -98,6 +104,31 @@ record Submission(
             spec),
         checkAbsentInputs(spec),
         replacedJobId);
+  }
+
+  /** Prunes the offer of a client that cannot evaluate {@code --where}. */
+  private static UploadOffer.@Nullable Selection resolveSelection(UploadOffer offer, JobSpec spec) {
+    List<Long> times = Objects.requireNonNullElse(offer.changeTimes(), List.of());
+    if (times.isEmpty()) {
+      return offer.selection();
+    }
+    List<InputFile> files = completeFiles(offer.files());
+    requireValid(
+        times.size() == files.size() && times.stream().allMatch(Objects::nonNull),
+        "upload.change_times",
+        "a list of " + times.size() + " values",
+        "one integer for each of the " + files.size() + " files");
+    List<InputFile> selected = RowSelection.selectOfferedFiles(spec, files);
+    if (selected.isEmpty()) {
+      return null;
+    }
+    Set<InputFile> selectedSet = new HashSet<>(selected);
+    long sum =
+        IntStream.range(0, files.size())
+            .filter(index -> selectedSet.contains(files.get(index)))
+            .mapToLong(times::get)
+            .reduce(0, ChangeTimes::addSums);
+    return FileSetDigest.ofOffer(selected, sum).toSelection();
   }
 
   private List<String> checkAbsentInputs(JobSpec spec) {

@@ -71,7 +71,8 @@ public final class CatalogHeap {
             offer.changeTimeSum(),
             offer.sideChangeTimeSum(),
             offer.marker())
-        .withSideRanges(offer.sideRanges());
+        .withSideRanges(offer.sideRanges())
+        .withSelection(offer.selection());
   }
 
   /**

@@ -47,7 +47,7 @@ final class InputTransitions {
     UploadOffer stored = job.execution().upload();
     boolean changed =
         stored != null
-            && (hasChanged(stored.files(), offer.files())
+            && ((hasChanged(stored.files(), offer.files()) && !hasSameSelectedFiles(stored, offer))
                 || hasChanged(stored.sideFiles(), offer.sideFiles()));
     if (offer.failure() != null) {
       // Once a job has its listing, only a client with that listing can report its failure.
@@ -103,9 +103,18 @@ final class InputTransitions {
   }
 
   private static boolean hasOtherChangeTimes(UploadOffer stored, UploadOffer offer) {
+    boolean sameSideTimes = Objects.equals(stored.sideChangeTimeSum(), offer.sideChangeTimeSum());
+    if (hasSameSelectedFiles(stored, offer) && stored.sideFiles().equals(offer.sideFiles())) {
+      return !(Objects.equals(stored.selection(), offer.selection()) && sameSideTimes);
+    }
     return stored.hasSameFiles(offer)
-        && !(Objects.equals(stored.changeTimeSum(), offer.changeTimeSum())
-            && Objects.equals(stored.sideChangeTimeSum(), offer.sideChangeTimeSum()));
+        && !(Objects.equals(stored.changeTimeSum(), offer.changeTimeSum()) && sameSideTimes);
+  }
+
+  private static boolean hasSameSelectedFiles(UploadOffer stored, UploadOffer offer) {
+    return stored.selection() != null
+        && offer.selection() != null
+        && stored.selection().hasSameFiles(offer.selection());
   }
 
   private static boolean hasChanged(List<InputFile> stored, List<InputFile> offered) {

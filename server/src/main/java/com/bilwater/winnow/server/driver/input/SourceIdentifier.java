@@ -22,13 +22,13 @@ public final class SourceIdentifier {
   /** Adds the listings that have finished since the last call. */
   public void addListings(SourceLoader mainLoader, Map<String, SourceLoader> sideLoaders) {
     if (mainSource == null && mainLoader.isListed()) {
-      mainSource = identifySource(mainLoader, offer.changeTimeSum());
+      mainSource = identifySource(mainLoader, offer.changeTimeSum(), offer.selection());
     }
     sideLoaders.forEach(
         (name, loader) -> {
           if (loader.isListed()) {
             sideSources.computeIfAbsent(
-                name, _ -> identifySource(loader, offer.getSideOffer(name).changeTimeSum()));
+                name, _ -> identifySource(loader, offer.getSideOffer(name).changeTimeSum(), null));
           }
         });
   }
@@ -38,11 +38,18 @@ public final class SourceIdentifier {
   }
 
   private static SourceIdentity identifySource(
-      SourceLoader loader, @Nullable Long offeredChangeTimeSum) {
+      SourceLoader loader,
+      @Nullable Long offeredChangeTimeSum,
+      UploadOffer.@Nullable Selection selection) {
     SourceSet sources = loader.getLocator().getListedSources();
     if (sources.upload() != null) {
-      return SourceIdentity.ofSingleListing(
-          FileSetDigest.ofOffer(sources.getFiles(), offeredChangeTimeSum), true, 0);
+      SourceIdentity uploaded =
+          SourceIdentity.ofSingleListing(
+              FileSetDigest.ofOffer(sources.getFiles(), offeredChangeTimeSum), true, 0);
+      return selection == null
+          ? uploaded
+          : uploaded.withSelectedDigest(
+              FileSetDigest.ofOffer(loader.getSources().getFiles(), selection.changeTimeSum()));
     }
     SourceIdentity identity = loader.getLocator().findWorkerPartIdentity();
     if (identity != null) {

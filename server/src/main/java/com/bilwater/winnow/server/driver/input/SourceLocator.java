@@ -445,13 +445,24 @@ public final class SourceLocator {
       files = listing.decompressFiles();
       marker = clientFiles.isEmpty() ? listing.marker() : marker;
     }
-    if (!clientFiles.isEmpty() && !clientFiles.equals(ChangeTimes.removeFromVersions(files))) {
+    if (!clientFiles.isEmpty()
+        && !selectComparedFiles(clientFiles)
+            .equals(selectComparedFiles(ChangeTimes.removeFromVersions(files)))) {
       return createUpload();
     }
     if (clientChangeTimeSum != null) {
       clientFileWorker = stage.tasks.getFirst().getOutputWorker();
     }
     return SourceSet.createShared(files, null).addChecksums(marker);
+  }
+
+  /** Omits the partitions that {@code --where} excludes, unless no file would remain. */
+  private List<InputFile> selectComparedFiles(List<InputFile> files) {
+    List<InputFile> selected =
+        selection.conditions().isEmpty() || table != null
+            ? List.of()
+            : RowSelection.selectOfferedFiles(context.assignment.spec(), files);
+    return selected.isEmpty() ? files : selected;
   }
 
   /** Returns whether an upload can replace a source that failed with {@code code}. */
@@ -467,7 +478,12 @@ public final class SourceLocator {
     shrinkReservation(clientFiles);
     return SourceSet.createShared(
             clientFiles,
-            new Upload(context, workers, storage, clientFiles, purpose == ListingPurpose.LOAD))
+            new Upload(
+                context,
+                workers,
+                storage,
+                selectComparedFiles(clientFiles),
+                purpose == ListingPurpose.LOAD))
         .addChecksums(clientMarker);
   }
 }

@@ -125,7 +125,7 @@ public final class LoadPhase implements Phase {
                     spec.input(),
                     job.context.assignment.inputPolicy().parseSelection(spec),
                     offer.files(),
-                    offer.changeTimeSum(),
+                    offer.getRequiredChangeTimeSum(),
                     offer.forced(),
                     ListingPurpose.LOAD),
             null,

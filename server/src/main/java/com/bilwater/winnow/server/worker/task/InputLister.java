@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -255,6 +256,12 @@ final class InputLister {
     }
   }
 
+  /** A client's sum may cover only the partitions that {@code --where} selects. */
+  private static boolean hasSelectedChangeTimes(TaskWork.ListInput work, List<InputFile> files) {
+    List<InputFile> selected = RowSelection.omitExcludedFiles(files, work.selection());
+    return Objects.equals(work.changeTimeSum(), ChangeTimes.computeSum(selected));
+  }
+
   private static List<InputFile> addChangeTimes(List<InputFile> files) {
     return files.stream().map(ChangeTimes::addToVersion).toList();
   }
@@ -272,7 +279,8 @@ final class InputLister {
                         tables, work.location(), maxListingBytes, work.requirement()));
     List<InputFile> files = changeTimeReader.apply(export.files());
     if (work.changeTimeSum() != null
-        && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))) {
+        && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))
+        && !hasSelectedChangeTimes(work, files)) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
           "The files at "

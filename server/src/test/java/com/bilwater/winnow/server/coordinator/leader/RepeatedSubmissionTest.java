@@ -55,6 +55,21 @@ class RepeatedSubmissionTest {
   }
 
   @Test
+  void comparesOnlyTheSelectedFilesOfALoadingJob() {
+    JobLease lease = submitJob(SPEC, createSelectedOffer("1", 1, 1)).getLease();
+    assertThat(submitJob(SPEC, createSelectedOffer("2", 1, 1)).getLease()).isEqualTo(lease);
+
+    UploadOffer rewritten = createSelectedOffer("3", 1, 2);
+    assertThat(submitJob(SPEC, rewritten).execution().upload()).isEqualTo(rewritten);
+    assertThat(submitJob(SPEC, createSelectedOffer("4", 2, 2)).getReason().code())
+        .isEqualTo(ErrorCode.INPUT_CHANGED);
+  }
+
+  private static UploadOffer createSelectedOffer(String version, long hashSum, long changeTimeSum) {
+    return createOffer(version).withSelection(new UploadOffer.Selection(1, hashSum, changeTimeSum));
+  }
+
+  @Test
   void replaysAnUncheckedRepetitionWithoutARefusal() {
     long jobId = submitJob(SPEC, createOffer("1")).id();
 
