@@ -9,7 +9,7 @@
 **Fix.** Cluster indexes count with the bytes that their range needs. So do the vertex ids of a forest and of its components, as those of a matching did.
 
 **Limits.** The plan is still an upper bound, because admission cannot know how well distances and weights compress. A job whose third machine has room between the real and the planned size
-is refused, although 2.0.0 ran it. Integer row ids count with 8 bytes.
+is refused, although 2.0.0 ran it. Integer row ids count with 8 bytes. `AssignmentPageTest.plansCompressibleDistancesAtTheirSize` is expected to fail.
 
 **Tests.** `KMeansPlannerTest.plansAssignmentsAtTheirPackedSize` and `MsfPlannerTest.plansTheResultWithPackedIds` failed without the fix.
 

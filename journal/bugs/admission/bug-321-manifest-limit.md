@@ -30,6 +30,8 @@ Each case of bug 265's table that fits is now below the limit, and the one that 
 
 **Tests.** Two cases of `ResultManifestLimitTest` failed without the fix.
 
-**Still open.** A string id may have 1,024 bytes, and 2 billion of those need 2 TB. `acceptsTwoBillionAssignmentsWithTheLongestIds` is expected to fail.
+**Left at the time.** A string id may have 1,024 bytes, and 2 billion of those need 2 TB. `acceptsTwoBillionAssignmentsWithTheLongestIds` was expected to fail.
 Three changes were considered and not implemented. A larger entry needs larger Raft buffers, which are sized for a heap of 64 MiB. Better compression soon reaches
 the limit of 8 MiB on a message. A manifest in several entries changes publication, repair and download, which each pass the whole list of blocks.
+
+**Closed.** A manifest [may span several log entries](../../block-checksums.md#manifests-above-one-log-entry), and that test passes.

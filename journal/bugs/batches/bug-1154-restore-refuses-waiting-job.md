@@ -11,3 +11,4 @@
 **Test.** `RecoveredJobTest.acceptsOnlyTheLocalFileThatARecoveredJobHasOffered`.
 
 **Still open.** A job that was not accepted and offered no such file needs a new request id: its side input is its own S3 output, is visible only to the workers, or was written after the submission. An intact file and an overwritten one then leave the same catalog.
+`RecoveredJobTest.acceptsTheIntactPreviousResultOfAJobThatWasLoadingAtTheBackup` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A job with a `snapshot` does not get it. A table without one is still refused, because nothing shows that its current version is the night's.
 
-**Tests.** The tester's script, and `SealedInputIT.givesTheInputVersionOfABatchToNoJobWithASnapshot`. `SealedInputIT.runsAJobOnATableWithoutASnapshotInABatchWithAnInputVersion` is marked `@ExpectedToFail` and shows the remaining refusal.
+**Tests.** The tester's script, and `SealedInputIT.givesTheInputVersionOfABatchToNoJobWithASnapshot`. The remaining refusal is intended ([bug 1025](../waiting-for-input/bug-1025-wait-for-input-refuses-table.md)).
 
 **Cost.** None.

@@ -34,3 +34,5 @@ loss as `DEGRADED`. A copy that waits 15 s instead exits with 0: the job is unkn
 
 **Cost.** A late coordinator copies the whole catalog again, and leaves a directory behind. Snapshots that lack jobs whose blocks
 the workers store now need `cluster recover`.
+
+**Closed.** [Restarts without timeouts](../../restart-evidence.md) deleted the omission protocol and its tests.

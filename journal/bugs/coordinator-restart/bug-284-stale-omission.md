@@ -19,8 +19,10 @@ waits until all four have recorded the omission. The script exits with 0.
 **Cost.** A true loss stops the cluster only once all four have [answered](bug-320-loss-assessed-once.md), instead of three. It may also go unproven if one
 of them got a new disk since the restart. The fifth is then `DEGRADED`.
 
-**Open.** If one member records an omission and is killed before the other three do, a second start without the fifth still makes the
+**Left at the time.** If one member records an omission and is killed before the other three do, a second start without the fifth still makes the
 fifth `DEGRADED` with a possible loss, until its archive is deleted. The cluster keeps running.
-`StaleOmissionTest` has the expected failure. A running fifth also exits when that member returns. Two fixes were rejected by reading: dropping an
+`StaleOmissionTest` had the expected failure. A running fifth also exits when that member returns. Two fixes were rejected by reading: dropping an
 omission after which its holder stored no entry, and ignoring one that the other three do not share. Each can hide a real loss, because two
 running members and one holder can elect a leader.
+
+**Closed.** [Restarts without timeouts](../../restart-evidence.md) deleted the omission protocol and its tests.

@@ -18,6 +18,8 @@ asserts that there is none, and that the fifth acknowledges the omission and get
 
 **Cost.** None known.
 
-**Open.** A fifth with a later entry than the four had, even an unconfirmed one, still archives its log and counts as empty
-until it has copied theirs. `StaleOmissionTest.keepsTheCommonEntriesOfAnOmittedMemberWithAnUnconfirmedEntry` is expected to fail.
+**Left at the time.** A fifth with a later entry than the four had, even an unconfirmed one, still archives its log and counts as empty
+until it has copied theirs. `StaleOmissionTest.keepsTheCommonEntriesOfAnOmittedMemberWithAnUnconfirmedEntry` was expected to fail.
 Truncating a copy of the log to the common prefix is left to try.
+
+**Closed.** [Restarts without timeouts](../../restart-evidence.md) deleted the omission protocol and its tests.

@@ -24,5 +24,7 @@ every member, and none with a proven loss. Of the 104 that also ran on the earli
 
 **Cost.** A probe's reply has up to four more summaries.
 
-**Open.** An omission whose holder is down or isolated while the omitted member rejoins is not relayed. That is the remainder of
+**Left at the time.** An omission whose holder is down or isolated while the omitted member rejoins is not relayed. That is the remainder of
 [bug 284](bug-284-stale-omission.md), and by its schedule the cause of one of those two runs. The other was not analyzed.
+
+**Closed.** [Restarts without timeouts](../../restart-evidence.md) deleted the omission protocol and its tests.

@@ -18,4 +18,6 @@ still need that peer ([bug 318](bug-318-late-former-leader.md)). The four still 
 **Cost, by reading.** If the fifth's later entry was never confirmed, it now returns `DEGRADED`, as it does without the brief start. If it
 returns after one of the four has passed its 10 s timeout but while two others have not, those wait for an entry that is now archived.
 The cluster then stops until all coordinators restart or an operator runs `cluster recover --accept-data-loss`.
-`UnilateralOmissionTest.supportsACandidateIfTheFormerLeaderReturnsAfterOneMemberOmittedIt` shows that stall in the vote gates, and is expected to fail.
+`UnilateralOmissionTest.supportsACandidateIfTheFormerLeaderReturnsAfterOneMemberOmittedIt` shows that stall in the vote gates, and was expected to fail.
+
+**Closed.** [Restarts without timeouts](../../restart-evidence.md) deleted the omission protocol and its tests.

@@ -1,4 +1,4 @@
-# Bug 361: a short pause in a staggered restart leaves five coordinators without a leader (open)
+# Bug 361: a short pause in a staggered restart leaves five coordinators without a leader
 
 **Found by** a model tester. It is a further trigger of the stall that remains of [bug 342](bug-342-lowered-floor-without-omission.md).
 
@@ -9,6 +9,8 @@ four coordinators had lost their logs. It showed in 2 of 2 runs. One run without
 **Cause,** by reading. Each member applies `VoteGate.MISSING_PEER_TIMEOUT` to its own uptime. Only the early follower therefore abandons its entry floor and records an omission
 when the leader's report expires. The other three keep the entry as their floor. The leader archives its only copy, `findLostMembers` counts four, and the floors are never lowered.
 
-**Open.** No fix was tried. The README's remedy, a restart of all five, follows from reading (floors are not stored) and was not run.
+**Left at the time.** No fix was tried. The README's remedy, a restart of all five, follows from reading (floors are not stored) and was not run.
 
-**Test.** `UnilateralOmissionTest.supportsACandidateIfTheFormerLeaderPausesInAStaggeredRestart` is expected to fail: only one of five gates supports the most recent log.
+**Test.** `UnilateralOmissionTest.supportsACandidateIfTheFormerLeaderPausesInAStaggeredRestart` was expected to fail: only one of five gates supports the most recent log.
+
+**Closed.** [Restarts without timeouts](../../restart-evidence.md) deleted the omission protocol and its tests.

@@ -14,7 +14,7 @@ This deletes provisional entries, the re-adoption of a predecessor, two of the t
 **Rejected, without building it.** Letting a rejected predecessor drop its floors and announce itself again adds a case, lets a process that has voted start over, and leaves the clocks.
 
 **What remains.** A candidate that dies within the one probe after its confirmation can leave that on a minority. When it spreads, it still outranks the original, and a second replacement whose clock is behind by more than the time between the two.
-That coordinator must then be replaced by an empty one. No change is lost.
+That coordinator must then be replaced by an empty one. No change is lost. `ReplacementHistoryTest.peersKeepTheOriginalIfAReplacementDiesJustAfterItsConfirmation` is expected to fail.
 
 **Tests.** `CoordinatorReplacementTest.aReplacementThatOnlyAnIsolatedCoordinatorSawDoesNotEvictTheOriginal` fails without the fix. `ReplacementHistoryTest` runs random replacements, clocks, partitions and restarts.
 

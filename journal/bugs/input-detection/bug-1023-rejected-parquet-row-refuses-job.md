@@ -16,12 +16,12 @@ The readers validated all rows of a group before the filter removed the rejected
 `RowSelector` has the mask, and a reader consults it only once a value has failed, so the decoding loops are unchanged.
 A row group whose value count shows lists of other lengths is read one list at a time. `ParquetInspector` takes the length from the first selected list, and tests whether a selected id is large.
 
-A rejected list still refuses the job if it exceeds the limit of dimensions, or if shorter and longer lists add up to the regular value count of their row group.
+A rejected list still refuses the job if it exceeds the limit of dimensions.
 The checks for row numbers and times among inferred columns still see rejected rows; `--columns` avoids them.
 
 ## Tests
 
-`RejectedRowTest.readsParquetAsWithoutItsRejectedRows` and the tests after it. `ignoresRejectedListsWhoseLengthsAddUpToTheRegularCount` is an expected failure.
+`RejectedRowTest.readsParquetAsWithoutItsRejectedRows` and the tests after it. `ignoresRejectedListsWhoseLengthsAddUpToTheRegularCount` passes since the fix of [bug 1238](bug-1238-rejected-lists-with-regular-total.md).
 
 ## Cost
 

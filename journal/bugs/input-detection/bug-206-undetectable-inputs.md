@@ -1,4 +1,4 @@
-# Bug 206: three wrong inputs equal valid ones (open)
+# Bug 206: three wrong inputs equal valid ones
 
 **Found by** the model tester of the inputs area, and in the list of earlier leads.
 
@@ -14,4 +14,6 @@
 
 Where there is evidence, the input is refused: a visible `_temporary`, a file that changes while it is read, a known name, or ascending ids (bugs 35 and 205).
 
-**Tests.** The three tests of `UndetectableInputTest` are expected to fail. Each fails because nothing is refused.
+**Tests.** The three tests of `UndetectableInputTest` were expected to fail, because nothing was refused.
+
+**Closed.** [Strict input](../../sealed-inputs.md) refuses all three, so those tests pass, and without it they are a documented limit.

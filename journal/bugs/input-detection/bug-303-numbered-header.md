@@ -8,8 +8,10 @@
 
 **Fix.** Such a row is refused, with both values of `--header`.
 
-**Open.** If the sample also uses one of those names as an id, the row is a record. Refusing it would refuse ordinary files without a header, such as a path from `host1`. `UndetectableInputTest` has the expected failure.
+**Left at the time.** If the sample also uses one of those names as an id, the row is a record. Refusing it would refuse ordinary files without a header, such as a path from `host1`. `UndetectableInputTest` had the expected failure.
 
 **Tests.** Both cases of `PartitionHeaderTest.refusesKnownNamesThatHaveTheFormOfTheIds` fail without the fix. The tester's script exits with 0, also with `--partitioned`.
 
 **Cost.** A file that starts with the edge `host1,host2` and does not repeat those ids soon needs `--header=false`.
+
+**Closed.** [Strict input](../../sealed-inputs.md) requires `--header` (`UndetectableInputTest.refusesAHeaderWhoseNamesAreIdsInTheRowsBelow`), and without it this is a limit of the detection.

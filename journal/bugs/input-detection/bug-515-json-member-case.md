@@ -22,4 +22,4 @@ Names from options also become columns if the input has further parts.
 
 ## Cost
 
-Each member's name is converted to lower case, which allocates only if it has a capital. A line after the sample with two spellings of a selected member is refused, unless an option names one ([bug 1324](bug-1322-refusals-for-rejected-rows.md)).
+Each member's name is converted to lower case, which allocates only if it has a capital. A line after the sample with two spellings of a selected member is refused, unless only a condition reads it ([bug 1324](bug-1322-refusals-for-rejected-rows.md)).

@@ -11,6 +11,6 @@ The Python client sends each file's change time, and the coordinator prunes. A s
 
 **Rejected.** Offering only the selected files: stored jobs of release 4.0.0 have the digest of all files, and would no longer attach.
 
-**Still open** for a Python client whose files and change times exceed one request, which sends only the sum of all.
+**Still open** for a Python client whose files and change times exceed one request, which sends only the sum of all. No expected failure covers that.
 
 **Tests.** `ExcludedPartitionIT.ignoresAGrowingFileInAnExcludedPartition`, `RepeatedSubmissionTest.comparesOnlyTheSelectedFilesOfALoadingJob`.

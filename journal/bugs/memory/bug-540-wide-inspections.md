@@ -30,3 +30,4 @@
 **Tests.** `MetadataPermitTest.wideFooterStaysReservedUntilItsSplitHasBeenRead` and `HeapAccountTest`. The script passes its 20 batches.
 
 **Cost.** A worker of 256 MiB reads one of the widest files at a time, and a stalled read of it delays the other wide files there. A driver on such a worker stores a manifest of 1 MiB with eight calls instead of one.
+`MetadataPermitTest.admitsAWideFooterBesideThatOfAStalledRead` is expected to fail.

@@ -1,4 +1,4 @@
-# Bug 242: quarantined files exceed the input-fraction cap (open)
+# Bug 242: quarantined files exceed the input-fraction cap
 
 **Found by** a model tester.
 
@@ -9,4 +9,6 @@
 **Attempts.** Charging those files like undeleted ones stalled the job: 5 of 6 runs on real processes had not ended after 120 s, and the sixth had
 no cap. Deleting them would let the driver of an older or foreign catalog destroy a result with the same job id.
 
-**Test.** `BlockQuarantineTest.acknowledgesTheDeletionOfACappedBlockOnlyIfItsFileIsGone` is expected to fail.
+**Test.** `BlockQuarantineTest.acknowledgesTheDeletionOfACappedBlockOnlyIfItsFileIsGone` was expected to fail.
+
+**Closed.** Quarantined files count against the cap until they are purged (`BlockQuarantineTest.chargesAQuarantinedFileToTheCapUntilItIsPurged`).

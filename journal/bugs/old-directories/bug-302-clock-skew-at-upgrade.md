@@ -10,12 +10,14 @@ of another worker's `catalog-id`, found no such file. With the clock 3 s behind,
 **Fix.** Only the remedy is fixed. An operator confirms a directory by creating `legacy-files-confirmed` in it, which needs neither another
 worker nor a restart.
 
-**Open.** The rejection and the quarantine remain. The catalog of 2.0.0 has no time from a worker's clock, and a worker's directory does not
+**Left at the time.** The rejection and the quarantine remain. The catalog of 2.0.0 has no time from a worker's clock, and a worker's directory does not
 store its incarnation, so a wrong clock looks like another catalog's job with equal ids and sizes. Two changes were considered and dropped.
 Accepting workers that agree on the offset would serve foreign rows if all of them miss their mounts. A wider tolerance for deletions
 would let another catalog delete results. Verifying the digest of a whole table could decide both, and was not attempted.
 
-**Tests.** `CatalogPositionFileTest.skipsTheLegacyCheckOnceAnOperatorConfirmsTheDirectory` failed before the fix. The expected failures are
+**Tests.** `CatalogPositionFileTest.skipsTheLegacyCheckOnceAnOperatorConfirmsTheDirectory` failed before the fix. The expected failures were
 `LegacyDirectoryCheckTest.acceptsAllWorkersIfTheLeaderClockWasAheadDuringTheJob` and
 `BlockQuarantineTest.deletesTheFileOfAResultIfTheLeaderClockWasBehind`. In a copy of the script that follows the new remedy, all three
 workers are still rejected at first; they then register, and the result is intact.
+
+**Closed.** [Block checksums](../../block-checksums.md) replaced `LegacyDirectoryCheck` and its comparison of file times.

@@ -12,12 +12,14 @@ registration without a sample. Files that 3.0.0 wrote are not sampled, nor are t
 **Fix.** A worker stores the catalog's upgrade id, which no recovery changes, with its version in `catalog-id`. The leader rejects a second
 directory of a worker if it has blocks and another upgrade id. A disk that was replaced after the backup has the right id.
 
-**Open.** A worker's first directory is exempt, because the restore of a backup of 2.0.0 assigns a new upgrade id. A foreign directory that
+**Left at the time.** A worker's first directory is exempt, because the restore of a backup of 2.0.0 assigns a new upgrade id. A foreign directory that
 comes first after such a restore is still accepted, like that of [bug 229](bug-229-foreign-block-as-replica.md). So is a confirmed
-directory that was never bound: `LegacyDirectoryCheckTest.rejectsAForeignConfirmedDirectoryWithoutACatalogId` is expected to fail.
+directory that was never bound: `LegacyDirectoryCheckTest.rejectsAForeignConfirmedDirectoryWithoutACatalogId` was expected to fail.
 
 **Tests.** `LegacyDirectoryCheckTest.rejectsAForeignDirectoryWithoutLegacyFilesAfterARecovery` failed without the leader's check. Two more
 tests cover the healthy directories. The script exits with 0 in both variants. On real processes, a backup of 2.0.0 also accepted its own
 upgraded workers, including one with a replaced disk.
 
 **Cost.** One component in a registration, and one field in `catalog-id`. A bound worker of an upgraded catalog serves no block after a start until it has registered.
+
+**Closed.** [Block checksums](../../block-checksums.md) replaced `LegacyDirectoryCheck` and its comparison of file times.

@@ -1,4 +1,4 @@
-# Bug 334: restoring a backup of 2.0.0 leaves later results in quarantine (open)
+# Bug 334: restoring a backup of 2.0.0 leaves later results in quarantine
 
 **Found by** a model tester.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The restored catalog is upgraded again and gets a new tag. It lists no result with the earlier tag, so it cannot prove that those files are its own.
 
-**Why it is open.** A worker gets the same messages from a recovered foreign catalog, and deleting the files then lost results in
+**Why it was left.** A worker gets the same messages from a recovered foreign catalog, and deleting the files then lost results in
 [bug 164](bug-164-upgraded-catalogs.md). `BlockQuarantineTest.deletesANewFileOnlyForTheUpgradedCatalogThatWroteIt` requires that they stay. No change was tried.
 
-**Test.** `BlockQuarantineTest.releasesTheFilesOfAnUpgradeThatARestoreHasLost` is expected to fail. The tester's script still shows the bug: 24 files stay in quarantine.
+**Test.** `BlockQuarantineTest.releasesTheFilesOfAnUpgradeThatARestoreHasLost` was expected to fail. The tester's script still shows the bug: 24 files stay in quarantine.
+
+**Closed.** `cluster purge-quarantine` deletes those files (`BlockQuarantineTest.purgesTheFilesOfAnUpgradeThatARestoreHasLost`).

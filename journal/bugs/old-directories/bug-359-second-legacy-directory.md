@@ -1,4 +1,4 @@
-# Bug 359: a second directory of another 2.0.0 catalog is accepted (open)
+# Bug 359: a second directory of another 2.0.0 catalog is accepted
 
 **Found by** a model tester, in the check of the fix of bug 347.
 
@@ -6,6 +6,8 @@
 
 **Cause.** That directory has no upgrade id, and a matching file time outranks the change of the directory.
 
-**Open.** No fix was tried. Rejecting every second directory with old files would also reject a worker's own after a missed mount, which `rejectsASecondDirectoryUnlessTheJobWroteItsFile` requires to pass. A comparison of the replicas before that worker serves them could separate the two.
+**Left at the time.** No fix was tried. Rejecting every second directory with old files would also reject a worker's own after a missed mount, which `rejectsASecondDirectoryUnlessTheJobWroteItsFile` requires to pass. A comparison of the replicas before that worker serves them could separate the two.
 
-**Tests.** `LegacyDirectoryCheckTest.rejectsASecondLegacyDirectoryWhoseJobRanAtTheSameTime` is expected to fail.
+**Tests.** `LegacyDirectoryCheckTest.rejectsASecondLegacyDirectoryWhoseJobRanAtTheSameTime` was expected to fail.
+
+**Closed.** [Block checksums](../../block-checksums.md) replaced `LegacyDirectoryCheck` and its comparison of file times.

@@ -1,4 +1,4 @@
-# Bug 360: a drain copies a block on which two foreign holders agree (open)
+# Bug 360: a drain copies a block on which two foreign holders agree
 
 **Found by** a model tester, in the check of the fix of bug 229.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `ResultRepair.requiresVerification` skips a draining holder once it has two checksums.
 
-**Open.** No fix was tried. Deleting that condition should fix it, at the cost of reading every replica of a draining worker.
+**Left at the time.** No fix was tried. Deleting that condition should fix it, at the cost of reading every replica of a draining worker.
 
-**Tests.** `ResultRepairTest.drainWaitsIfBothRemainingReplicasDiffer` is expected to fail.
+**Tests.** `ResultRepairTest.drainWaitsIfBothRemainingReplicasDiffer` was expected to fail.
+
+**Closed.** [Block checksums](../../block-checksums.md) replaced the comparison of replicas (`ResultRepairTest.drainCopiesTheOnlyReplicaThatIsNotForeign`).

@@ -1,4 +1,4 @@
-# Bug 363: a slow holder delays repairs even if it is drained (open)
+# Bug 363: a slow holder delays repairs even if it is drained
 
 **Found by** a model tester, in the check of the fix of bug 229.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A repair reads a draining replica if only one other has been verified.
 
-**Open.** No fix was tried. That comparison keeps a drain from copying a foreign block, which is worse.
+**Left at the time.** No fix was tried. That comparison keeps a drain from copying a foreign block, which is worse.
 
-**Tests.** `ResultRepairTest.copiesAHealthyReplicaWithoutWaitingForADrainingHolder` is expected to fail.
+**Tests.** `ResultRepairTest.copiesAHealthyReplicaWithoutWaitingForADrainingHolder` was expected to fail.
+
+**Closed.** [Block checksums](../../block-checksums.md) replaced the comparison of replicas, and that test passes.

@@ -11,3 +11,5 @@
 **Tests.** `S3ReplacementIT.distinguishesTheTablesOfRelease2ByTheirColumns` failed before the fix. With the real 2.0.0 and MinIO, the primary table now stays and the old components table goes, in CSV and Parquet.
 
 **Cost.** One read of a header or footer for each such object.
+
+**What remains.** [The export lease](../../export-lease.md) deletes no such table, but refuses the job. `S3ReplacementIT.leavesAPrimaryTableOfRelease2AtTheKeyOfACopy` is expected to fail.

@@ -10,6 +10,8 @@
 
 **Second failed attempt.** The batch copied the entries to a separate object, `_OBSOLETE.json`. The deletion still removed tables of later results (bugs 350 and 351), and a denied one failed every later batch (bug 352).
 
-**Open.** The deletion was [undone](bug-350-format-change-deletes-table.md), so the old tables always stay, as in 2.0.0.
+**Left at the time.** The deletion was [undone](bug-350-format-change-deletes-table.md), so the old tables always stay, as in 2.0.0.
 
-**Tests.** `S3ReplacementIT.batchDeletesItsEarlierResultInAnotherFormat` is expected to fail.
+**Tests.** `S3ReplacementIT.batchDeletesItsEarlierResultInAnotherFormat` was expected to fail.
+
+**Closed.** Since [the export lease](../../export-lease.md), tables in another format stay by design, and the batch warns about them (`S3ReplacementIT.batchWarnsAboutAnEarlierResultInAnotherFormat`).

@@ -14,7 +14,7 @@ Bug 260's script passed in six of seven runs. The other run, under load, deleted
 
 **Cost.** One new log record, and one listing per deletion without a primary object.
 
-**Partly open.** The rule for a table without metadata caused bug 305, so such a table now stays beside a primary object of 2.0.0. The script's variant `upgrade` exits with 1 again, although the upload is aborted. `ExportOwnershipTest.cleanupDeletesAChangedTableOfRelease2` is expected to fail.
+**Left at the time.** The rule for a table without metadata caused bug 305, so such a table now stays beside a primary object of 2.0.0. The script's variant `upgrade` exits with 1 again, although the upload is aborted. `ExportOwnershipTest.cleanupDeletesAChangedTableOfRelease2` was expected to fail.
 
 **Failed attempt.** The cleanup deleted such a table if the primary object still had the entity tag at which the export began. The expected failure then passed, and `cleanupKeepsTheEqualTableOfALaterResultOfRelease2` failed. Two histories give the same bytes, tags, metadata and logged uploads:
 
@@ -22,3 +22,5 @@ Bug 260's script passed in six of seven runs. The other run, under load, deleted
 2. In addition, a rerun of the old job with `list_components` succeeded under 2.0.0 with an equal table, which must stay.
 
 By reading, the catalog cannot tell them apart either, because the rerun may be deleted or later than a restored backup.
+
+**Closed.** [The export lease](../../export-lease.md) deleted the rules of ownership and their tests, and no cleanup deletes a primary object or a copy.

@@ -6,6 +6,8 @@
 
 **Cause.** A job that ended before its batch started deletes nothing, because it may be the older one.
 
-**Open.** `_OBSOLETE.json` let the next batch delete them, but the deletion lost data and was [undone](bug-350-format-change-deletes-table.md). See [bug 237](bug-237-other-format-after-failure.md).
+**Left at the time.** `_OBSOLETE.json` let the next batch delete them, but the deletion lost data and was [undone](bug-350-format-change-deletes-table.md). See [bug 237](bug-237-other-format-after-failure.md).
 
-**Tests.** `S3ReplacementIT.batchDeletesItsEarlierResultInAnotherFormat` is expected to fail.
+**Tests.** `S3ReplacementIT.batchDeletesItsEarlierResultInAnotherFormat` was expected to fail.
+
+**Closed.** Since [the export lease](../../export-lease.md), tables in another format stay by design, and the batch warns about them (`S3ReplacementIT.batchWarnsAboutAnEarlierResultInAnotherFormat`).

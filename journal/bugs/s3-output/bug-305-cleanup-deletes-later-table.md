@@ -12,4 +12,6 @@ One case remained: an export that 2.0.0 began rewrites an equal primary object a
 
 **Tests.** The three cases of `ExportOwnershipTest.cleanupKeepsTheEqualTableOfALaterResultOfRelease2` failed before the fix. Both variants of the tester's script, its restore script and bug 288's script exit with 0.
 
-**Cost.** A part of bug 289 is open again, because a stale table is better than a lost one.
+**Cost.** A part of bug 289 returned, because a stale table is better than a lost one.
+
+**Closed.** [The export lease](../../export-lease.md) deleted the rules of ownership and their tests, and no cleanup deletes a primary object or a copy.

@@ -12,4 +12,6 @@
 
 **Cost.** One HEAD request per extra table.
 
-**Partly open.** The variant `equal-primary` exits with 1: the failed job's forest equals the old one, and its components stay. The two objects are then exactly that job's result. A succeeded export that 2.0.0 began leaves the same objects and metadata, so no deletion was attempted. `cleanupDeletesItsTableBesideAnEqualPrimaryObjectOfRelease2` is expected to fail.
+**Left at the time.** The variant `equal-primary` exits with 1: the failed job's forest equals the old one, and its components stay. The two objects are then exactly that job's result. A succeeded export that 2.0.0 began leaves the same objects and metadata, so no deletion was attempted. `cleanupDeletesItsTableBesideAnEqualPrimaryObjectOfRelease2` was expected to fail.
+
+**Closed.** [The export lease](../../export-lease.md) deleted the rules of ownership and their tests, and no cleanup deletes a primary object or a copy.

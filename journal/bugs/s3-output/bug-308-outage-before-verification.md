@@ -1,4 +1,4 @@
-# Bug 308: An outage leaves a failed export's primary object without its extra table (open)
+# Bug 308: An outage leaves a failed export's primary object without its extra table
 
 **Found by** a model tester of the export fixes.
 
@@ -11,6 +11,8 @@
 1. The cleanup deleted its result's primary object if that had changed since the upload began, and a table was missing and had no open upload. The expected failure then passed. But a concurrent job with an equal result, which was about to restore the table, passed its verification without a primary object. `ExportOwnershipTest.cleanupKeepsThePrimaryObjectOfAnEqualExportThatRestoresItsTable` shows that loss.
 2. The leader assigned no export driver while another job exported to the key. One throttled upload then blocked a healthy later job: in `S3ReplacementIT.failedExportKeepsAnEqualExtraTableOfTheJobThatOvertookIt`, it was still queued when the test ended it after about 5 minutes. The lock would also not cover a second cluster or a delayed request, so it could replace none of the existing checks.
 
-**Why it is open.** A safe repair has to write the table, which needs a driver for a failed job. No job is `SUCCEEDED` in this state, and `winnow result` downloads both tables.
+**Why it was left.** A safe repair has to write the table, which needs a driver for a failed job. No job is `SUCCEEDED` in this state, and `winnow result` downloads both tables.
 
-**Test.** `ExportOwnershipTest.cleanupLeavesNoPrimaryObjectWithoutItsExtraTable` is expected to fail. The tester's script exits with 1.
+**Test.** `ExportOwnershipTest.cleanupLeavesNoPrimaryObjectWithoutItsExtraTable` was expected to fail. The tester's script exits with 1.
+
+**Closed.** [The export lease](../../export-lease.md) deleted the rules of ownership and their tests, and no cleanup deletes a primary object or a copy.

@@ -16,4 +16,6 @@ Always deleting the old primary object was rejected: MinIO 2025-01-20 answers a 
 
 After the later fixes, `concurrent_exports_mix_tables` exited with 2 in two of four runs, because job 1 ended despite the delayed request. The other two runs exited with 0.
 
-**Open.** In S3, the deletion of a batch's tables in another format lost data and was [undone](bug-350-format-change-deletes-table.md).
+**Left at the time.** In S3, the deletion of a batch's tables in another format lost data and was [undone](bug-350-format-change-deletes-table.md).
+
+**Closed.** Since [the export lease](../../export-lease.md), tables in another format stay by design, and the batch warns about them (`S3ReplacementIT.batchWarnsAboutAnEarlierResultInAnotherFormat`).

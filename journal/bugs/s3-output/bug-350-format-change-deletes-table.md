@@ -12,4 +12,6 @@
 
 **Tests.** `S3ReplacementIT.changeOfFormatKeepsTheExtraTableOfALaterResult` failed before the fix. Both variants of the tester's script exit with 0. The four tests of `_OBSOLETE.json` were removed.
 
-**Cost.** In S3, the tables in the old format stay, and no manifest lists them. That reopens bugs 237 and 296 and this case of bug 32, whose script changes the format only locally. `S3ReplacementIT.batchDeletesItsEarlierResultInAnotherFormat` is expected to fail.
+**Cost.** In S3, the tables in the old format stay, and no manifest lists them. That reopened bugs 237 and 296 and this case of bug 32, whose script changes the format only locally. `S3ReplacementIT.batchDeletesItsEarlierResultInAnotherFormat` was expected to fail.
+
+**Closed.** Since [the export lease](../../export-lease.md), tables in another format stay by design, and the batch warns about them (`S3ReplacementIT.batchWarnsAboutAnEarlierResultInAnotherFormat`).

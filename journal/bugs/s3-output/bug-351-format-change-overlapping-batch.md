@@ -8,6 +8,6 @@
 
 **Fix.** A batch [no longer deletes tables in another format](bug-350-format-change-deletes-table.md).
 
-**Tests.** `S3ReplacementIT.changeOfFormatDeletesOnlyTheManifest` failed before the fix. The tester's script exits with 0. Its variant `kill` requires the deletion of the old tables, which is the open bug 237.
+**Tests.** `S3ReplacementIT.changeOfFormatDeletesOnlyTheManifest` failed before the fix. The tester's script exits with 0. Its variant `kill` requires the deletion of the old tables, which [bug 237](bug-237-other-format-after-failure.md) gave up.
 
 **Cost.** That of bug 350.

@@ -1,4 +1,4 @@
-# Bug 202: an unrelated directory at the client keeps a job waiting (open)
+# Bug 202: an unrelated directory at the client keeps a job waiting
 
 **Found by** a model tester of the latest input and output fixes.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Since the fix of bug 179, a marker must not be over a minute older than the client's directory.
 
-**Why it is open.** In bug 179 the client has a recently modified directory without parts too, and the workers have an older, complete export. Only the future differs. Each rule that was considered restores that wrong answer:
+**Why it was left.** In bug 179 the client has a recently modified directory without parts too, and the workers have an older, complete export. Only the future differs. Each rule that was considered restores that wrong answer:
 
 | Rule | Export that it misses |
 |---|---|
@@ -16,4 +16,6 @@
 
 The refusal is the smaller harm, so the fix of bug 179 stays. The wait and the refusal now name the remedy, which is to submit without `--wait-for-input`.
 
-**Tests.** `OfferListerTest.unrelatedClientDirectoryDoesNotRejectTheWorkersMarker` is expected to fail. The tester's script still exits with 1.
+**Tests.** `OfferListerTest.unrelatedClientDirectoryDoesNotRejectTheWorkersMarker` was expected to fail. The tester's script still exits with 1.
+
+**Closed.** [Sealed inputs](../../sealed-inputs.md) deleted the comparison with the client's directory.

@@ -1,4 +1,4 @@
-# Bug 224: An unrelated parent directory keeps a single file waiting (open)
+# Bug 224: An unrelated parent directory keeps a single file waiting
 
 **Found by** a model tester, in the check of the fix of bug 201.
 
@@ -6,4 +6,6 @@
 
 **Cause.** It is bug 202 for a single file. That directory equals the one of bug 201, whose export has just removed its file and marker.
 
-**Why it is open.** Undoing the fix of bug 201 would restore a wrong answer, and the refusal names its remedy. The expected failure of bug 202 tests the same comparison.
+**Why it was left.** Undoing the fix of bug 201 would restore a wrong answer, and the refusal names its remedy. The expected failure of bug 202 tested the same comparison.
+
+**Closed.** [Sealed inputs](../../sealed-inputs.md) deleted the comparison with the client's directory.

@@ -1,4 +1,4 @@
-# Bug 339: with `--min-records`, a down worker delays the refusal by two timeouts (open)
+# Bug 339: with `--min-records`, a down worker delays the refusal by two timeouts
 
 **Found by** a model tester of the waits for input. The fix of bug 317 caused it.
 
@@ -10,4 +10,6 @@
 
 **Not tried.** Giving the second listing only the remainder of `wait-timeout`.
 
-**Test.** `InputMonitorTest.refusesWithMinRecordsWithinOneTimeoutOfTheDeadline` is marked as expected to fail.
+**Test.** `InputMonitorTest.refusesWithMinRecordsWithinOneTimeoutOfTheDeadline` was expected to fail.
+
+**Closed.** Since [sealed inputs](../../sealed-inputs.md), a second listing follows the deadline only for a new marker (`InputMonitorTest.followsAListingAcrossTheDeadlineWithAnotherOnlyForANewMarker`).

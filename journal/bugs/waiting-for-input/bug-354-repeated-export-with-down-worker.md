@@ -10,4 +10,4 @@
 
 **Test.** `InputMonitorTest.listsAgainWithMinRecordsAfterTheDeadlineWhileAWorkerStaysDown` failed first. It replaces the cases that required such a job to wait without a listing. The tester's script exits with 0: the job succeeded after 33 s with all 300 records. The scripts of bugs 312, 317 and 340 also exit with 0.
 
-**Cost.** [Bug 339](bug-339-second-listing-with-down-worker.md), a late refusal, is open again.
+**Cost.** [Bug 339](bug-339-second-listing-with-down-worker.md), a late refusal, returned until [sealed inputs](../../sealed-inputs.md) ended it.
