@@ -43,7 +43,7 @@ class RequestBudgetTest {
           Map.entry("RequestListing", List.of(3, 3, 3)),
           Map.entry("ReserveDisk", List.of(6, 6, 6)),
           Map.entry("RunStage", List.of(810, 1141, 1237)),
-          Map.entry("StageReport", List.of(1149, 1332, 1480)),
+          Map.entry("StageReport", List.of(1135, 1332, 1431)),
           Map.entry("StartDriver", List.of(6, 6, 6)),
           Map.entry("StoreBlock", List.of(132, 143, 133)),
           Map.entry("StoreOutput", List.of(390, 651, 788)),

@@ -183,7 +183,12 @@ final class JobClient {
         installParts(workload, directory, copyCount);
         // Otherwise the removal of a part's only holder declares the input complete without it.
         if (copyCount == 1 || random.nextBoolean()) {
-          String mode = copyCount == 1 && jobCount % 2 == 0 ? "distinct" : "copies";
+          String mode =
+              switch (jobCount % 3) {
+                case 0 -> "verify";
+                case 1 -> copyCount == 1 ? "distinct" : "copies";
+                default -> "copies";
+              };
           builder
               .minRecords(Workload.ROW_COUNT)
               .inputOptions(builder.build().inputOptions().toBuilder().workerParts(mode).build());

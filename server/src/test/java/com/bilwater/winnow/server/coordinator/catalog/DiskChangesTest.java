@@ -154,6 +154,7 @@ class DiskChangesTest {
     assertThat(explainsParts(recorded, "/data/a", "/data/disk2/c")).isFalse();
     assertThat(explainsParts(recorded, "/data/a")).isFalse();
     assertThat(explainsParts(recorded, "/data/disk2/c", "/data/disk2/d")).isFalse();
+    assertThat(explainsParts(recorded, "/data/a", "/data/disk1/b", "/data/disk2/c")).isFalse();
   }
 
   @Test
@@ -194,13 +195,20 @@ class DiskChangesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"/data/b, ACCEPTED", "/data/a, REFUSED"})
+  @CsvSource({
+    "/data/b, true, ACCEPTED",
+    "/data/b, false, REFUSED",
+    "/data/a, true, REFUSED",
+    "/data/a, false, REFUSED"
+  })
   void acceptsAReplacementWithoutAPartOnlyIfItsDiskWasNotLost(
-      String deletedPart, JobState expected) {
+      String deletedPart, boolean writtenLater, JobState expected) {
     registerMounts(Map.of("/data/a", 7L));
     acceptParts("first", List.of("/data/a", "/data/b"));
     registerMounts(Map.of("/data/a", 8L));
-    changeMillis = incarnation;
+    if (writtenLater) {
+      changeMillis = incarnation;
+    }
     applyRecord(new CatalogRecord.ConfirmWorkers());
 
     JobEntry replacement =
